@@ -40,6 +40,7 @@ func TestPackages(t *testing.T) {
 			t.Errorf("version says %q", got)
 		}
 		run(t, out, "test", "-s", "share/doc/causeway/packaging/alerts.yml")
+		run(t, out, "test", "-s", "share/doc/causeway/packaging/dashboard.json")
 		// The inner namespace may have no others, as on a machine that forbids them.
 		got := run(t, out, "unshare", "--user", "--map-root-user", "sh", "-ec", `
 			echo 0 >/proc/sys/user/max_user_namespaces

@@ -50,7 +50,7 @@ Metrics that name clients come from the gateways, five for each of three measure
 - **A refusal is no fault.** Denied access and a displaced writer show in `top`, but not in the headline. Requests that fail because their client has left count as no error at all.
 - **Some waits come before the clock starts, or after it stops:** for the connection's memory, for a payload, or for TCP to send again. `top` reads how long the present one has lasted from stamps that eviction already kept. It is a glimpse, so a short wait between two looks is missed.
 
-These thresholds are reasoned, and not fitted to any archive's traffic.
+These thresholds are reasoned, and not fitted to any archive's traffic. A real flood [added two rules](the-page.md#what-staged-faults-showed).
 
 ## At full size
 

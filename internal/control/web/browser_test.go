@@ -1,118 +1,20 @@
 package web
 
 import (
-	"context"
-	"flag"
-	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strings"
-	"sync"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/browser"
 )
 
-var screenshots = flag.String("screenshots", "", "save pictures of the page in this folder")
-
-type browser struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-// open shows a page in Chromium. The test fails if the page throws or breaks its
-// content policy, as it would by loading anything from elsewhere.
-func open(t *testing.T, url string) *browser {
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("this test needs chromium on PATH (Debian: chromium)")
-	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1440, 1000),
-		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.WSURLReadTimeout(time.Minute)) // its first start on a busy machine is slow
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
-	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewExecAllocator(ctx, options...)
-	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewContext(ctx)
-	t.Cleanup(cancel)
-
-	b := &browser{t: t, ctx: ctx}
-	var watching sync.WaitGroup
-	messages := chromedp.Console(ctx)
-	watching.Go(func() {
-		for m, err := range messages {
-			if err == nil && (m.IsException() || m.Source == "security") {
-				t.Error(m)
-			}
-		}
-	})
-	t.Cleanup(func() {
-		cancel()
-		watching.Wait()
-	})
-	b.do(chromedp.Navigate(url))
-	return b
-}
-
-func (b *browser) do(actions ...chromedp.Action[chromedp.Void]) {
-	b.t.Helper()
-	if err := chromedp.Do(b.ctx, actions...); err != nil {
-		b.t.Fatal(err)
-	}
-}
-
-func get[T any](b *browser, action chromedp.Action[T]) T {
-	b.t.Helper()
-	v, err := chromedp.Run(b.ctx, action)
-	if err != nil {
-		b.t.Fatal(err)
-	}
-	return v
-}
-
-func (b *browser) eventually(want string, read func() string) {
-	b.t.Helper()
-	deadline := time.Now().Add(30 * time.Second)
-	for got := read(); !strings.Contains(got, want); got = read() {
-		if time.Now().After(deadline) {
-			b.t.Fatalf("want %q in %q", want, got)
-		}
-		time.Sleep(20 * time.Millisecond)
-	}
-}
-
-// shows waits for each text to be visible in an element.
-func (b *browser) shows(id string, texts ...string) {
-	b.t.Helper()
-	for _, text := range texts {
-		b.eventually(text, func() string {
-			return get(b, chromedp.Evaluate[string](fmt.Sprintf(`(e => e.checkVisibility() ? e.innerText : "")(document.getElementById(%q))`, id)))
-		})
-	}
-}
-
 // clickMatrix clicks at a share of the heat map's width and height.
-func (b *browser) clickMatrix(x, y float64, options ...chromedp.MouseOption) {
-	b.t.Helper()
-	box := get(b, chromedp.Evaluate[struct{ X, Y, Width, Height float64 }](`document.getElementById("matrix").getBoundingClientRect().toJSON()`))
-	b.do(chromedp.MouseClickXY(box.X+x*box.Width, box.Y+y*box.Height, options...))
-}
-
-func (b *browser) screenshot(name string) {
-	b.t.Helper()
-	if *screenshots == "" {
-		return
-	}
-	png := get(b, chromedp.FullScreenshot(100))
-	if err := os.WriteFile(filepath.Join(*screenshots, name+".png"), png, 0o644); err != nil {
-		b.t.Fatal(err)
-	}
+func clickMatrix(b *browser.Tab, x, y float64, options ...chromedp.MouseOption) {
+	b.Do(chromedp.ScrollIntoView(chromedp.CSS("#matrix")))
+	box := browser.Get(b, chromedp.Evaluate[struct{ X, Y, Width, Height float64 }](`document.getElementById("matrix").getBoundingClientRect().toJSON()`))
+	b.Do(chromedp.MouseClickXY(box.X+x*box.Width, box.Y+y*box.Height, options...))
 }
 
 func TestPageShowsTheClusterAndCutsLinks(t *testing.T) {
@@ -120,36 +22,36 @@ func TestPageShowsTheClusterAndCutsLinks(t *testing.T) {
 	f.paint("X", 0, 1, 0, 3)
 	f.paint("~", 3, 4, 1, 2)
 	f.paint("?", 5, 6, 2, 3)
-	b := open(t, f.serve(t).URL)
+	b := browser.Open(t, f.serve(t).URL)
 
-	b.shows("legend", "13 up", "3 cut", "1 impaired", "1 unknown")
-	b.shows("verdicts", "s1 is cut from every gateway.", "the cable of s1", "dailies, "+hostile+" and 7 more", "move in 21 s")
-	b.shows("settling", "verdict in 49.", "s5 and g2")
-	b.shows("waits", "fence of g3 is not yet in force for 2 units", "causeway node accept-loss s2")
-	b.shows("moves", "dailies #3", "s1 → s4", "3.0 GiB, 15 s")
-	b.shows("one-copy", "masters #7")
-	b.do(chromedp.Click(chromedp.CSS("summary")))
-	b.shows("decisions", "Created "+hostile, "3 gateways miss s1.", "Not a link fault.")
-	b.screenshot("small")
+	b.Shows("legend", "13 up", "3 cut", "1 impaired", "1 unknown")
+	b.Shows("verdicts", "s1 is cut from every gateway.", "the cable of s1", "dailies, "+hostile+" and 7 more", "move in 21 s")
+	b.Shows("settling", "verdict in 49.", "s5 and g2")
+	b.Shows("waits", "fence of g3 is not yet in force for 2 units", "causeway node accept-loss s2")
+	b.Shows("moves", "dailies #3", "s1 → s4", "3.0 GiB, 15 s")
+	b.Shows("one-copy", "masters #7")
+	b.Do(chromedp.Click(chromedp.CSS("summary")))
+	b.Shows("decisions", "Created "+hostile, "3 gateways miss s1.", "Not a link fault.")
+	b.Screenshot("small")
 
-	b.clickMatrix(0.15, 0.3)
-	b.clickMatrix(0.28, 0.55, chromedp.ButtonModifiers(chromedp.ModifierShift))
-	b.shows("selected", "4 links")
-	b.do(chromedp.Click(chromedp.CSS("#cut")))
-	b.eventually("cut s1,s4 g1,g2", f.done)
-	b.do(chromedp.SendKeys(chromedp.CSS("#matrix"), kb.ArrowRight+kb.ArrowDown), chromedp.Click(chromedp.CSS("#heal")))
-	b.eventually("heal s2 g3", f.done)
-	b.do(chromedp.Click(chromedp.CSS("#heal-all")))
-	b.eventually("heal-all", f.done)
+	clickMatrix(b, 0.15, 0.3)
+	clickMatrix(b, 0.28, 0.55, chromedp.ButtonModifiers(chromedp.ModifierShift))
+	b.Shows("selected", "4 links")
+	b.Do(chromedp.Click(chromedp.CSS("#cut")))
+	b.Eventually("cut s1,s4 g1,g2", f.done)
+	b.Do(chromedp.SendKeys(chromedp.CSS("#matrix"), kb.ArrowRight+kb.ArrowDown), chromedp.Click(chromedp.CSS("#heal")))
+	b.Eventually("heal s2 g3", f.done)
+	b.Do(chromedp.Click(chromedp.CSS("#heal-all")))
+	b.Eventually("heal-all", f.done)
 
 	f.with(func() { f.status.Rebuilding = true })
-	b.shows("banner", "m1, is still rebuilding the matrix")
+	b.Shows("banner", "m1, is still rebuilding the matrix")
 	f.with(func() { f.status.Stale = true })
-	b.shows("banner", "what m1 last knew")
+	b.Shows("banner", "what m1 last knew")
 	f.with(func() { f.silent = true })
-	b.shows("banner", "no answer from the managers")
-	b.shows("headline", "not known")
-	b.screenshot("stale")
+	b.Shows("banner", "no answer from the managers")
+	b.Shows("headline", "not known")
+	b.Screenshot("stale")
 }
 
 func TestPageFitsTheWholeFleet(t *testing.T) {
@@ -159,29 +61,81 @@ func TestPageFitsTheWholeFleet(t *testing.T) {
 	f.paint("~", 200, 400, 90, 91)
 	f.paint("X", 310, 311, 33, 34)
 	f.paint("?", 260, 263, 0, 120)
-	b := open(t, f.serve(t).URL)
-	b.shows("legend", "921 cut")
+	b := browser.Open(t, f.serve(t).URL)
+	b.Shows("legend", "921 cut")
 
-	if get(b, chromedp.Evaluate[bool](`(e => e.scrollWidth > e.clientWidth)(document.getElementById("frame"))`)) {
+	if browser.Get(b, chromedp.Evaluate[bool](`(e => e.scrollWidth > e.clientWidth)(document.getElementById("frame"))`)) {
 		t.Error("400 servers do not fit a window of 1440 pixels")
 	}
-	b.screenshot("fleet")
-	b.clickMatrix(0.06, 0.02)
-	b.shows("selected", "2,400 links: s1, s21, s41 and 17 more")
+	b.Screenshot("fleet")
+	clickMatrix(b, 0.06, 0.02)
+	b.Shows("selected", "2,400 links: s1, s21, s41 and 17 more")
 }
 
 func TestPageSaysWhenServiceIsUnknown(t *testing.T) {
 	f := newFake(3, 6, 3)
 	f.status.Units.Unavailable, f.status.Units.Unknown = 7, 7
 	f.status.Outages = []admin.Outage{{Units: 7, Unknown: true, Reason: "The leader has no reports from s1."}}
-	b := open(t, f.serve(t).URL)
-	b.shows("tiles", "unknown")
-	b.shows("headline", "service unknown for 7 units")
-	b.shows("waits", "no reports from s1")
+	b := browser.Open(t, f.serve(t).URL)
+	b.Shows("tiles", "unknown")
+	b.Shows("headline", "service unknown for 7 units")
+	b.Shows("waits", "no reports from s1")
 
 	f.mu.Lock()
 	f.status.Units.Unavailable = 9
 	f.mu.Unlock()
-	b.shows("tiles", "≥ 2")
-	b.shows("headline", "2 units unavailable")
+	b.Shows("tiles", "≥ 2")
+	b.Shows("headline", "2 units unavailable")
+}
+
+// views has an element of each view, with what it shows of a fake with 9,000 volumes.
+var views = []struct{ name, id, text string }{
+	{"overview", "hurt", hostile + " on " + hostile + " 3 errors"},
+	{"incidents", "incident-list", "Fault 45 hurt " + hostile},
+	{"clients", "client-list", hostile + " failing " + hostile},
+	{"volumes", "volume-list", hostile + " clients hurt " + hostile},
+	{"capacity", "racks", hostile},
+	{"machines", "machine-list", hostile},
+}
+
+func TestEveryViewOfTheFleetKeepsNamesAsTextAndFitsANarrowWindow(t *testing.T) {
+	f := newFake(20, 400, 120)
+	f.populate(9000)
+	b := browser.Open(t, f.serve(t).URL)
+	b.Shows("other-cuts", "m2 ↔ s7, "+hostile)
+	for size, width := range map[string]int64{"wide": 1440, "narrow": 360} {
+		b.Do(chromedp.EmulateViewport(width, 800))
+		for _, v := range views {
+			b.Visit(v.name)
+			b.Shows(v.id, v.text)
+			if got := browser.Get(b, chromedp.Evaluate[int64](`document.documentElement.scrollWidth`)); got > width {
+				t.Errorf("%s needs %d pixels of %d", v.name, got, width)
+			}
+			b.Screenshot(size + "-" + v.name)
+		}
+	}
+}
+
+func TestTheKeyboardSearchesAndPagesWhileThePageChanges(t *testing.T) {
+	f := newFake(20, 400, 120)
+	f.populate(9000)
+	b := browser.Open(t, f.serve(t).URL)
+	press := func(keys string) { b.Do(chromedp.KeyEvent(keys)) }
+	press(kb.Tab + kb.Tab + kb.Tab + kb.Tab + kb.Enter)
+	b.Shows("volume-pager", "1–50 of 9,000")
+	press(kb.Tab + kb.Tab + kb.Tab + "REEL89")
+	b.Shows("volume-pager", "1–50 of 111")
+
+	b.Do(chromedp.Focus(chromedp.CSS("#volume-pager a")))
+	press(kb.Enter)
+	b.Shows("volume-pager", "51–100 of 111")
+	press(kb.Enter) // the link has kept the focus
+	b.Shows("volume-pager", "101–111 of 111")
+	b.Shows("volume-list", "reel8999 healthy edit8999 edit8999")
+
+	b.Visit("incidents")
+	b.Shows("incident-pager", "Older")
+	b.Do(chromedp.Focus(chromedp.CSS("#incident-pager a")))
+	press(kb.Enter)
+	b.Shows("incident-list", "Fault 25 ", "Fault 6 ")
 }

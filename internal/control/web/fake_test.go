@@ -21,6 +21,12 @@ type fake struct {
 	status    admin.Status
 	matrix    admin.Matrix
 	decisions []admin.Decision
+	top       admin.Top
+	volumes   []admin.Volume
+	incidents []admin.Incident
+	nodes     []admin.Node
+	capacity  admin.Capacity
+	timeout   time.Duration
 	silent    bool
 	actions   []string
 }
@@ -29,7 +35,7 @@ type fake struct {
 const hostile = `<img src=x onerror="document.title='owned'">`
 
 func newFake(racks, servers, gateways int) *fake {
-	f := &fake{}
+	f := &fake{timeout: time.Second, matrix: admin.Matrix{OtherCuts: []admin.Cuts{}}, incidents: []admin.Incident{}}
 	for g := range gateways {
 		f.matrix.Gateways = append(f.matrix.Gateways, admin.MatrixNode{Name: fmt.Sprint("g", g+1)})
 	}
@@ -41,7 +47,8 @@ func newFake(racks, servers, gateways int) *fake {
 	}
 	now := time.Now()
 	f.status = admin.Status{
-		Leader: "m1", AnsweredBy: "m1", Epoch: 42, BytesMoved: 3 << 30,
+		Serving: admin.Serving{State: "at-risk", Headline: "Clients are being served, but with only one copy of 1 unit."},
+		Leader:  "m1", AnsweredBy: "m1", Epoch: 42, BytesMoved: 3 << 30,
 		Units:   admin.UnitCounts{Total: servers * 16, Degraded: 1, Moving: 1},
 		Servers: admin.NodeCounts{Total: servers, Reporting: servers}, Gateways: admin.NodeCounts{Total: gateways, Reporting: gateways},
 		Managers: []admin.Manager{{Name: "m1", State: "leader"}}, FencedGateways: []string{"g3"},
@@ -61,6 +68,46 @@ func newFake(racks, servers, gateways int) *fake {
 		{Epoch: 42, Time: now, Action: "demote", Verdict: cluster.VerdictServer, Reason: "s1 gives up its primaries.", Volumes: []string{}},
 	}
 	return f
+}
+
+// populate adds volumes with a client each, 45 incidents, and the servers' room. One name of each kind is hostile.
+func (f *fake) populate(volumes int) {
+	f.timeout = time.Minute // its answers take long to encode on a busy machine
+	for i := range volumes {
+		a := admin.Activity{Volume: fmt.Sprint("reel", i), Client: fmt.Sprint("edit", i), Gateway: "g1", State: "served",
+			Rates: admin.Rates{Read: int64(volumes-i) << 12}, Connections: 1}
+		if i == 7 {
+			a.Volume, a.Client, a.State, a.Errors = hostile, hostile, "failing", 3
+		}
+		f.top.Rows, f.top.RowCount, f.top.Total.Read = append(f.top.Rows, a), i+1, f.top.Total.Read+a.Read
+		f.volumes = append(f.volumes, admin.Volume{Name: a.Volume, Size: 2 << 40, Copies: 2,
+			Ownership: admin.Ownership{Owner: &admin.Writer{Identity: a.Client, Connected: true}}})
+	}
+	for id := uint64(1); id <= 45; id++ {
+		f.incidents = append(f.incidents, admin.Incident{ID: id, Start: time.Now(), Summary: fmt.Sprintf("Fault %d hurt %s.", id, hostile),
+			Causes: []admin.Cause{}, Reactions: []admin.Reaction{}, Volumes: []string{hostile},
+			Clients: []admin.HurtClient{{Volume: hostile, Client: hostile}}, Busiest: []admin.BusyClient{{Client: hostile}}})
+	}
+	room := admin.Room{Used: 5 << 40, Capacity: 12 << 40}
+	f.capacity = admin.Capacity{Room: room, Racks: []admin.RackRoom{{Name: hostile, Room: room, LossFits: true}}, Unheard: []string{}}
+	for _, s := range f.matrix.Servers {
+		f.capacity.Servers = append(f.capacity.Servers, admin.ServerRoom{Name: s.Name, Rack: s.Rack, Room: room})
+		f.nodes = append(f.nodes, admin.Node{Name: s.Name, Role: cluster.Server, Rack: s.Rack, State: "up", Used: room.Used, Capacity: room.Capacity})
+	}
+	last := &f.nodes[len(f.nodes)-1]
+	last.Machine, last.State = hostile, "down"
+	f.matrix.OtherCuts = []admin.Cuts{{Node: "m2", From: []string{"s7", hostile}}}
+}
+
+// incidentsFor heeds only the paging.
+func (f *fake) incidentsFor(args []byte) []admin.Incident {
+	var filter admin.IncidentFilter
+	_ = json.Unmarshal(args, &filter)
+	found := f.incidents
+	if filter.Before > 0 {
+		found = found[:filter.Before-1]
+	}
+	return found[max(0, len(found)-filter.Last):]
 }
 
 // paint sets a block of cells. The bounds are indexes into the matrix, ends excluded.
@@ -85,6 +132,8 @@ func (f *fake) Call(_ context.Context, c admin.Call) (admin.Reply, error) {
 	}
 	result, err := json.Marshal(map[string]any{
 		"status": f.status, "matrix": f.matrix, "decisions": f.decisions,
+		"top": f.top, "volumes": f.volumes, "nodes": f.nodes, "capacity": f.capacity, "incidents": f.incidentsFor(c.Args),
+		"traffic": []admin.TrafficPoint{{Time: time.Now()}},
 		"explain": admin.Explanation{Decision: f.decisions[1], Evidence: []string{"3 gateways miss s1."}, Alternatives: []string{"Not a link fault."}},
 	}[c.Op])
 	return admin.Reply{Result: result}, err
@@ -106,7 +155,7 @@ func (f *fake) done() (actions string) {
 
 func (f *fake) serve(t *testing.T) *httptest.Server {
 	client := admin.NewClient(f)
-	client.Timeout = time.Second
+	client.Timeout = f.timeout
 	server := httptest.NewServer(Handler(Config{Client: client, Lab: f}))
 	t.Cleanup(server.Close)
 	return server

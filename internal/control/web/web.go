@@ -39,9 +39,8 @@ type Config struct {
 // timeline is how many of the newest decisions the page shows.
 const timeline = 100
 
-// view is all that the page shows at one moment.
+// view is the links and the decisions.
 type view struct {
-	Status    admin.Status     `json:"status"`
 	Matrix    admin.Matrix     `json:"matrix"`
 	Decisions []admin.Decision `json:"decisions"`
 	Lab       bool             `json:"lab"`
@@ -55,6 +54,7 @@ func Handler(cfg Config) http.Handler {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
+	serveLists(mux, cfg.Client)
 	mux.HandleFunc("GET /api/view", cfg.view)
 	mux.HandleFunc("GET /api/explain/{epoch}", cfg.explain)
 	if lab := cfg.Lab; lab != nil {
@@ -70,10 +70,6 @@ func Handler(cfg Config) http.Handler {
 func (cfg Config) view(w http.ResponseWriter, r *http.Request) {
 	v := view{Lab: cfg.Lab != nil}
 	group, ctx := errgroup.WithContext(r.Context())
-	group.Go(func() (err error) {
-		v.Status, err = cfg.Client.Status(ctx)
-		return err
-	})
 	group.Go(func() (err error) {
 		v.Matrix, err = cfg.Client.Matrix(ctx)
 		return err

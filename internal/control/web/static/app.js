@@ -1,48 +1,48 @@
-// Polls the cluster's state and shows it.
-import { $, el, fill, table, progress, number, count, some, bytes, duration } from "./dom.js";
-import { Matrix } from "./matrix.js";
+// Polls the status, and what the chosen view needs.
+import { $, set, fill, duration } from "./dom.js";
+import { ask, place, withParams } from "./place.js";
+import { showHeadline } from "./headline.js";
+import { overview, showSettling } from "./overview.js";
+import { incidents } from "./incidents.js";
+import { clients } from "./clients.js";
+import { volumes } from "./volumes.js";
+import { capacity, machines } from "./machines.js";
 
-const pollEvery = 500, staleAfter = 3000; // milliseconds
-const shownFaults = 24;
+const pollEvery = 700, staleAfter = 5000, typingPause = 150; // milliseconds
 
-const matrix = new Matrix(showSelection);
-let view = null;     // the last answer
+// A view has load(params), and show(loaded, status, params).
+const views = new Map(Object.entries({ overview, incidents, clients, volumes, capacity, machines }));
+const chosen = () => views.has(place().name) ? place().name : "overview";
+const inputs = () => [...$(`${chosen()}-view`).querySelectorAll("input[name]")];
+
+let status = null;
 let received = performance.now();
-let failure = "";    // why the last poll got no answer
+let failure = ""; // why the last poll got no answer
+let timer = 0;    // of the one poll whose answer is still wanted
 
-async function ask(path, body) {
-  const options = body ? { method: "POST", body: JSON.stringify(body) } : {};
-  const response = await fetch(`api/${path}`, { ...options, signal: AbortSignal.timeout(20000) });
-  if (!response.ok) throw new Error((await response.text()).trim());
-  return response.json();
+function pollIn(delay) {
+  clearTimeout(timer);
+  timer = setTimeout(poll, delay);
 }
 
 async function poll() {
-  setTimeout(poll, await refresh().then(() => pollEvery, error => {
+  const mine = timer, view = views.get(chosen()), { params } = place();
+  try {
+    const [s, loaded] = await Promise.all([ask("status"), view.load(params)]);
+    if (timer !== mine) return;
+    [status, received, failure] = [s, performance.now(), ""];
+    view.show(loaded, s, params);
+  } catch (error) {
+    if (timer !== mine) return;
     failure = error.message;
-    return 2 * pollEvery;
-  }));
-}
-
-async function refresh() {
-  view = await ask("view");
-  received = performance.now();
-  failure = "";
-  const s = view.status;
-  $("main").classList.toggle("wide", view.matrix.servers.length > 40);
-  $("lab").hidden = !view.lab;
-  matrix.update(view.matrix);
-  showTiles(s);
-  showVerdicts(s);
-  showWaits(s);
-  showCopies(s);
-  showDecisions(view.decisions);
+  }
   tick();
+  pollIn(pollEvery);
 }
 
 // tick shows all that changes with time alone.
 function tick() {
-  const age = performance.now() - received, s = view?.status;
+  const age = performance.now() - received, s = status;
   const silent = failure !== "" || age > staleAfter;
   const banner =
     silent ? `Stale: no answer from the managers for ${duration(age / 1000)}. ${failure}` :
@@ -52,146 +52,29 @@ function tick() {
   $("banner").hidden = banner === "";
   $("main").classList.toggle("stale", silent || Boolean(s?.stale));
   if (!s) return;
-  const [tone, headline] = silent || s.stale ? ["warn", "The cluster's present state is not known"] : summary(s);
-  $("headline").className = tone;
-  fill($("headline"), headline);
+  showHeadline(silent || s.stale ? null : s);
+  showSettling(s, age);
   fill($("source"), `leader ${s.leader || "unknown"} · epoch ${s.epoch}`);
-  fill($("settling"), s.settling.slice(0, shownFaults).map(f => {
-    const left = Math.max(0, f.seconds_left - age / 1000);
-    return el("div.card.open",
-      el("p", el("span.kind.warn", `${f.kind}?`), left > 0 ? `Settling: verdict in ${left.toFixed(1)} s. ` : "Settling: waiting for reports. ",
-        el("span.dim", f.suspect)),
-      progress(left, f.window_seconds));
-  }));
 }
 
-// units.unavailable includes those of which nobody can tell.
-const unserved = s => s.units.unavailable - (s.units.unknown ?? 0);
-
-const onOneCopy = s => s.units.degraded - (s.units.two_of_three ?? 0);
-
-function summary(s) {
-  const troubles = [
-    unserved(s) && `${count(unserved(s), "unit")} unavailable`,
-    s.units.unknown && `service unknown for ${count(s.units.unknown, "unit")}`,
-    s.verdicts.length && `${count(s.verdicts.length, "verdict")} standing`,
-    s.settling.length && `${count(s.settling.length, "fault")} settling`,
-    onOneCopy(s) && `${count(onOneCopy(s), "unit")} on one copy`,
-    s.units.two_of_three && `${count(s.units.two_of_three, "unit")} on two of three copies`,
-    s.units.missing && `${count(s.units.missing, "unit")} missing blocks`,
-    s.attention.length && `${count(s.attention.length, "node")} to look at`,
-    ...s.managers.filter(m => m.state !== "leader" && m.state !== "follower").map(m => `manager ${m.name} ${m.state}`),
-    s.maintenance && "maintenance mode",
-    s.moves_paused && "moves paused",
-  ].filter(Boolean);
-  if (!troubles.length) return ["", s.rebuilding ? "Gathering reports" : "✓ All is well"];
-  return [s.units.unavailable || s.verdicts.length ? "bad" : "warn", `▲ ${troubles.join(" · ")}`];
+function arrive() {
+  const { params } = place();
+  for (const name of views.keys()) $(`${name}-view`).hidden = name !== chosen();
+  for (const tab of $("tabs").children) set(tab, { "aria-current": tab.hash === `#${chosen()}` ? "page" : "false" });
+  for (const input of inputs()) {
+    if (input.type === "checkbox") input.checked = Boolean(params[input.name]);
+    else input.value = params[input.name] ?? "";
+  }
+  scrollTo(0, 0);
+  pollIn(0);
 }
 
-function showTiles(s) {
-  const tile = (label, value, tone) => el(tone ? `div.${tone}` : "div", el("dt", label), el("dd", value));
-  const nodes = (label, n) => tile(label, `${n.reporting} / ${n.total}`, n.reporting < n.total && "warn");
-  fill($("tiles"),
-    nodes("Servers reporting", s.servers),
-    nodes("Gateways reporting", s.gateways),
-    tile("Gateways fenced", number(s.fenced_gateways.length), s.fenced_gateways.length && "warn"),
-    tile("Units", number(s.units.total)),
-    tile("On one copy", number(onOneCopy(s)), onOneCopy(s) && "warn"),
-    s.units.two_of_three && tile("On two of three", number(s.units.two_of_three), "warn"),
-    unserved(s) || !s.units.unknown
-      ? tile("Unavailable", `${s.units.unknown ? "≥ " : ""}${number(unserved(s))}`, unserved(s) && "bad")
-      : tile("Unavailable", "unknown", "warn"),
-    tile("Moving", number(s.units.moving)),
-    tile("Finished moves", bytes(s.bytes_moved)));
-}
-
-const clock = time => new Date(time).toLocaleTimeString("en-GB");
-const facts = pairs => el("dl", Object.entries(pairs).flatMap(([name, value]) => [el("dt", name), el("dd", value)]));
-
-function showVerdicts(s) {
-  fill($("verdicts"),
-    s.verdicts.length + s.settling.length === 0 && el("p.dim", "None stands."),
-    s.verdicts.slice(0, shownFaults).map(v => el("div.card",
-      el("p", el("span.kind.bad", v.kind), v.reason),
-      facts({
-        "Suspect": el("strong", v.suspect),
-        "Volumes": v.volume_count ? some(v.volumes, v.volume_count) : "none",
-        "Since": `${clock(v.since)}, epoch ${v.epoch}`,
-        ...v.moves_in_seconds > 0 && { "Next": `its units begin to move in ${duration(v.moves_in_seconds)}` },
-      }))),
-    s.verdicts.length > shownFaults && el("p.dim", `and ${s.verdicts.length - shownFaults} more; causeway status --json lists them all`));
-}
-
-function showWaits(s) {
-  const card = (kind, ...body) => el("div.card.open", el("p", el("span.kind.warn", kind), ...body));
-  fill($("waits"),
-    s.pending_fences.map(f => card("fence pending",
-      `The fence of ${f.gateway} is not yet in force for ${count(f.units, "unit")}, on ${some(f.servers)}.`)),
-    (s.outages ?? []).map(o => card(`${count(o.units, "unit")} ${o.unknown ? "unknown" : "unavailable"}`, o.reason)),
-    s.notes.map(note => card("note", note)),
-    s.waits.map(w => card(w.units ? `${count(w.units, "unit")} waiting` : "waiting", w.reason,
-      w.command ? [" To release it: ", el("code", w.command)] : [])),
-    (s.missing ?? []).slice(0, 12).map(m => card("missing blocks", `${m.volume} #${m.index}: ${m.next}`)),
-    [...Map.groupBy(s.attention, n => n.state)].map(([state, nodes]) => card(state, some(nodes.map(n => n.name), nodes.length, 12))));
-}
-
-function showCopies(s) {
-  const unit = u => `${u.volume} #${u.index}`;
-  const left = c => c.paused ? "paused" : c.seconds_left > 0 ? `${bytes(c.bytes_left)}, ${duration(c.seconds_left)}` : c.bytes_left > 0 ? bytes(c.bytes_left) : "starting";
-  const rest = (total, shown) => total > shown && el("p.dim", `and ${number(total - shown)} more; causeway placement lists them all`);
-  const copies = s.copies.slice(0, 12), alone = s.one_copy.slice(0, 12);
-  fill($("moves"), copies.length === 0 ? el("p.dim", "Nothing is being copied.") : table(
-    ["Unit", "Why", "Route", "Progress", "Left"],
-    copies.map(c => [unit(c), c.cause, `${c.from || "…"} → ${c.to}`, progress(c.bytes_sent, c.bytes_sent + c.bytes_left), left(c)])),
-    rest(s.copy_count, copies.length));
-  fill($("one-copy"), alone.length === 0 ? el("p.dim", "None.") : table(
-    ["Unit", "Only current copy", "Stale copy"], alone.map(u => [unit(u), u.on, u.stale || "none"])),
-    rest(onOneCopy(s), alone.length));
-}
-
-// Decisions never change, so each keeps its element, and stays open while newer ones arrive.
-let entries = new Map();
-
-function showDecisions(decisions) {
-  const key = d => `${d.epoch} ${d.time}`;
-  entries = new Map(decisions.map(d => [key(d), entries.get(key(d)) ?? entry(d)]));
-  const list = $("decisions"), kept = new Set(entries.values());
-  for (const node of [...list.children]) if (!kept.has(node)) node.remove();
-  for (const node of kept) if (!node.isConnected) list.prepend(node);
-}
-
-function entry(d) {
-  const body = el("div.dim", "Loading…");
-  const details = el("details", el("summary", el("span.dim", `${d.epoch}`), el("span.dim", clock(d.time)),
-    el("span", el(d.verdict ? "span.kind.bad" : "span.kind.dim", d.action), d.reason)), body);
-  const list = (title, items) => items.length ? [el("h3", title), el("ul", items.map(i => el("li", i)))] : [];
-  details.ontoggle = async () => {
-    if (!details.open) return;
-    try {
-      const e = await ask(`explain/${d.epoch}`);
-      body.className = "";
-      fill(body, list("Evidence", e.evidence), list("Turned down", e.alternatives), el("p.dim",
-        e.operator ? `Asked for by ${e.operator}. ` : "", `Changed ${count(e.unit_count, "unit")}. `,
-        e.volumes.length ? `Volumes: ${some(e.volumes)}.` : ""));
-    } catch (error) {
-      fill(body, error.message);
-    }
-  };
-  return details;
-}
-
-function showSelection() {
-  const { servers, gateways } = matrix, links = servers.length * gateways.length;
-  $("cut").disabled = $("heal").disabled = links === 0;
-  fill($("selected"), links ? `${count(links, "link")}: ${some(servers, servers.length, 3)} ↔ ${some(gateways, gateways.length, 3)}` :
-    "Select links by clicking or dragging, or click a name.");
-}
-
-for (const action of ["cut", "heal", "heal-all"]) {
-  $(action).onclick = () => ask(action, { servers: matrix.servers, gateways: matrix.gateways })
-    .then(showSelection, error => fill($("selected"), el("span.bad", error.message)));
-}
-
-showSelection();
+$("main").oninput = event => {
+  if (!event.target.name) return;
+  const params = Object.fromEntries(inputs().map(i => [i.name, i.type === "checkbox" ? i.checked && "on" : i.value]));
+  history.replaceState(null, "", withParams(`#${chosen()}`, params));
+  pollIn(typingPause);
+};
+addEventListener("hashchange", arrive);
 setInterval(tick, 100);
-poll();
+arrive();

@@ -12,17 +12,39 @@ export function el(spec, ...children) {
   return node;
 }
 
-// fill replaces a node's children unless they are the same, which keeps the user's text selection.
-export function fill(node, ...children) {
-  const next = el("div", ...children);
-  const same = node.childNodes.length === next.childNodes.length &&
-    [...next.childNodes].every((c, i) => c.isEqualNode(node.childNodes[i]));
-  if (!same) node.replaceChildren(...next.childNodes);
+export function set(node, attributes) {
+  for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
+  return node;
 }
 
-export function table(heads, rows) {
-  return el("table", el("tr", heads.map(h => el("th", h))), rows.map(r => el("tr", r.map(c => el("td", c)))));
+// fill gives a node these children. It changes only what differs, which keeps the keyboard's focus and any selected text.
+export const fill = (node, ...children) => patch(node, el("div", ...children));
+
+function patch(node, model) {
+  const wanted = [...model.childNodes];
+  wanted.forEach((next, i) => {
+    const old = node.childNodes[i];
+    if (!old) return node.append(next);
+    if (old.isEqualNode(next)) return;
+    if (old.nodeName !== next.nodeName || old.nodeType === Node.TEXT_NODE) return old.replaceWith(next);
+    for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
+    for (const { name, value } of next.attributes) old.setAttribute(name, value);
+    patch(old, next);
+  });
+  while (node.childNodes.length > wanted.length) node.lastChild.remove();
 }
+
+// table is false if there are no rows. A head that starts with # is that of a column of numbers.
+export function table(heads, rows) {
+  const cell = (tag, content, i) => el(heads[i].startsWith("#") ? `${tag}.number` : tag, content);
+  return rows.length > 0 && el("table",
+    el("tr", heads.map((h, i) => cell("th", h.replace("#", ""), i))), rows.map(r => el("tr", r.map((c, i) => cell("td", c, i)))));
+}
+
+export const badge = (tone, text) => el(`span.kind.${tone}`, text);
+export const tile = (label, value, tone) => el(tone ? `div.${tone}` : "div", el("dt", label), el("dd", value));
+export const facts = pairs => el("dl.facts", Object.entries(pairs).flatMap(([name, value]) => [el("dt", name), el("dd", value)]));
+export const share = (part, whole, tone) => el(tone ? `span.share.${tone}` : "span.share", progress(part, whole), el("span", percent(part, whole)));
 
 export function progress(value, max) {
   return Object.assign(el("progress"), { max: max || 1, value });
@@ -43,6 +65,12 @@ export function bytes(n) {
   for (; n >= 1024 && i < units.length - 1; i++) n /= 1024;
   return `${n.toFixed(i > 0 && n < 10 ? 1 : 0)} ${units[i]}`;
 }
+
+export const percent = (part, whole) => `${number(Math.round(100 * part / (whole || 1)))}%`;
+export const rate = n => `${bytes(n)}/s`;
+export const moved = r => r.read_bytes_per_second + r.write_bytes_per_second;
+export const wait = ms => ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms.toFixed(ms > 0 && ms < 10 ? 1 : 0)} ms`;
+export const clock = time => new Date(time).toLocaleTimeString("en-GB");
 
 export function duration(seconds) {
   if (seconds < 90) return `${Math.ceil(seconds)} s`;

@@ -63,6 +63,7 @@ export class Matrix {
   #columns = []; // the servers shown: {name, rack, cells, faults, stress, x}
   #rows = [];    // the gateways shown: {name, index, faults, stress}
   #left = 0; #w = 1; #h = 1;
+  #room = 0;      // the width that it was drawn for
   #anchor = null; // where the selection began
   #cursor = null; // where it ends
   #onSelect;
@@ -86,18 +87,19 @@ export class Matrix {
     c.onpointerleave = () => $("pointed").textContent = "";
     c.onkeydown = e => this.#key(e);
     $("faulty").onchange = () => this.draw();
-    addEventListener("resize", () => this.draw());
     matchMedia("(prefers-color-scheme: dark)").onchange = () => this.draw();
   }
 
   update(data) {
-    if (JSON.stringify(data) === JSON.stringify(this.#data)) return;
+    const room = $("frame").clientWidth;
+    if (room === this.#room && JSON.stringify(data) === JSON.stringify(this.#data)) return;
     this.#data = data;
     this.draw();
   }
 
   draw() {
     const palette = colours();
+    this.#room = $("frame").clientWidth;
     this.#choose();
     this.#stress();
     const g = this.#layOut();

@@ -1,0 +1,61 @@
+// The views of the hardware: its room, and its machines.
+import { $, el, fill, table, tile, badge, share, number, some, bytes, percent } from "./dom.js";
+import { ask, link } from "./place.js";
+import { pager } from "./pager.js";
+
+const size = 50, fullest = 20;
+const nearlyFull = 0.85;
+
+const used = r => share(r.used_bytes, r.capacity_bytes, r.used_bytes >= nearlyFull * r.capacity_bytes && "bad");
+const of = r => `${bytes(r.used_bytes)} of ${bytes(r.capacity_bytes)}`;
+
+function loss(rack) {
+  if (rack.loss_fits) return badge("good", "fits");
+  return badge("warn", rack.too_few_racks ? "too few racks" : rack.short_bytes ? `${bytes(rack.short_bytes)} short` : "unknown");
+}
+
+export const capacity = {
+  load: () => ask("capacity"),
+  show(c, status) {
+    const full = name => status.attention.some(n => n.name === name && n.state.includes("full"));
+    fill($("room"),
+      tile(`Used, of ${bytes(c.capacity_bytes)}`, `${bytes(c.used_bytes)} · ${percent(c.used_bytes, c.capacity_bytes)}`),
+      tile("Promised to volumes", `${bytes(c.promised_bytes)} · ${percent(c.promised_bytes, c.capacity_bytes)}`),
+      tile("The loss of a rack", c.rack_loss_fits ? "would fit" : "may not fit", !c.rack_loss_fits && "warn"),
+      tile("Snapshots", number(c.snapshots)),
+      tile("Volumes in the trash", number(c.trashed_volumes)));
+    fill($("racks"), table(["Rack", "#Servers", "Used", "#Room", "Its loss"],
+      c.racks.map(r => [link("machines", { search: r.name }, r.name), number(r.servers), used(r), of(r), loss(r)])));
+    fill($("fullest"), table(["Server", "Rack", "Used", "#Room"], c.servers.slice(0, fullest).map(s =>
+      [[link("machines", { search: s.name }, s.name), " ", full(s.name) && badge("bad", "full")], s.rack, used(s), of(s)])),
+      c.unheard_servers.length > 0 && el("p.warn", `The use of ${some(c.unheard_servers)} is not known.`));
+  },
+};
+
+const well = n => ["up", "leader", "follower"].includes(n.state);
+const sum = (nodes, field) => nodes.reduce((total, n) => total + (n[field] ?? 0), 0);
+const distinct = (nodes, field) => [...new Set(nodes.map(n => n[field]))].join(", ");
+
+// row is a machine's: all its servers, or one gateway or manager.
+function row(nodes) {
+  const [{ machine, name, role, rack }] = nodes, server = role === "server";
+  const room = { used_bytes: sum(nodes, "used_bytes"), capacity_bytes: sum(nodes, "capacity_bytes") };
+  const states = [...Map.groupBy(nodes, n => n.state)].map(([state, same]) =>
+    el("div", badge(well(same[0]) ? "good" : "warn", state), some(same.map(n => n.name))));
+  return [el("strong", machine ?? name), role, rack, states, server && used(room), server && of(room), server && number(sum(nodes, "copies")),
+    role === "gateway" && number(sum(nodes, "connections")), nodes[0].addr.replace(/:\d+$/, ""), distinct(nodes, "version")];
+}
+
+export const machines = {
+  load: () => ask("nodes"),
+  show(nodes, status, params) {
+    const all = [...status.managers.map(m => ({ ...m, role: "manager" })), ...nodes];
+    const words = (params.search ?? "").toLowerCase().split(/\s+/);
+    const matches = group => words.every(word => group.some(n => [n.machine, n.name, n.role, n.rack, n.state].join(" ").toLowerCase().includes(word)));
+    const found = [...Map.groupBy(all, n => `${n.role} ${n.rack} ${n.machine ?? n.name}`).values()].filter(matches)
+      .sort((a, b) => a.every(well) - b.every(well));
+    const offset = params.offset > 0 && params.offset < found.length ? Math.floor(params.offset) : 0, rows = found.slice(offset, offset + size);
+    fill($("machine-list"), table(["Machine", "Role", "Rack", "Nodes", "Used", "#Room", "#Copies", "#Clients", "Address", "Release"], rows.map(row)));
+    fill($("machine-pager"), pager({ rows, offset, size, count: found.length }));
+  },
+};

@@ -1,0 +1,10 @@
+import { el, number } from "./dom.js";
+import { link, place } from "./place.js";
+
+// pager says which rows are shown, and leads to the others.
+export function pager({ rows, offset, size, count }) {
+  const { name, params } = place();
+  const turn = (label, to) => to >= 0 && to < count ? link(name, { ...params, offset: to }, label) : el("span.off", label);
+  const shown = el("span", count ? `${number(offset + 1)}–${number(offset + rows.length)} of ${number(count)}` : "None found.");
+  return count > size ? [shown, turn("Previous", offset - size), turn("Next", offset + size)] : [shown];
+}
