@@ -34,3 +34,17 @@ Spare memory thus lasts as long as in the pool, and `memory` bounds it only as i
 
 `maphash.Bytes` starts afresh for each 128 bytes, and was 17% of a gateway's time for 1 MiB writes. `maphash.Comparable` takes a string in one run.
 A gateway's cost for a MiB went from 945 to 873 µs, in five alternating runs in which only the servers had another change.
+
+## Cold memory
+
+With 8 MiB under way, a body is opened into a buffer that no cache has. The cipher prefetched only its input. These are µs to open a MiB on the Xeon, in three runs:
+
+| | input prefetched | output too |
+| --- | --- | --- |
+| Cold, 512 bits | 182, 213, 215 | 151, 153, 166 |
+| Cold, 256 bits | 205, 209, 240 | 186, 200, 208 |
+| Hot, 512 bits | 104, 105, 130 | 108, 110, 115 |
+
+Under 1 MiB writes, opening fell from 25% of a server to 19%.
+
+The checksum also finds its data cold. A link's reader that yields after each large body took that from 9% of a server to 6%. But the whole gained 1.01 (0.96–1.19) for writes and 1.00 for reads, so we dropped it.

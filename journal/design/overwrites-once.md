@@ -15,7 +15,7 @@ A workstation that does not trim writes all its video that way, once its volume 
 | **A second slot for a while** | Chosen. |
 
 The overwrite is staged in a second slot, and a mask says where each block lives. In the background the chunk is joined again: the slot with more of its blocks stays.
-After a stream there is nothing to copy, at any depth and through any front end. So the gateway joins nothing, and no write waits for another.
+After a stream there is nothing to copy, at any depth and through any front end. So no write need wait for another.
 
 A lone overwrite is copied back after 2 s, so it is still written twice, and read once. At most 256 chunks are split, which bounds the borrowed room at 256 MiB.
 Beyond that, and for chunks with holes or on a nearly full disk, the journal takes the write as before.
@@ -49,6 +49,32 @@ A review found two ways, neither of which lost data:
 
 - A staged join punched no holes. Blocks that were redirected and then trimmed kept their old room in the first slot for good, and `Used` did not count it. Only a full chunk's join is now staged.
 - A join asked for free room even to copy into the first slot, which has it. So a disk that another program had filled could not get up to 256 MiB back. Such a join now goes on for as long as overwrites do.
+
+## Joining writes that have arrived together
+
+Each staged write still had its own messages, thread and commit, which were about 40% of a server. So the NBD front end now joins adjacent writes to one chunk.
+Unlike the prototype, it adds one only if its **last** byte is in the socket. An idle gateway so joins little, and a busy one much.
+
+| sequential overwrites | µs before | after | a second |
+| --- | --- | --- | --- |
+| 256 KiB at depth 8, on the busy Xeon | 752 | 666: **1.12** (1.04–1.26) | 1,689 to 1,728 |
+| 64 KiB at depth 16, likewise | 318 | 220: **1.47** (1.37–1.66) | 3,715 to 5,407 |
+| 256 KiB at depth 8, on a quiet EPYC | 1,754, 1,703, 2,268 | 1,069, 1,219, 1,344 | 1,181–1,948 to 2,269–3,029 |
+
+All rows include one more change: the header after a large payload is read alone. Up to 128 KiB of the next payload had come with it and been copied, which was 7% of a gateway at 256 KiB.
+The last row also has the steps for [small requests](small-requests.md). In the first two, the scheduler was kept from cutting writes.
+
+Joined writes share their outcome, so a full disk may fail one that would have fitted. The first also ends with the last, though the mean wait fell in every row.
+Limits and metrics count each write. A write that may be joined holds a buffer of up to four times its length, or of what has arrived.
+Nothing is joined under TLS or in the simulation, which hide what has arrived, or through iSCSI, which must ask for a large write's data.
+
+## Cutting undoes it
+
+The scheduler cuts writes for a path that seems narrow, and a slow disk or a starved processor can seem so. Pieces under 256 KiB go through the journal, which slows both further.
+On the busy Xeon, 256 KiB overwrites were 1.18 times as cheap as in b302a5a5, and 1.91 times with cutting switched off.
+On the quiet EPYC, 1 MiB writes in runs of 1 s cost 4,515, 3,227 and 4,158 µs, against 3,040, 3,316 and 3,480.
+
+Staging pieces from 64 KiB would make that cheaper. But a lone write would then take two syncs, and be written three times. We did not build it.
 
 ## What is left
 

@@ -27,3 +27,45 @@ So after the greetings a direct link now uses those, under keys exported from it
 
 We had meant to open a record in place. But the socket's buffer goes back to a pool whenever a large body has to be waited for, and the sender chooses how much of a record is unread by then.
 It could so have had another connection's bytes parsed as its own. Opening into a second buffer is the same one pass.
+
+## After the scheduler and hedges
+
+Those made cached reads 12% dearer than in b302a5a5, nearly all in the gateway. Its collector had risen to 7%, and allocating to 5%.
+Two labs of one build differed by up to 8% on the busy Xeon. So each step is given as the share of a profile that it removed.
+
+| step | under | before | after |
+| --- | --- | --- | --- |
+| Reusing jobs, pieces and their callbacks | Cached 4 KiB reads | 12% of a gateway | Under 1% |
+| A table of calls by the low bits of their numbers, for a map | The same | About 3% | Not taken alone |
+| Lending a reply's body from its record | The same | Copies, 5.5% | 3.2% |
+| Three clock readings fewer | The same | 2.6% | 2.2% |
+| No `select` in the outbox, and `send` for a `writev` of one part | Sparse requests | About 1% each | Not taken alone |
+| A second miss as a fetch, on one goroutine | 4 KiB reads from disk | 19% of a server | 10% |
+| Goroutines that stay, for links and servers | 256 KiB reads | Growing stacks, 4% of a server | 0.1% |
+
+### Why reuse is safe
+
+Cancelling a call does not stop a callback that has begun. We considered a count of references on each piece, and a generation that each callback checks.
+The first needs every cancel and hedge to keep it right. The second still lets a late callback read a piece while its next user fills it.
+
+So only the plain case is reused: one attempt, no hedge, and every reply in. All else is garbage, as before, and costs what it did.
+
+### A second miss
+
+A block enters the cache at its second miss. That took two new goroutines, whose stacks alone were 6% of a server. It still takes a thread, since only [io_uring](disk-calls.md) can wait for the cache without one.
+
+| not built | why |
+| --- | --- |
+| A direct read for the answer, and read-ahead for the cache | It reads the disk twice. |
+| One thread that waits for a round's misses in turn | A slow sector would hold the others up. |
+| Caching only at the third miss | It would suit the benchmark, which empties the cache, and no user. |
+
+### What is left
+
+At depth 32, a gateway made 4.5 sends to servers and 8.4 receives for each write to its client. Each of its rounds wakes most of the servers, so a request's cost is a round's, divided by the requests in it.
+Only waiting makes rounds fuller.
+
+Up to half of all receives find nothing, which we put at 2% of a node. A short read shows that the socket is empty, but Go forgets a socket's readiness at the start of each read, so to skip the empty one could lose a wake-up.
+Staying inside one read for good would make `Close` wait for a handler.
+
+A 4 KiB write has no hot spot either. Of a server, links are 45%, the journal 12%, the index and held blocks 10%, and the second write 16%.
