@@ -10,7 +10,7 @@ The gateway finds it for itself (`gateway/speed`), as [a server does](slow-serve
 | | rule | why |
 | --- | --- | --- |
 | Pauses | Two of 50 ms in each of two watches of 2.5 s, while two servers have none of 20 ms | Where processors are short, or a whole host stops, the servers pause too. |
-| A port | Requests are late for 0.4 s at under 50 MiB/s, one echo is slow, two servers pass a trial at ten times that rate, and growing bursts cannot double it | The last test tells a narrow port from distance, slow disks and a light load. It adds to the clients' queue, so it comes last. |
+| A port | Requests are late for 0.4 s at under 50 MiB/s, one echo is slow, two servers pass a trial at ten times that rate, and growing bursts cannot treble it | The last test tells a narrow port from distance, slow disks and a light load. It adds to the clients' queue, so it comes last. |
 
 ## What failed
 
@@ -30,6 +30,9 @@ On real processes, on four cores of a busy machine:
 | `attach-narrow`, the same | None | 272, 931 |
 
 In the first and the last, `attach` left at the first silence, before any verdict. The narrow port was then idle, and so was never doubted. (Those two trials had the first rule for ports.)
-So the verdict shortens no first stall. It moves the workstations that never meet a silence: in `TestAGatewayWithANarrowPortIsNamedAndLeft` a write goes from 35 to 54 ms to 2 to 19.
+So the verdict shortens no first stall. It moves the workstations that never meet a silence: in `TestAGatewayWithANarrowPortIsNamedAndLeft` a read goes from 67 ms to under 25.
 
-**Not built:** a test in CI of the rule for pauses. The simulation does not stop a paused node's timers, and on a starved machine the servers rightly refuse to bear witness.
+**A port that only writers fill can go unseen.** Their queue is then before the gateway, in which nothing is late. The test first used writers, and so failed in about one run of ten. It now uses readers.
+The remedy is a doubt from the front end, when a write's data is slow to arrive.
+
+**Not built:** that, and a test in CI of the rule for pauses. The simulation does not stop a paused node's timers, and on a starved machine the servers rightly refuse to bear witness.

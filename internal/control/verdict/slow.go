@@ -72,7 +72,7 @@ func (r *round) explainSlowGateway(n *matrix.Node) Finding {
 	evidence := fmt.Sprintf("It had %s in %v, while %s had none.", words.Count(found.Pauses, "pause"), found.Took, r.list(found.Quicker))
 	if found.Link {
 		fault = n.Name + "'s network link is far slower than the servers'"
-		evidence = fmt.Sprintf("When full it carried %s a second. %s passed a trial at about ten times that rate, or more.",
+		evidence = fmt.Sprintf("When full it carried %s a second. %s passed a trial at ten times what its clients got.",
 			humanize.IBytes(uint64(float64(found.Bytes)/max(found.Took, 1).Seconds())), r.list(found.Quicker))
 	}
 	return Finding{

@@ -52,8 +52,10 @@ func (j *Judge) checkPort(ctx context.Context) (_ *wire.Slowness, rest time.Dura
 	if quicker == nil {
 		return nil, restAfterTrial
 	}
-	rate, err := j.fillPort(ctx, panel, 2*bar)
-	if err != nil || rate >= 2*bar {
+	// While a queue is still growing, the port seems to carry only half of its rate.
+	enough := min(3*bar, wideRate)
+	rate, err := j.fillPort(ctx, panel, enough)
+	if err != nil || rate >= enough {
 		return nil, restAfterTrial
 	}
 	return &wire.Slowness{Link: true, Work: workAt(rate), Quicker: quicker}, 0
