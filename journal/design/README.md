@@ -5,6 +5,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 ## Entries
 
 <!-- generated: titles -->
+- [A catalog of edits](a-catalog-of-edits.md)
 - [A tag names one cache](a-tag-names-one-cache.md)
 - [Accepting a loss, and restoring the managers](accepted-losses.md)
 - [Operators' calls: race the managers, and let the log ignore repeats](admin-api.md)
@@ -105,6 +106,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [The store's layout: journal plus in-place, or each block once](store-layout.md)
 - [The store's recovery: torn tails, rot and reused slots](store-recovery.md)
 - [Stripes](stripes.md)
+- [Ten petabytes](ten-petabytes.md)
 - [Dropping only the odd one out](the-odd-one-out.md)
 - [A page that names the victim and the cause](the-page.md)
 - [Three copies after a power cut](three-copies-after-a-power-cut.md)

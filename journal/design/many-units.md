@@ -11,7 +11,7 @@ We wrote one block to each unit, restored the managers, and profiled whichever n
 | Lists over a call's 4 MiB | With 100,000 units the primary's report listed every copy, and the leader called that server silent. By their sizes, a join, a gateway's receipts and a request to write alone fail too, between 70,000 and 300,000 units. | A server or gateway may send 64 MiB, and a manager 256. A test multiplies each kind's largest entry by the limit of units. |
 | Every copy ran at once | 28,000 goroutines waited for one another, and the server took its own disk for hung. | Two servers run 256 copies at a time. The others wait in a line, and are not reported. |
 | Walks through every unit | Reports and doubts about the link took 95% of a server's time, while it was only being written to. | A census keeps the units that have had an event or have something to report, and counts each partner's units. |
-| The catalog was saved without a break | Making it took 20 to 40% of a server's time. | The pause is at least four times as long as the last one took to make. |
+| The catalog was saved without a break | Making it took 20 to 40% of a server's time. | The pause was made four times as long as the last one took. It now [takes edits](a-catalog-of-edits.md). |
 
 ## Options
 
