@@ -72,6 +72,21 @@ One message for all of a pair's cuts would be the next step. Among 1,600 servers
 
 ## Real processes
 
+`bench fleet --parts growth --servers 48 --disks 4 --racks 6 --gateways 6` ran once, on five busy cores. Each server had 33 times the copies of one in the fleet. No request failed, and no answer was wrong.
+
+| | 2,250 volumes, 93,588 units | 9,000 and 374,160 |
+| --- | --- | --- |
+| Creating the volumes, 32 at a time, ms each | 12 | **28** |
+| One creation of 2 TB: median and worst, ms | 60, 113 | **116**, 315 |
+| Its snapshot; its deletion | 18, 34; 20, 57 | 28, 159; 27, 37 |
+| A manager's, a gateway's and a server's memory, MiB | 174, 58, 100 | 493, 121, 272 |
+| Their starts, s | 0.23, 0.72, 0.34 | 1.17, 2.28, 0.66 |
+| From the leader's death to a command, s | 0.30 | 0.28 |
+| The stall at a server's death, and at its return, ms | 63, 44 | **221**, 320 |
+| Until its units have two copies again, s | 2.6 | **33** |
+
+The first and last rows grow faster than the units. The last is probably the planner's walk again, and the first was not profiled at this size. The run's longest stall, 1.4 s, was outside the death and the return, and was not traced.
+
 **1,600 real servers did not get through.** With 24 gateways on 32 quiet cores, all links were up after about 88 s. The bench then gave 512 creations at once, and within 15 s one had timed out. The run averaged 21 busy cores.
 The same burst had timed out on 80 servers and five cores. The bench now gives 32 at a time, and that run has not been repeated. It comes next, and then one with 120 gateways.
 
