@@ -66,7 +66,10 @@ The last row also has the steps for [small requests](small-requests.md). In the 
 
 Joined writes share their outcome, so a full disk may fail one that would have fitted. The first also ends with the last, though the mean wait fell in every row.
 Limits and metrics count each write. A write that may be joined holds a buffer of up to four times its length, or of what has arrived.
-Nothing is joined under TLS or in the simulation, which hide what has arrived, or through iSCSI, which must ask for a large write's data.
+NBD joins nothing under TLS or in the simulation, which hide what has arrived.
+
+That left iSCSI behind. It must ask for a large write's data, so each write has a buffer before its neighbour is known. It joins a write if the next PDU has arrived and completes it, and copies them together.
+In six runs of `qemu-img bench` on the busy Xeon, 256 KiB at depth 8 went from 870 µs (763–944) to 749 (696–834). NBD took 787 (702–847). An initiator that sends a burst as several PDUs gains nothing.
 
 ## Cutting undoes it
 

@@ -25,15 +25,16 @@ var errTooLong = errors.New("a PDU has more data than was agreed")
 type session struct {
 	*core.Conn
 	terms
-	client  *client
-	in      pdu.Reader
-	budget  *core.Budget
-	export  frontend.Export
-	stretch int64
-	target  iqn.Target
-	listing listing
-	log     *slog.Logger
-	over    chan struct{} // closed once the last PDU has been read
+	client   *client
+	in       pdu.Reader
+	upcoming pdu.Header // for a look at the next one
+	budget   *core.Budget
+	export   frontend.Export
+	stretch  int64
+	target   iqn.Target
+	listing  listing
+	log      *slog.Logger
+	over     chan struct{} // closed once the last PDU has been read
 
 	// turn is held to act on a PDU, and to start a queued task. So the export is called by one goroutine at a time.
 	turn     turn

@@ -294,32 +294,54 @@ func (t *task) proceed() {
 	s.say(&h, nil)
 }
 
-// dataOut reads data that was asked for. That of an aborted task is dropped, even if a later one has its tag: the transfer tags differ.
+// dataOut acts on data that was asked for.
 func (s *session) dataOut(q *pdu.Header) error {
+	t, err := s.takeData(q)
+	switch {
+	case t == nil:
+		return err
+	case t.received == t.Takes && t.joinable():
+		return s.runJoined(t)
+	}
+	t.proceed()
+	return nil
+}
+
+// awaitingData returns nil for the data of an aborted task, even if a later one has its tag: the transfer tags differ.
+func (s *session) awaitingData(q *pdu.Header) *task {
 	s.mu.Lock()
 	t := s.tasks[q.Get(pdu.TaskTag)]
 	s.mu.Unlock()
 	if t == nil || t.phase != soliciting || t.transferTag != q.Get(pdu.TransferTag) {
-		return s.in.Skip()
+		return nil
+	}
+	return t
+}
+
+// takeData reads the rest of a Data-Out. It returns the task, if that now has all that it has asked for.
+func (s *session) takeData(q *pdu.Header) (supplied *task, _ error) {
+	t := s.awaitingData(q)
+	if t == nil {
+		return nil, s.in.Skip()
 	}
 	length := int64(q.DataLength())
 	if int64(q.Get(pdu.BufferOffset)) != t.received || length > t.asked-t.received {
-		return errors.New("it sent other data than was asked for")
+		return nil, errors.New("it sent other data than was asked for")
 	}
 	if err := t.receive(length); err != nil {
-		return err
+		return nil, err
 	}
 	s.Owe(-length)
 	t.lostData = t.lostData || q.Get(pdu.DataSN) != t.dataSN
 	t.dataSN++
 	switch {
 	case t.received < t.asked && q.Has(pdu.Final):
-		return errors.New("it sent less data than was asked for")
+		return nil, errors.New("it sent less data than was asked for")
 	case t.received < t.asked:
 	case t.lostData:
 		t.end(scsi.CheckCondition, scsi.DataLost)
 	default:
-		t.proceed()
+		supplied = t
 	}
-	return nil
+	return supplied, nil
 }

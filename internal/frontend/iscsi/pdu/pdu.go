@@ -131,6 +131,18 @@ func paddingFor(length int) []byte { return padding[:-length&3] }
 // Digests says which ones a connection uses.
 type Digests struct{ Header, Data bool }
 
+// Size returns the length of the whole PDU that has a header.
+func (d Digests) Size(h *Header) int {
+	size := HeaderSize + 4*int(h[4]) + h.DataLength() + len(paddingFor(h.DataLength()))
+	if d.Header {
+		size += crc32.Size
+	}
+	if d.Data && h.DataLength() > 0 {
+		size += crc32.Size
+	}
+	return size
+}
+
 // AppendHeader adds what comes before a data segment of this length.
 func (d Digests) AppendHeader(b []byte, h *Header, length int) []byte {
 	Order.PutUint32(h[4:], uint32(length))
