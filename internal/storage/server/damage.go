@@ -123,7 +123,13 @@ func damagedFiles(fsys disk.FS) (names []string, forGood bool, err error) {
 
 // clearDamaged deletes the files that were set aside, once no unit may need them.
 func (s *Server) clearDamaged(cfg Config) {
-	for s.keepsDamaged.Load() && wait.Sleep(s.ctx, time.Second) {
+	for s.keepsDamaged.Load() {
+		select {
+		case <-time.After(time.Second):
+		case <-s.opened: // a stale copy is in doubt between sessions, and one that finds no room is over in a moment
+		case <-s.ctx.Done():
+			return
+		}
 		names, forGood, err := damagedFiles(cfg.FS)
 		switch {
 		case err != nil:
@@ -137,6 +143,7 @@ func (s *Server) clearDamaged(cfg Config) {
 			for _, name := range names {
 				err = errors.Join(err, cfg.FS.Remove(name))
 			}
+			err = errors.Join(err, cfg.FS.SyncDir()) // or a crash could bring them back after their room has been used
 			s.log.Info("deleted the files "+damagedPrefix+"*, since every unit is whole without them", "error", err)
 		}
 	}

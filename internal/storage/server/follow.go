@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
@@ -22,6 +23,7 @@ func (s *Server) handleOpen(call *link.Request) {
 	if caller := s.member.View().Named(call.From.Name); caller != nil && msg.Session.Joined >= caller.Joined {
 		if u := s.unitToOpen(&msg); u != nil {
 			u.do(func(r *replica.Replica) { r.Open(caller, &msg, call) })
+			wait.Signal(s.opened)
 			return
 		}
 	}

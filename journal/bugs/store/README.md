@@ -13,6 +13,7 @@
 - [One bad block stopped a unit's merges for good](bad-block-stopped-every-merge.md)
 - [ext4 with bigalloc was accepted if it also had inline_data](bigalloc-with-inline-data.md)
 - [A stale copy's good block was refused once its chunk had been written](checksums-of-missing-blocks.md)
+- [A damaged store's files kept the room that its refill needed](damaged-files-kept-a-refills-room.md)
 - [A failed write-back served old data](failed-write-back.md)
 - [Two accepted file systems still filled up under a store](file-systems-that-take-more-room.md)
 - [A running server wrote into the folder that took its place](folder-by-descriptor.md)
