@@ -27,7 +27,8 @@ func (u *undelivered) admit(f carry.Frame, s *socket, now time.Duration) bool {
 		return true
 	}
 	written, acknowledged := s.delivered()
-	if u.timedAt == 0 || acknowledged > u.behind {
+	uncounted := acknowledged == 0 // a socket with counters would have had its handshake acknowledged
+	if u.timedAt == 0 || acknowledged > u.behind || uncounted {
 		u.timedAt, u.behind, u.extra = now, written, 0
 		return true
 	}

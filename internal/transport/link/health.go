@@ -79,14 +79,14 @@ func (p *Peer) ping(c *conn, wanted uint32) {
 		return
 	}
 	size, paid := p.node.affordPadding(wanted, leastProbe, forWatching)
-	c.early, c.paid = false, paid
+	c.early, c.visiting, c.paid = false, false, paid
 	c.send(framePing, nil, padding(size))
 }
 
 // pingHealthy is ping for a routine visit.
 func (p *Peer) pingHealthy(c *conn) {
 	if p.health.Ping(&c.health) {
-		c.early = false
+		c.early, c.visiting = false, true
 		c.sendTagged(framePing, tagVisit, nil, padding(p.visitPadding(visitBurst)))
 	}
 }

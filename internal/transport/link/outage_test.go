@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/testbed/simnet"
@@ -15,13 +16,15 @@ import (
 type narrow struct {
 	net.Listener
 	on     atomic.Bool
-	spares atomic.Bool // the connections that it accepts from now on
+	spares atomic.Bool   // the connections that it accepts from now on
+	wrote  chan struct{} // or nil
 }
 
 type narrowConn struct {
 	net.Conn
-	on   *atomic.Bool
-	lost atomic.Uint64
+	on    *atomic.Bool
+	wrote chan struct{}
+	lost  atomic.Uint64
 }
 
 func (l *narrow) Accept() (net.Conn, error) {
@@ -29,10 +32,11 @@ func (l *narrow) Accept() (net.Conn, error) {
 	if l.spares.Load() {
 		return c, err
 	}
-	return &narrowConn{Conn: c, on: &l.on}, err
+	return &narrowConn{Conn: c, on: &l.on, wrote: l.wrote}, err
 }
 
 func (c *narrowConn) Write(b []byte) (int, error) {
+	wait.Signal(c.wrote)
 	if c.lost.Load() > 0 || c.on.Load() && len(b) > 2000 {
 		c.lost.Add(uint64(len(b)))
 		return len(b), nil
@@ -56,6 +60,24 @@ func TestLargePacketsLostOnTheWayBackShowAtTheOtherEnd(t *testing.T) {
 		f.nodes["g1"].Monitor(f.servers)
 		f.nodes["s1"].Monitor(f.gateways)
 		time.Sleep(2 * time.Second)
+		listener.on.Store(true)
+		f.nodes["g1"].Sweep("s1")
+		time.Sleep(550 * ms)
+		f.wantCell("s1", "g1", cluster.Cut)
+	})
+}
+
+// Most visits have no padding, so one that is under way does not stand in for a sweep's probe.
+func TestASweepThatMeetsAVisitStillFindsThatLargePacketsAreLost(t *testing.T) {
+	simulate(t, 200, 1, func(t *testing.T, f *fleet) {
+		f.Host("s1").Kill()
+		self := f.addresses[len(f.addresses)-1]
+		listener := &narrow{Listener: f.Host("s1").Listen(self.Addr), wrote: make(chan struct{})}
+		f.nodes["s1"] = f.outsider(self.Identity)
+		f.nodes["s1"].Serve(listener)
+		f.nodes["g1"].Monitor(f.servers)
+		time.Sleep(2 * time.Second)
+		<-listener.wrote // a pong
 		listener.on.Store(true)
 		f.nodes["g1"].Sweep("s1")
 		time.Sleep(550 * ms)

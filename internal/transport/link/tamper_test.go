@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
@@ -86,7 +87,11 @@ func exchangeSecrets(t *testing.T, p *link.Peer, kind wire.Kind, calls int) {
 				t.Errorf("call %d, of %d bytes, came back changed, with %v", i, len(body), code)
 			}
 		})
-		<-answered
+		select {
+		case <-answered:
+		case <-time.After(5 * time.Minute):
+			t.Fatalf("call %d, of %d bytes, was never answered", i, len(body))
+		}
 	}
 }
 

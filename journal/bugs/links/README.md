@@ -27,8 +27,10 @@
 - [A gateway's search ended with its turn](search-ended-with-a-turn.md)
 - [`status` took small packets for a route](small-packets-passed-for-a-route.md)
 - [Paths that dropped only large packets won every search](small-probes-hide-a-clean-route.md)
+- [A socket without counters held back every probe](socket-without-counters-held-every-probe.md)
 - [Two stalled servers were never rebuilt](stalled-servers-use-up-the-brake.md)
 - [A stopping gateway answered `EIO`](stopping-gateway-errors.md)
 - [A survey's answer began a search again](survey-restarted-a-search.md)
+- [A sweep's probe was lost behind a visit](sweep-was-lost-behind-a-visit.md)
 - [One credential could hold any number of links](unlimited-links.md)
 <!-- end -->
