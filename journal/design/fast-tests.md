@@ -98,6 +98,11 @@ The cores are 93% busy, so only cheaper tests will shorten it, and there is no r
 `-short` leaves out `e2e`, `bench`'s labs and the random schedules. It took **148 s** on 30 cores that had other work,
 and 35 minutes of processor time. The simulation's packages end last.
 
+Since then the simulation, with the links' and the managers' own tests, has grown to 37 minutes of processor time, so two cores no longer do it all in 20.
+Its profile is still flat: four seeds took 27 s on one thread, 31 s on four and 31 s on sixteen.
+The pure cores' tests have tiny heaps, and collect all the time. With `GOGC=800` and `-short`, `verdict` took 25 s for 60, `placement` 42 for 80 and `store` 123 for 153.
+That is about 4% of the whole, and has not been taken.
+
 ## Chance failures
 
 `nbd`'s `TestALongTrimIsChargedForEachStretch` failed once in 48 runs of its package on busy cores, and never in 1,500 runs alone.

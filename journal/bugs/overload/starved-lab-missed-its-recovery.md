@@ -42,4 +42,12 @@ No limit, workload or seed did.
 - `lab chaos`, and every failed test of `e2e` that has a rig, says how long syncs took and how long the nodes and the clients waited for a core.
 - A missed recovery gives the requests' time once sent, which tells a backlog from a stuck request.
 
+Fewer labs for each core is most of the gain. With two labs on two cores beside 24 busy loops, six runs each:
+
+| the loops | the clients waited for a core | reads |
+| --- | --- | --- |
+| none | 6 to 7 s | 7,000 to 8,272 |
+| `SCHED_IDLE`, in a session of their own | 7 to 8 s | 7,153 to 7,752 |
+| in the clients' session, 18 of them at nice 19 | 27 to 35 s | 7,197 to 8,123 |
+
 `go test ./...` still runs everything at once, though without the guests beside it.
