@@ -92,7 +92,44 @@ The cores waited for the host for 128 s in the first run and 46 s in the last, a
 | Two paused | 341, 357, 409, 329, 424, 378 | 150, 300 |
 
 So the narrow port and the second pause miss on quiet cores too. One narrow server was falsely called `down`, and in the last run a unit had one current copy for 0.1 s, with no write on it.
-**For these misses `--copies` is hidden, and the manual does not offer it.** Next, mend those two, repeat the hung disk, give every row its ten trials, and time a rack of 20:
+For these misses `--copies` was hidden.
+
+## With drops by comparison
+
+[The odd one out](the-odd-one-out.md) has the changes. The first of them took turns with 748fc28a, at 6,000 IOPS. They lacked the shorter memory, and the way past the brake. Cores waited for the host for 3 to 70 s in a run.
+
+| fault | before | after |
+| --- | --- | --- |
+| None | 53, 29, 200 | 70, 23, 100 |
+| Killed | 169, 52, 48 | 70, 44, 41 |
+| Paused | 89, 118, 78 | 74, 84, 120 |
+| A hung disk | 765, 212, 325 | 133, 64, 641 |
+| A port of 10, 4 and 25 MiB/s | 670, 129, 326 | 132, 76, 190 |
+| Two killed, paused and isolated | 7,305, 346, 89 | 131, 317, 68 |
+| Drops in `even-links` | 36, 26, 27 | 1, 7, 3 |
+
+All of them, at defcbcf5, then had six trials. That build also has a day's other work, and its benchmark waits for the fill's drops, so it is no clean comparison.
+Cores waited for 26, 11 and 9 s in the first three, and 0.4 in the others. No request failed, no single fault put a write on one copy, and no verdict was false.
+
+| fault | ms |
+| --- | --- |
+| None | 92, 38, 54, 26, 37, 29 |
+| Killed | 91, 39, 38, 50, 46, 48 |
+| Isolated | 97, 88, 56, 49, 44, 39 |
+| Deaf | 167, 116, 54, 52, 41, 66 |
+| Paused | 108, 52, 48, 45, 56, 42 |
+| A rack paused | 71, 83, 60, 59, 48, 62 |
+| A hung disk | 92, 84, 55, 65, 61, 63 |
+| A port of 10, 4 and 25 MiB/s, twice | 74, 57, 94, 94, 59, 76 |
+| Two killed, paused and isolated, twice | 81, 397, 78, 50, 333, 161 |
+| The same of a second server, in a resync | 205, 473, 191, 107, 400, 70 |
+| The same of a server and the leader | 207, 287, 232, 258, 255, 268 |
+
+On the quiet host every single fault is within its limit, and its median is 0 to 16 ms over its goal, or under it. No fault at all costs 26 to 37.
+Seven of the first 33 trials began with units short of a copy, among them all three of the hung disk, which makes those easier. None of the others did.
+Two pauses [cannot meet theirs](the-odd-one-out.md#what-cannot-be-met). **So `--copies` is offered again,** with these figures. No row has had ten trials.
+
+A rack of 20 is timed by:
 
 ```sh
 causeway bench cuts --copies 3 --rows rack-killed,rack-isolated --racks 20 --servers 400 --gateways 120 --labs 1 --reuse --small --size 12MiB --iops 4800

@@ -82,6 +82,7 @@ see [after a power cut](three-copies-after-a-power-cut.md).
 ## The quick drop
 
 With a spare, the cause `Overdue` drops a copy that a client waits for (`replica/spare.go`, `server/spare.go`). Idle units take today's path, so a hiccup costs them nothing.
+This is its first form. [The odd one out](the-odd-one-out.md) has what changed since.
 
 - **Silence:** 20 ms. A secondary waits 10 ms after a gateway's hint, since the gateway has waited the other 10. That alone took a lost primary from 44 ms to 34 in the simulation.
 - **Lag:** both other copies have had a change on disk for 40 ms. That covers a hung disk and a narrow link, and a primary's own disk, for which it resigns. What delays all three counts against none.
@@ -163,7 +164,7 @@ Two servers at once took 34 to 100 ms, and a rack of two 19 to 98.
 
 [The log's half](three-copies-control.md) has its own list. For the data path, in order:
 
-1. A narrow port and a hung disk miss their targets. The timed entry says why, and what to try.
+1. Medians are up to 18 ms over their targets. The longest stall is that of the most patient partner, which could be told when another has had the server dropped.
 2. A copy that is kept out is not current. If both others are lost meanwhile, the unit waits.
 3. A third copy's resync gives way to clients, and never becomes urgent as an outrun move does.
 4. `model/copies.pml` lacks managers on old disks, and clones.
