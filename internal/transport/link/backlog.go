@@ -17,8 +17,9 @@ import (
 type undelivered struct {
 	timedAt time.Duration // or zero
 	behind  uint64        // the bytes that the socket had been given before it
-	extra   int           // how many it has taken since that one was overdue
-	waiting []carry.Frame
+	// It has taken so many since that one was overdue, for the neighbour and for nodes beyond.
+	ending, passing int
+	waiting         []carry.Frame
 }
 
 // admit reports whether the connection may take another.
@@ -29,17 +30,18 @@ func (u *undelivered) admit(f carry.Frame, s *socket, now time.Duration) bool {
 	written, acknowledged := s.delivered()
 	uncounted := acknowledged == 0 // a socket with counters would have had its handshake acknowledged
 	if u.timedAt == 0 || acknowledged > u.behind || uncounted {
-		u.timedAt, u.behind, u.extra = now, written, 0
+		u.timedAt, u.behind, u.passing, u.ending = now, written, 0, 0
 		return true
 	}
-	if !f.OnLastHop() { // the few are those that the neighbour answers itself, so that a heal is noticed
-		return false
+	count := &u.passing
+	if f.OnLastHop() { // the neighbour answers these itself, so a heal is noticed
+		count = &u.ending
 	}
-	u.extra++
-	return u.extra <= overduePassed
+	*count++
+	return *count <= overduePassed
 }
 
-// mostWaiting bounds the frames that wait for a cut to heal. Those that wait for a queue are dropped, since they would only refill it.
+// mostWaiting bounds the frames that wait for a cut to heal. After a queue only the newest few go, or they would refill it.
 const mostWaiting = 32
 
 // holdBack reports whether a probe or a query must not go yet. It needs c.mu.
@@ -59,8 +61,8 @@ func (c *conn) carryWaiting() {
 	waiting := c.searches.waiting
 	c.searches.waiting = nil
 	c.mu.Unlock()
-	if len(waiting) == 0 || c.peer.queue.QueuedAt(c.node.now()) {
-		return
+	if len(waiting) > overduePassed && c.peer.queue.QueuedAt(c.node.now()) {
+		waiting = waiting[len(waiting)-overduePassed:]
 	}
 	for _, f := range waiting {
 		c.Carry(f)
