@@ -84,10 +84,6 @@ func (h *handover) route(p *piece) (hop, wire.Code) {
 	if at := p.to; at.kind == wire.KindForward && (at.peer == best || h.stays(p, untried)) {
 		return at, wire.OK
 	}
-	if p.to.kind == wire.KindForward {
-		p.moves++
-		p.movedAt = time.Now()
-	}
 	return hop{peer: best, kind: wire.KindForward, insist: h.insists && !untried}, wire.OK
 }
 
@@ -97,20 +93,10 @@ func (h *handover) route(p *piece) (hop, wire.Code) {
 // of it again, so one that needs longer than a turn would never get through. It stays until that gateway gives it back.
 func (h *handover) stays(p *piece, untried bool) bool {
 	at := p.to
-	if !h.insists && p.backsOff() {
-		return true
-	}
 	if (!overdue(at.peer) || h.waitsInLine(at.peer)) && (!at.insist || !untried) {
 		return true
 	}
 	return p.refusals > 0 && at.peer.Silent() < timing.MaxKeep && at.peer.BehindQueue()
-}
-
-// backsOff reports whether a large write has been moved too often to move again yet. Each move leaves a copy in this gateway's port.
-// If that port is narrow, which may be why it was fenced, the copies are what makes every gateway late.
-func (p *piece) backsOff() bool {
-	const freeMoves, mostDoublings = 2, 4
-	return p.moves >= freeMoves && len(p.body.B) > wire.ParallelLimit && time.Since(p.movedAt) < timing.Retry<<min(p.moves-1, mostDoublings)
 }
 
 // best returns the gateway for a piece, and whether that has yet to give its unit back.

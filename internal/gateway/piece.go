@@ -59,10 +59,6 @@ type piece struct {
 	hedging       hedging
 	watch         watch
 
-	// How often it has been taken from one gateway to another, unanswered, and when last.
-	moves   int
-	movedAt time.Time
-
 	// When the piece took its epoch, and when and in which epoch a primary last said Busy.
 	stampedAt, busyAt time.Time
 	busyIn            cluster.Epoch

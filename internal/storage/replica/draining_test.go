@@ -19,7 +19,7 @@ type lull struct {
 func (lull) Suspect() bool                 { return true }
 func (lull) Silent() time.Duration         { return 200 * time.Millisecond }
 func (lull) BulkUnanswered() time.Duration { return 200 * time.Millisecond }
-func (p lull) Trickling() bool             { return p.behindAQueue }
+func (p lull) BehindQueue() bool           { return p.behindAQueue }
 
 type plainHost struct{ Host }
 

@@ -78,8 +78,8 @@ type Peer interface {
 	Steady() bool
 	// Back reports whether it has answered since it was last suspect.
 	Back() bool
-	// Trickling reports whether its answers may merely be in the network's queue.
-	Trickling() bool
+	// BehindQueue reports whether its answers may merely be in the network's queue.
+	BehindQueue() bool
 	// Progress returns two counts that change while its disk works: acks as it stores
 	// this server's changes, and work as it says that it has stored anyone's.
 	Progress() (acks uint64, work uint32)

@@ -68,13 +68,11 @@ func (r *Replica) SaysOvertaken(session wire.Session, overtaken bool) {
 
 // stallTimer tells a follower that has stopped from one that is only slow. That one is for its own server to find.
 type stallTimer struct {
-	// waited is how long it has owed answers and its server has given none, less the allowances.
+	// waited is how long it has owed answers and its server has given none.
 	// stuck is the part of that which had passed when this server's own disk last finished something.
 	waited, stuck time.Duration
 	// overtaken is its word that it waits for a write which its disk has left behind. An answer to a change ends that.
 	overtaken bool
-	// excused is the time for which its answers may have been in the network's queue.
-	excused time.Duration
 	// What the last tick saw.
 	acks      uint64
 	work      uint32
@@ -107,7 +105,7 @@ func (f *follower) tick(lastRead ReadNumber, ownWait, limit time.Duration) {
 		f.Host.NotePause(t.stuck)
 	}
 	if worked || confirmed || !f.owes(lastRead) {
-		t.waited, t.stuck, t.excused = 0, 0, 0
+		t.waited, t.stuck = 0, 0
 		if t.awaitedFor > 0 && t.awaitedFor%askOvertakenEvery == 0 {
 			f.confirm(lastRead)
 		}
@@ -119,13 +117,9 @@ func (f *follower) tick(lastRead ReadNumber, ownWait, limit time.Duration) {
 	if t.overtaken { // that is no fault of its own while this disk does the same
 		ownWait = max(ownWait, f.Store.Overtaken(f.rec.ID))
 	}
-	most := cluster.StallsAtMost * f.Host.Settings().StallAfter
-	switch {
-	case t.waited+TickEvery >= limit && limit+t.excused < most && f.peer.Silent() < limit*3/4 && f.peer.Trickling():
-		t.excused += TickEvery
-	case ownWait >= limit: // two disks that stop together are no reason to choose one
+	if ownWait >= limit { // two disks that stop together are no reason to choose one
 		t.waited = t.stuck
-	default:
+	} else {
 		t.waited += TickEvery
 	}
 	t.stuck = max(t.stuck, (t.waited - ownWait).Truncate(TickEvery))
@@ -146,6 +140,6 @@ func (f *follower) timeChange(writing bool) {
 
 // outOfPatience reports whether a required follower has been stuck for long enough to go on without it.
 func (f *follower) outOfPatience() bool {
-	heard := f.state == streaming && (f.peer.Silent() < f.Host.Settings().StallAfter/2 || f.peer.Trickling())
+	heard := f.state == streaming && f.peer.Silent() < f.Host.Settings().StallAfter/2
 	return f.stall.stuck >= f.Host.Patience(heard)
 }

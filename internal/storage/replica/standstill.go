@@ -12,7 +12,7 @@ func (r *Replica) Standstill() time.Duration {
 	longest := p.diskWaited
 	for _, f := range p.followers {
 		if f.required {
-			longest = max(longest, f.stall.waited+f.stall.excused)
+			longest = max(longest, f.stall.waited)
 		}
 	}
 	return longest

@@ -91,7 +91,7 @@ func (l *Learner) owesData() bool { return l.owesBacklog() || l.f.required && l.
 // draining reports whether a sealed learner's writes are still arriving. On a narrow link they crowd out the main connection's answers.
 // Behind such a queue, an unusual silence proves nothing either.
 func (l *Learner) draining() bool {
-	return l.owesData() && (l.silences.usual(l.f.peer.BulkUnanswered(), throttleSilence) || l.f.peer.Trickling())
+	return l.owesData() && (l.silences.usual(l.f.peer.BulkUnanswered(), throttleSilence) || l.f.peer.BehindQueue())
 }
 
 // noteOverflow takes a write for which the backlog has no room. Nobody waits for a target that has yet to show that it does not crawl.

@@ -12,7 +12,7 @@
 //	loss.go      light loss on an idle link, and retransmits.go on a busy one
 //	lossrate.go  how much is lost
 //	pauses.go    this process's own lateness
-//	queue.go     every guess at whether a silence is a queue; see journal/design/overload.md
+//	queue.go     every guess at whether a silence is a queue; see journal/design/behind-a-queue.md
 package health
 
 import (
@@ -59,9 +59,9 @@ type Link struct {
 	unsoundUntil time.Duration
 }
 
-// New returns a Link of which nothing is known. All of a node's links share port, and the lanes to one peer share path.
-func New(host Host, port *PortQueue, path *PathQueue) Link {
-	return Link{host: host, queue: queueRecord{port: port, path: path}}
+// New returns a Link of which nothing is known. The lanes to one peer share path.
+func New(host Host, path *PathQueue) Link {
+	return Link{host: host, queue: queueRecord{path: path}}
 }
 
 // SetTime comes before each event.

@@ -8,8 +8,8 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// This file holds the guesses at whether a silence is a queue. They are needed only because data in flight is bounded
-// by memory and not by time. Add none: journal/design/overload.md lists them, their users, and what is to replace them.
+// This file holds a link's guesses at whether a silence is a queue. They keep it from adding to one, by searching or by
+// sending its calls again. Verdicts do not rest on them. Add none: see journal/design/behind-a-queue.md.
 //
 // While a packet waits in a queue, nothing tells it from a lost one: TCP times
 // out and dials go unanswered, just as in a cut. Only its arrival does, and one
@@ -42,15 +42,8 @@ func (q *PathQueue) QueuedAt(nodeNow time.Duration) bool { return nodeNow < q.re
 // Seen reports whether there has ever been a queue.
 func (q *PathQueue) Seen() bool { return q.read().until != 0 }
 
-// PortQueue is what a node's links know of a queue at its own port. It is safe for concurrent use.
-type PortQueue struct {
-	queuedUntil atomic.Int64 // the latest of all samples
-	clearAt     atomic.Int64 // when a ping that came straight back was sent
-}
-
 // queueRecord is a Link's share of all this.
 type queueRecord struct {
-	port *PortQueue
 	path *PathQueue
 	// While doubted is non-nil, the samples since earlier may yet prove to be loss on that connection.
 	doubted *Conn
@@ -96,7 +89,6 @@ func (l *Link) LookForQueue(c *Conn) {
 	}
 	until := l.nodeNow + QueueMemory
 	q.path.last.Store(&queueSample{min(waited, maxSlack), until})
-	q.port.queuedUntil.Store(int64(until))
 	q.doubted = c
 }
 
@@ -111,7 +103,6 @@ func (l *Link) noteQueue(c *Conn) (recheck bool) {
 		w.rechecked = true
 		return recheck
 	}
-	q.port.clearAt.Store(int64(l.nodeNow - trip))
 	if w.rechecked {
 		_, lost := c.Socket.Segments()
 		if q.doubted == c && lost > w.lostBefore {
@@ -138,27 +129,12 @@ func (l *Link) Congested() bool {
 // MayBeQueued reports whether a queue could explain the outage so far.
 func (l *Link) MayBeQueued() bool {
 	l.LookForQueue(l.host.Observed())
-	began, port, c := l.outage.Began, l.queue.port, l.host.Carrier()
+	began, c := l.outage.Began, l.host.Carrier()
 	lasted := l.now - began
 	if c != nil && c.Relayed && c.HeardAt-began >= timing.Cut+SlackTrips*c.lastTrip+l.Slack(c) {
 		return false // a detour has overtaken it
 	}
-	if l.Queued() {
-		return lasted < 2*LateAfter+SlackTrips*l.QueueLength()
-	}
-	// A queue on another link may be at our own port, until a later ping gets through that.
-	clearSince := port.clearAt.Load() >= int64(l.nodeNow-lasted+timing.Queue)
-	return int64(l.nodeNow) < port.queuedUntil.Load() && !clearSince && lasted < 2*LateAfter
-}
-
-// Trickling reports whether the peer's answers may be in a queue, in the network or in its process,
-// so that their lateness proves nothing.
-func (l *Link) Trickling() bool {
-	l.LookForQueue(l.host.Observed())
-	delay := l.delays.highest.read(l.now)
-	slow := max(delay, l.Slack(l.host.Carrier())) >= timing.Queue
-	excused := !l.evidence.Suspect() || l.evidence.Unanswered < ExcuseTimes*delay
-	return l.Queued() && l.cell != cluster.Cut || slow && excused
+	return l.Queued() && lasted < 2*LateAfter+SlackTrips*l.QueueLength()
 }
 
 // BehindQueue reports whether the peer's packets have lately waited in a long queue, and the link has not been cut since.

@@ -74,7 +74,7 @@ type player struct {
 
 func newPlayer(t *testing.T) *player {
 	p := &player{T: t, said: "well"}
-	p.link, p.direct = New(p, new(PortQueue), new(PathQueue)), &Conn{Socket: &p.kernel}
+	p.link, p.direct = New(p, new(PathQueue)), &Conn{Socket: &p.kernel}
 	p.link.Opened(p.direct, time.Millisecond)
 	p.link.Carries(p.direct)
 	p.link.Heard()
@@ -133,7 +133,7 @@ func (p *player) do(verb string, args []string) {
 		p.say("lost %d of %d packets: %v", l.Loss().Lost, l.Loss().Sent, l.Loss())
 	case "ask":
 		p.say("slack %v, %d strikes; %s", l.Slack(p.direct), l.Strikes(), holding("nothing else", []fact{
-			{"sound", l.Sound(p.nodeNow)}, {"trickling", l.Trickling()}, {"behind a queue", l.BehindQueue()},
+			{"sound", l.Sound(p.nodeNow)}, {"behind a queue", l.BehindQueue()},
 			{"congested", l.Congested()}, {"port full", p.port.Full(p.nodeNow)},
 		}))
 	default:

@@ -251,32 +251,6 @@ func TestLongQueuesBlameNobodyAndAreSoonForgotten(t *testing.T) {
 	})
 }
 
-// Only a peer whose answers have been late is given longer, and not for ever.
-func TestTricklingExcusesABoundedSilence(t *testing.T) {
-	for gap, want := range map[time.Duration]bool{0: false, 20 * ms: false, 150 * ms: true} {
-		simulate(t, 3, 6, func(t *testing.T, f *fleet) {
-			p := f.peer("g1", "s1")
-			tr := drive(t, p, ms, 512)
-			time.Sleep(time.Second)
-			f.Host("s1").Pause()
-			time.Sleep(gap)
-			f.Host("s1").Resume()
-			time.Sleep(50 * ms)
-			f.Host("s1").Pause()
-			time.Sleep(300 * ms)
-			if got := p.Trickling(); got != want {
-				t.Errorf("after a gap of %v and a silence of 300ms: trickling is %v", gap, got)
-			}
-			if time.Sleep(700 * ms); p.Trickling() {
-				t.Errorf("after a gap of %v, a silence of a second is still excused", gap)
-			}
-			f.Host("s1").Resume()
-			time.Sleep(time.Second)
-			tr.finish(1100 * ms)
-		})
-	}
-}
-
 func TestCallsGoBackWhenEveryDetourFails(t *testing.T) {
 	simulate(t, 3, 9, func(t *testing.T, f *fleet) {
 		f.linkUp()

@@ -9,12 +9,10 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// This file is the outer half of health/queue.go, the guesses at whether a silence is a queue, and will go with it.
+// This file is the outer half of health/queue.go, the guesses at whether a silence is a queue.
 
 // portRecord is what a node knows of a queue at its own port.
 type portRecord struct {
-	queue health.PortQueue
-
 	mu   sync.Mutex
 	full health.FullPort
 }
@@ -37,13 +35,6 @@ func (p *Peer) BehindQueue() (yes bool) {
 	if p.queue.Seen() {
 		p.update(func() { yes = p.health.BehindQueue() })
 	}
-	return yes
-}
-
-// Trickling reports whether the peer's answers may be in a queue, in the network or in its process,
-// so that their lateness proves nothing.
-func (p *Peer) Trickling() (yes bool) {
-	p.update(func() { yes = p.health.Trickling() })
 	return yes
 }
 

@@ -32,8 +32,8 @@ func TestAQueueThatComesAndGoesIsNoCut(t *testing.T) {
 			f.congest(d, func() {
 				f.wantCell("g1", "s1", cluster.Up)
 				f.wantCell("s2", "g2", cluster.Up)
-				if !f.peer("g1", "s1").Trickling() {
-					t.Fatal("a witness would condemn the server")
+				if !f.peer("g1", "s1").BehindQueue() {
+					t.Fatal("its requests would fail at their deadline")
 				}
 			})
 		}
@@ -64,7 +64,7 @@ func TestCutsAreFoundOnLinksThatHadAQueue(t *testing.T) {
 }
 
 // A server that hears nothing still sends, and what it sends comes far apart.
-func TestADeafPeerIsNotTrickling(t *testing.T) {
+func TestADeafPeerIsNotBehindAQueue(t *testing.T) {
 	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
 		f.nodes["s1"].Monitor(f.gateways)
 		p := f.peer("g1", "s1")
@@ -74,7 +74,7 @@ func TestADeafPeerIsNotTrickling(t *testing.T) {
 			f.Cut(a.Name, "s1")
 		}
 		for range 100 {
-			if time.Sleep(10 * ms); p.Trickling() {
+			if time.Sleep(10 * ms); p.BehindQueue() {
 				t.Fatal("its silence is excused")
 			}
 		}
