@@ -107,7 +107,7 @@ func (s *steering) silentDespitePackets() bool {
 	case c.relayed || s.allLossy():
 		return true
 	}
-	passes := c.health.Lossy() || s.search != nil && s.search.heard
+	passes := c.health.Lossy() || p.health.Queued() || s.search != nil && s.search.heard
 	return passes && p.unacked(c) >= health.SuspectAfter
 }
 
