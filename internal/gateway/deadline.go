@@ -30,8 +30,8 @@ type watch struct {
 	since time.Time
 	// heldSince is when its peer was first seen to have this attempt and to be heard from, or zero.
 	heldSince time.Time
-	// workedAt is when its unit last finished something, by the last refusal that said.
-	workedAt time.Time
+	// stillSince is its flow's, as of its own last refusal.
+	stillSince time.Time
 }
 
 // answered takes a piece's answer.
@@ -46,26 +46,39 @@ func (ds *deadlines) answered(p *piece) {
 		f.movingSince = p.watch.heldSince
 	}
 	f.movedAt = time.Now()
-	ds.served(f, f.movingSince, f.movedAt)
+	ds.served(p, f.movingSince, f.movedAt)
 }
 
-// served takes service that has had no break. A short spell shows nothing: a route that comes and goes brings those too.
-func (ds *deadlines) served(f *flow, since, now time.Time) {
-	if now.Sub(since) >= provingStalls*ds.stallAfter {
-		f.workedAt = now
+// served takes service that has had no break. A route that comes and goes brings short spells of that too.
+// So the first provingStalls count for nothing, and the rest puts the deadline off by no more than its own length.
+func (ds *deadlines) served(p *piece, since, now time.Time) {
+	proven := now.Sub(since) - provingStalls*ds.stallAfter
+	if proven > 0 {
+		unearned := max(min(p.timeout(), usualDeadline)-proven, 0)
+		p.flow.workedAt = later(p.flow.workedAt, now.Add(-unearned))
 	}
 }
 
-// refused takes the header of a refusal. One by a primary that is only slow does not keep the next attempt from counting as queued.
+var usualDeadline = cluster.DefaultSettings().Deadline
+
+// refused takes the header of a refusal. One standstill may be the start of an outage, but a second in a row shows
+// that the first ended in work. Nor does such a refusal by the primary keep the next attempt from counting as queued.
 func (ds *deadlines) refused(p *piece, byPrimary bool, header []byte, now time.Time) {
+	f := p.flow
 	standstill, slow := wire.ParseStandstill(header)
-	if slow {
-		p.watch.workedAt = now.Add(-standstill)
-		p.flow.workedAt = later(p.flow.workedAt, p.watch.workedAt)
-	}
 	if !slow || !byPrimary {
 		p.refusedAt = now
 	}
+	if !slow {
+		f.stillSince, p.watch.stillSince = time.Time{}, time.Time{}
+		return
+	}
+	since := now.Add(-standstill)
+	gap := since.Sub(f.stillSince)
+	if gap >= ds.stallAfter && gap < max(p.timeout(), usualDeadline) {
+		f.workedAt = later(f.workedAt, since)
+	}
+	f.stillSince, p.watch.stillSince = since, since
 }
 
 // follow brings a piece's watch up to date.
@@ -80,7 +93,7 @@ func (ds *deadlines) follow(p *piece, now time.Time) {
 	case w.heldSince.IsZero():
 		w.heldSince = now
 	default:
-		ds.served(p.flow, w.heldSince, now)
+		ds.served(p, w.heldSince, now)
 	}
 }
 
@@ -95,7 +108,8 @@ func (ds *deadlines) overdue(p *piece, now time.Time) bool {
 
 // waitsItsTurn reports whether a piece is to outlive some deadline. A forwarded one's sender keeps the count for its unit.
 func (ds *deadlines) waitsItsTurn(p *piece, now time.Time, deadline time.Duration) bool {
-	return !p.forwarded && ds.works(p.flow, now, deadline) || ds.inAQueue(p)
+	tooSoonToTell := now.Sub(p.watch.stillSince) < (provingStalls+1)*ds.stallAfter
+	return !p.forwarded && (tooSoonToTell || ds.works(p.flow, now, deadline)) || ds.inAQueue(p)
 }
 
 // works reports whether a flow's unit has been at work within a deadline, or within the time that it takes to show that.

@@ -15,8 +15,8 @@ func TestWhenAPieceFails(t *testing.T) {
 	const deadline, s, ms = 15 * time.Second, time.Second, time.Millisecond
 	for name, c := range map[string]struct {
 		heldUntil time.Duration // by a peer that is heard from
-		// The refusals say that the copies are in step, unless every is zero. They finish something so often, until some time.
-		every, until time.Duration
+		// From some time the refusals say that the copies are in step, unless every is zero. They finish something so often, until some time.
+		from, every, until time.Duration
 		// Other pieces of its flow are answered one after another for a time, each after took.
 		servedFrom, servedUntil, took time.Duration
 		fails                         time.Duration
@@ -28,6 +28,8 @@ func TestWhenAPieceFails(t *testing.T) {
 		"a slow answer just before the deadline": {heldUntil: 10 * ms, servedFrom: 12 * s, servedUntil: 14 * s, took: 3500 * ms, fails: deadline},
 		"an instant of service":                  {heldUntil: 10 * ms, servedFrom: 12 * s, servedUntil: 12100 * ms, took: 10 * ms, fails: deadline},
 		"steady service":                         {heldUntil: 10 * ms, servedUntil: 60 * s, took: 10 * ms, fails: 60*s + deadline},
+		"a spell of service between two outages": {heldUntil: 10 * ms, servedFrom: 8 * s, servedUntil: 13 * s, took: 10 * ms, fails: deadline},
+		"copies that meet, and stop again":       {heldUntil: 10 * ms, from: 9 * s, every: 8 * s, until: 8 * s, fails: deadline},
 		"disks that have hung":                   {heldUntil: s, every: s, fails: deadline},
 		"slow disks that then hang":              {heldUntil: s, every: 10 * s, until: 60 * s, fails: 60*s + deadline},
 		"slow disks that never come to it":       {heldUntil: s, every: 10 * s, until: time.Hour, fails: deadline + timing.LongestWait},
@@ -40,11 +42,11 @@ func TestWhenAPieceFails(t *testing.T) {
 				if age >= c.heldUntil {
 					p.to, p.refusedAt = hop{}, time.Now()
 				}
-				if age >= c.heldUntil && c.every > 0 {
+				if age >= max(c.heldUntil, c.from) && c.every > 0 {
 					ds.refused(p, true, wire.AppendStandstill(nil, age-min(age.Truncate(c.every), c.until)), time.Now())
 				}
 				if c.servedFrom < age && age <= c.servedUntil && age%c.took == 0 {
-					ds.answered(&piece{flow: p.flow, watch: watch{heldSince: time.Now().Add(-c.took)}})
+					ds.answered(&piece{began: began, deadline: p.deadline, flow: p.flow, watch: watch{heldSince: time.Now().Add(-c.took)}})
 				}
 				time.Sleep(reviewEvery)
 			}

@@ -39,9 +39,9 @@ The budget had covered the padding, but not each wave's first probe, the bare on
 | change | what it gains |
 | --- | --- |
 | The leader's rule | No false decision in 7 labs of 8, where 3 of 4 had some. Every sudden lab then failed 1 or 2 requests. |
-| **A connection takes only three probes beyond one that TCP has not delivered in 70 ms** (`link/backlog.go`). With it, a link that is heard again gets TCP's usual back-off again. Its cap of 1 s had stayed, so behind a longer queue every segment was sent twice. | Probes fell from about 600 KiB/s at each port to under 50, and TCP's repeats from 16 MiB to 7.5. 20 slow requests ended, not 12. We did not measure the two apart. |
+| **A connection takes only a few probes beyond one that TCP has not delivered in 70 ms** (`link/backlog.go`). With it, a link that is heard again gets TCP's usual back-off again. Its cap of 1 s had stayed, so behind a longer queue every segment was sent twice. | Probes fell from about 600 KiB/s at each port to under 50, and TCP's repeats from 16 MiB to 7.5. 20 slow requests ended, not 12. We did not measure the two apart. |
 | A direct link that works is not left for a path whose echo met a queue | The queue had drained, and grown to 6 MiB again as calls moved to detours. Now 8 labs of 8 had no error and no decision. |
-| A queue starts no survey of sound links, and its node is not tested with a body | Not measured alone. That survey's pings are 64 KiB. |
+| A node behind a queue is not tested with a body | Not measured alone |
 
 In the simulation, 24 MiB written through servers that have just narrowed takes 12 to 14 s, and 1.4 to 1.5 times the bytes needed. It took 16 to 19 s and twice the bytes, and cost 6 to 11 approvals.
 
@@ -55,9 +55,27 @@ In the simulation, 24 MiB written through servers that have just narrowed takes 
 | Date an answer by when the leader hears of it | Late replies kept a dead server alive for 14 s. So did half a frame, whose silence counted as a third for ever. |
 | Go by whoever has replied | A server with both its queues full was heard only by others like it, and was marked `down`. It now has the benefit of the doubt until they have replied. |
 | Drop the probes that are held back | A probe that waits in a cut finds its heal. `TestCallsFirstArriveInOrderThroughChangingRoutes` failed 21 times of 30. With the newest 32 kept until the link answers, it passed 200. |
+| Hold back all probes that only pass through the neighbour, and let no queue start a survey of sound links | `TestANarrowRouteIsFoundAmongLossyOnes` failed 2 runs of 40, and 2 of 100 with three such probes let through. With the survey back it passed 200. |
+
+## The links' guesses
+
+We turned each off, and ran the stories of narrow ports and queues once.
+
+| guess | without it | |
+| --- | --- | --- |
+| `Trickling`, and the replica's time of excuse; `PortQueue`; a fenced gateway's back-off | No story failed, and no lab had an error or lost a copy. | Deleted |
+| The gateway's [credits](waiting-is-not-failing.md#the-refusal-says-why) | | Replaced |
+| `MayBeQueued` | A queue that comes and goes is called a cut. | Stays |
+| `Congested` | The servers were sent 1.65 times the bytes needed, and not 1.45. | Stays |
+| `FullPort` | Only its own test failed for it. It was not tried on labs. | Stays, and may be next |
+
+So we were wrong that one rule could replace them all. The leader's settles who is blamed. But each link must still decide, within milliseconds and alone, whether to send its calls again.
 
 ## Costs and limits
 
 - A server that dies within 3 s of having a queue is given up after 0.75 s of silence, and among other full ports after about 3 s.
 - A hung disk behind a queue is dropped only when its server reports it, after about 4 s.
 - A port that passes under one packet in 50 ms still looks dead from its first moment. Telling would slow every failover.
+- With only two machines of servers nobody can make the comparison, so a server behind a long queue is never dropped, and its clients wait.
+- With every gateway at 1 MiB/s, a request through `attach` got `EIO` in 1 lab of 8. We think that it had just moved to a gateway of whose queue nothing was known yet.
+- Where the only route crosses a relay of 128 KiB/s and has yet to be found, requests still fail, in 20 runs of 32.

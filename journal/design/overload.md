@@ -292,28 +292,12 @@ Later, queues of 200 to 400 ms still come and go, probably from searches and tri
 
 ## The special cases to delete
 
-Each guesses whether a silence is a queue. None is needed once no queue of our making outlasts a few milliseconds.
-
-| where | guess | who acts on it |
-| --- | --- | --- |
-| `health/queue.go` | `Queued`: TCP measured a round trip of 70 ms within the last 20 s. `noteQueue` takes that back if it proves to be loss. | `health`: no packet counts as lost (`Mute`, `Blame`, `CountLosses`, `countRetransmits`, `diagnose`). `link`: later searches (`overdue`), smaller probes (`probeSize`), `checkFailures`, `takeDetour`, `discardCancelled`, `soundLeeway`, `silentDespitePackets` |
-| | `Congested`: the queue is still there | `route.Queued` searches, `overdue`, `pads`, `probeSize` |
-| | `MayBeQueued`, and `PortQueue`: it, or one at our own port, may explain this outage | `Judge` withholds a cut, and `keepsFor` a new connection |
-| | `sampleResends`: a queued link is sound if under an eighth is sent again | `Sound` |
-| | `Trickling`: answers may be queued, in the network or the process | `replica`: `stall.go`, `failover.go`, `throttle.go` |
-| | `BehindQueue`: a queue of 250 ms within the last 10 s | `gateway`: `crowding.go`, `deadline.go`, `giveback.go`, `handover.go`, `standin.go` |
-| | `FullPort`: every pong has been that slow for a second | `gateway/crowding.go`, `wouldPileUp`, `server/trial.go`, `pads` |
-| `link/queue.go` | `noteDetourTrip`: a slow detour crosses a narrow relay | `soundLeeway` |
-| | `inflow`: half a large frame shows that its sender lives | `Heard`, for witnesses |
-| `health/conn.go` | `Slack`: slow pongs stretch every time-out. A slow process causes that too, so it may have to stay. | all of `health` |
-| `gateway` | The credits in `deadline.go`, and the limits in `flow.go` | |
-
-Delete the gateway's first, and keep those in `transport` until every probe is budgeted. With the credits and `Queued` both off, the first try had no error and kept every copy in twelve lab runs.
-But needless fences came back, and 20 s at 256 KiB/s gave `EIO`. Lossy links need a fix of their own.
+A dozen rules guessed whether a silence was a queue. With the gateway's credits and the links' `Queued` both off, the first try had no error and kept every copy in twelve lab runs.
+But needless fences came back, and 20 s at 256 KiB/s gave `EIO`. [Some have since gone, and some must stay](behind-a-queue.md#the-links-guesses).
 
 ## What comes next
 
-1. Bound the first burst into a port that has narrowed. It is still 2 MiB from each sender, which at 1 MiB/s outlasts a verdict's window. Then delete the special cases.
+1. Bound the first burst into a port that has narrowed. It is still 2 MiB from each sender, which at 1 MiB/s outlasts a verdict's window.
 2. Make resyncs heed the advice. They still have only their own window, and a unit on one copy claims a quarter of the link. We have not measured whether that, or the lost server's port, makes streams late through a kill.
 3. See [what the later rules leave](yielding-to-streams.md#what-is-left).
 4. Free a read's room early through `attach`, which needs the gateway to say that it has the data.

@@ -96,8 +96,9 @@ A gateway that was itself paused gives its requests 3 s more when it resumes. A 
 The credits were still a guess, since a primary with slow disks refused requests in the same words as one with no partner. Where disks finished their large writes in bunches, seconds apart, too few answers came to earn any.
 So we built the option that we had first put aside. A primary whose copies are in step adds to its refusal how long the slowest has had work and finished none.
 
-**The deadline counts from the last time that the unit was known to be at work.** A refusal says when that was. So does 4 s for which the primary holds or answers requests without a break.
-The balances for units and for servers are gone, with their debt, their cap, the rule for early refusals and a second form of it all for clients that are leaving.
+**The deadline counts from the last time that the unit was known to be at work.** A second standstill in a row says when that was.
+So does a spell for which the primary holds or answers requests without a break: beyond its first 4 s, it puts the deadline off by as long as it has lasted.
+The balances for units and for servers are gone, with their debt, and a second form of it all for clients that are leaving.
 
 | | credits | now |
 | --- | --- | --- |
@@ -105,6 +106,9 @@ The balances for units and for servers are gone, with their debt, their cap, the
 | Large writes that take 6 s on one disk and 2 s on the other | about 1 in 40 | none of 100 |
 
 We first counted only held requests, and no answers. Overlapping writes then failed at their first hiccup, since each had waited for the last in the gateway, and none at the primary.
+We then let one standstill, or 4 s of service, restart the whole deadline. One run of random faults had a request wait for 30 s amid outages, and 50 more of that seed did not.
+So its cause is not proved, but copies that meet for a moment between two outages would do that. Both rules are now as strict as above.
+
 The price is that a unit whose disks work and then hang gives `EIO` a whole deadline after that, however long its requests had waited.
 
 ## Measured

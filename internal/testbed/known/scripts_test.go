@@ -24,11 +24,12 @@ func TestScripts(t *testing.T) {
 	for _, script := range []struct {
 		name   string
 		chance Chance
+		fixed  bool // it must not show its bug
 		alone  bool // it takes many cores, or gigabytes
 	}{
 		{name: "cloned-machine-with-gateway-diverges", chance: Sometimes},
 		{name: "eio-behind-very-narrow-gateway-ports", chance: Sometimes},
-		{name: "eio-behind-one-narrow-gateway-port", chance: Sometimes},
+		{name: "eio-behind-one-narrow-gateway-port", fixed: true},
 	} {
 		t.Run(script.name, func(t *testing.T) {
 			if !script.alone {
@@ -41,6 +42,12 @@ func TestScripts(t *testing.T) {
 			_, fault, shown := strings.Cut(string(out), "FAULT: ")
 			if exit, ended := errors.AsType[*exec.ExitError](err); err != nil && (!ended || exit.ExitCode() != 1 || !shown) {
 				t.Fatalf("%v\n%s", err, out)
+			}
+			if script.fixed {
+				if shown {
+					t.Error(fault)
+				}
+				return
 			}
 			if !shown {
 				fault = string(out)
