@@ -38,6 +38,20 @@ On seeds 301 to 320, just before rule 4's last constants, `mixed` went from 136;
 
 On a busy lab, rule 4 took twelve clients of depth 4 from 1,279 and 1,902 ms to 193. The longest stall of `bench cuts --rows heavy-fill` fell from 4.6 s to 0.22.
 
+`bench overload --rows flood`, seeds 81 to 83, by turns on five busy cores. The final rules have not been timed on a quiet machine, nor has their cost with no overload.
+
+| | before | now |
+| --- | --- | --- |
+| Streams late, ms | 144, 184, 122 | 132, 67, 102 |
+| Quiet volumes, ms | 119, 268, 112 | 57, 42, 57 |
+| The flood's share, % | 79, 69, 58 | 93, 85, **57** |
+| Evenness, % | 82, 60, 83 | 92, 78, 86 |
+
+Other clients, written in Python, gave 103 to **293** ms and 64 to 90% in eight runs of deep floods.
+
+**Through a death, it is the resync that makes streams late.** In the simulation they are 65 to 102 ms late if the server stays away, and 58 to **953** if it returns (8 seeds, 3 over 300).
+Lowering a lone copy's claim from a quarter to a sixteenth while a stream is behind gave 78 to 393, with one over 300. But a rebuild beside full ports then got 16% of its link, and a second copy matters more, so it is not built.
+
 ## What failed, and our wrong guesses
 
 - **The first build, 75670d44, was better in outline and in the simulation, and up to 3.4 s late on a quiet machine.** A real flood's first requests come one by one. They passed for slack, and gave it a huge pace. Hence rule 5.
@@ -57,3 +71,4 @@ On a busy lab, rule 4 took twelve clients of depth 4 from 1,279 and 1,902 ms to 
 3. A quiet volume's p99 beside hot writes with no caps is unchanged. On a busy lab its wait was about a third on the way there, a third in the server and a third on the way back, with about one chunk ahead of it.
    So it waits for processors, and not behind a window.
 4. At 160 to 320 MiB/s (`fast`), a path is quick and cuts nothing only part of the time, and shares are uneven. Pieces should have a length in time. Faster ports have not been flooded.
+5. Pieces of 64 KiB, or twice the targets, each gave the first build up to 9 or 12 more points of share on a quiet machine. Try both again.
