@@ -47,7 +47,7 @@ On a busy lab, rule 4 took twelve clients of depth 4 from 1,279 and 1,902 ms to 
 | The flood's share, % | 79, 69, 58 | 93, 85, **57** |
 | Evenness, % | 82, 60, 83 | 92, 78, 86 |
 
-Other clients, written in Python, gave 103 to **293** ms and 64 to 90% in eight runs of deep floods.
+Other clients, written in Python, gave 103 to **293** ms and 64 to 90% in eight runs of deep floods, five of them before rule 4.
 
 **Through a death, it is the resync that makes streams late.** In the simulation they are 65 to 102 ms late if the server stays away, and 58 to **953** if it returns (8 seeds, 3 over 300).
 Lowering a lone copy's claim from a quarter to a sixteenth while a stream is behind gave 78 to 393, with one over 300. But a rebuild beside full ports then got 16% of its link, and a second copy matters more, so it is not built.
