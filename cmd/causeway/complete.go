@@ -21,7 +21,7 @@ func (a *app) completeNames(root *cobra.Command) {
 		"node use-aside": nodes, "node discard-aside": nodes, "volume recover": volumes,
 		"maintenance on": nodes, "maintenance off": nodes,
 		"volume show": volumes, "volume resize": volumes, "volume access": volumes, "volume delete": volumes,
-		"volume release": volumes, "volume readmit": volumes, "volume set": volumes,
+		"volume release": volumes, "volume readmit": volumes, "volume set": volumes, "volume rename": volumes,
 		"volume undelete": trash, "volume empty-trash": trash,
 		"snapshot create": volumes, "snapshot list": volumes, "snapshot delete": volumes, "snapshot lock": volumes,
 		"snapshot schedule": volumes, "backup create": volumes, "settings get": settings,

@@ -18,7 +18,7 @@ func init() {
 	register(func(a *app) *cobra.Command {
 		return commandGroup("volume", "Create, list, resize and delete volumes, and say who may use them",
 			a.volumeCreate(), a.volumeList(), a.volumeShow(), a.volumeResize(), a.volumeSet(), a.volumeAccess(), a.volumeRecover(), a.volumeRelease(), a.volumeReadmit(),
-			a.volumeLimit(), a.volumeDelete(), a.volumeUndelete(), a.volumeEmptyTrash())
+			a.volumeLimit(), a.volumeRename(), a.volumeDelete(), a.volumeUndelete(), a.volumeEmptyTrash())
 	})
 }
 

@@ -11,7 +11,7 @@ type Volume struct {
 	// Shared lets several clients write at once. It is off because two mounts of an ordinary file system destroy it
 	// (journal/design/owners.md). Turn it on for live migration or a cluster file system. It is not for speed, and no gain was measured.
 	Shared bool
-	// SharedAt is the fence's horizon as of the last change of Shared, or swap of data. A process behind an attach may not write from a cache older than that.
+	// SharedAt is the fence's horizon as of the last change of Shared or Name, or swap of data. A process behind an attach may not write from a cache older than that.
 	SharedAt Generation `cbor:",omitempty"`
 	// Readers and Writers hold certificate names and networks (CIDR) that may
 	// use the volume. With both empty, every admitted client may write.

@@ -81,6 +81,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [What reading found that random faults had not](reading-for-faults.md)
 - [How fast a unit gets its second copy back](rebuild-pace.md)
 - [Releasing a volume, and changing its access](releasing-a-volume.md)
+- [Renaming a volume](rename.md)
 - [The replica protocol as a pure core](replica-core.md)
 - [Keeping two copies equal](replication.md)
 - [Report storms](report-storms.md)

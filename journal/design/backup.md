@@ -40,7 +40,7 @@ against the cluster, volume and snapshot that the managers named. The price is t
 ## Restore
 
 A flag on the volume would have needed a place in the log, the catalogs, the gateways and the restore of the managers. Instead the volume is filled under another name, with one writer on its
-list, and is then deleted and undeleted under its own. `trash-for` may be a second, so the deletion asks for a day.
+list, and is then [renamed](rename.md).
 
 Nothing records a restore's progress. A second run reads what the volume has, and fetches a pack unless that matches its checksum. So it also undoes whatever was written in between.
 A pack that is partly overwritten cannot be checked so, and is fetched again.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
-	"time"
 
 	"causeway/internal/backup"
 	"causeway/internal/control/admin"
@@ -23,7 +21,7 @@ type Target struct {
 // Restore makes a new volume from a backup.
 //
 // Until it is whole it has another name, and only this client may open it. That name follows from the backup and the
-// target, so the same command finds it again. It gets its own name by way of the trash, as `volume undelete --as` gives one.
+// target, so the same command finds it again.
 func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Backup, t Target) (admin.Volume, error) {
 	if t.Readers == nil && t.Writers == nil && !t.Open {
 		t.Readers, t.Writers, t.Open = b.Readers, b.Writers, len(b.Readers)+len(b.Writers) == 0
@@ -66,15 +64,7 @@ func (c *Cluster) checkFree(ctx context.Context, name string) error {
 
 // takeOver returns the volume that an interrupted restore left. Any restore that is still writing to it is fenced.
 func (c *Cluster) takeOver(ctx context.Context, name string) (admin.Volume, error) {
-	trash, err := c.admin.Trash(ctx)
-	if err != nil {
-		return admin.Volume{}, err
-	}
 	v, err := c.admin.Volume(ctx, name)
-	inTrash := slices.ContainsFunc(trash, func(old admin.TrashedVolume) bool { return old.Name == name })
-	if hasCode(err, admin.NotFound) && inTrash {
-		v, err = c.admin.UndeleteVolume(ctx, admin.Undeletion{Name: name})
-	}
 	hasClients := v.Owner != nil || len(v.Sharers)+len(v.Away)+len(v.Outdated) > 0
 	if err == nil && hasClients {
 		_, err = c.admin.ReleaseVolume(ctx, v, admin.Releasing{NoBar: true})
@@ -128,9 +118,6 @@ func (c *Cluster) publish(ctx context.Context, v admin.Volume, t Target) (admin.
 	if _, err := c.takeOver(ctx, v.Name); err != nil {
 		return v, err
 	}
-	_, err = c.admin.DeleteVolume(ctx, v, admin.DeleteOptions{Force: true, KeepSeconds: (24 * time.Hour).Seconds()})
-	if logged(err) != nil {
-		return v, err
-	}
-	return c.admin.UndeleteVolume(ctx, admin.Undeletion{Name: v.Name, ID: v.ID, As: t.Name})
+	// Forced, so that a dead gateway holds up no restore.
+	return c.admin.RenameVolume(ctx, admin.Renaming{Name: v.Name, ID: v.ID, To: t.Name, Force: true})
 }

@@ -23,6 +23,7 @@ func (s *Service) handleCommands() {
 	handle(s, opResizeVolume, func(ctx context.Context, c Call, r resize) (Volume, error) {
 		return s.commitSize(ctx, c, cmd{ResizeVolume: &placement.ResizeVolume{Name: r.Name, Size: r.Size}})
 	})
+	handle(s, opRenameVolume, s.renameVolume)
 	handle(s, opSetLimit, s.setLimit)
 	handle(s, opSetCopies, s.setCopies)
 	s.handleAccess()

@@ -26,8 +26,6 @@ type DeleteOptions struct {
 	Force bool `json:"force"`
 	// Now destroys it, instead of keeping it in the trash.
 	Now bool `json:"now"`
-	// KeepSeconds is its time in the trash, if that is longer than `trash-for`. It may be up to a year.
-	KeepSeconds float64 `json:"keep_seconds,omitempty"`
 }
 
 // Undeletion names the newest volume of a name in the trash, or with an ID that one. As, if set, renames it.
@@ -111,10 +109,6 @@ func (s *Service) deleteVolume(ctx context.Context, c Call, d deletion) (Done, e
 	if d.Name == "" {
 		return Done{}, errorf(Invalid, "%s names nothing to act on: see docs/api.md", c.Op)
 	}
-	if d.KeepSeconds < 0 || d.KeepSeconds > (365*24*time.Hour).Seconds() {
-		return Done{}, errorf(Invalid, "the trash cannot keep a volume for %g seconds: give up to a year", d.KeepSeconds)
-	}
-	keep := time.Duration(d.KeepSeconds * float64(time.Second))
 	s.manager.View(func(state *placement.State) {
 		v := state.VolumeNamed(d.Name)
 		if v != nil && d.ID == 0 {
@@ -126,7 +120,7 @@ func (s *Service) deleteVolume(ctx context.Context, c Call, d deletion) (Done, e
 		}
 	})
 	result, err := s.commitForGateways(ctx, c, placement.Command{
-		TrashVolume: &placement.TrashVolume{Name: d.Name, Force: d.Force, Now: d.Now, Keep: keep},
+		TrashVolume: &placement.TrashVolume{Name: d.Name, Force: d.Force, Now: d.Now},
 		Confirmed:   &placement.Confirmed{Volume: d.ID}})
 	if err != nil || !d.Force || result.Completed { // unless it is forced, every gateway has said that nobody has the volume open
 		return Done{result.Epoch}, err

@@ -137,6 +137,7 @@ const (
 	Expired               Kind = "expired"
 	Deleted               Kind = "deleted"
 	Trashed               Kind = "trashed"
+	NameSet               Kind = "name-set"
 	UndeletedAs           Kind = "undeleted-as"
 	Undeleted             Kind = "undeleted"
 	Created               Kind = "created"

@@ -149,6 +149,8 @@ func (t *txn) run() error {
 		return t.setLimit(c.SetLimit)
 	case c.SetCopies != nil:
 		return t.setCopies(c.SetCopies)
+	case c.RenameVolume != nil:
+		return t.renameVolume(c.RenameVolume)
 	case c.TrashVolume != nil:
 		return t.trashVolume(c.TrashVolume)
 	case c.Undelete != nil:

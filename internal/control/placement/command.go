@@ -64,6 +64,7 @@ type Command struct {
 	SetShared    *SetShared      `cbor:",omitempty"`
 	SetLimit     *SetLimit       `cbor:",omitempty"`
 	SetCopies    *SetCopies      `cbor:",omitempty"`
+	RenameVolume *RenameVolume   `cbor:",omitempty"`
 	TrashVolume  *TrashVolume    `cbor:",omitempty"`
 	Undelete     *Undelete       `cbor:",omitempty"`
 	EmptyTrash   []cluster.Epoch `cbor:",omitempty"` // the epochs of the deletions

@@ -30,7 +30,7 @@ func (t *txn) date(v *volume, action Action) {
 		}
 	case ActionAccess:
 		v.Dates.Listed = now
-	case ActionTrash, ActionCopies, ActionLimit:
+	case ActionTrash, ActionRename, ActionCopies, ActionLimit:
 		v.Dates.Defined = now
 	case ActionShare, ActionUndelete:
 		v.Dates.Defined = now

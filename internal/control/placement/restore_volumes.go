@@ -226,11 +226,19 @@ func (r *restoration) spareName(id cluster.VolumeID) string {
 	return name
 }
 
-// separateNames leaves a name that has been used again with its newest volume.
+// separateNames leaves a name that has been used again with the volume that had it last, whose clients may return by it.
+// A name that an earlier restore missed, and takeMissed has just dated, has had no clients since.
 func (r *restoration) separateNames() {
+	hadName := func(v *volume) cluster.Epoch {
+		if v.Dates.Defined == r.p.Restored {
+			return 0
+		}
+		return v.Dates.Defined
+	}
+	inOrder := slices.SortedStableFunc(slices.Values(r.p.Volumes), func(a, b *volume) int { return cmp.Compare(hadName(a), hadName(b)) })
 	clear(r.volumeNames)
 	var older []*volume
-	for _, v := range slices.Backward(r.p.Volumes) {
+	for _, v := range slices.Backward(inOrder) {
 		switch {
 		case v.Trash != nil:
 		case r.volumeNames[v.Name] == nil:

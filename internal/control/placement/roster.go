@@ -71,11 +71,13 @@ type visit struct {
 	// Outdated means that another has written to Volume since. Replaced says the same of a later volume of its name.
 	Outdated bool             `cbor:",omitempty"`
 	Replaced cluster.VolumeID `cbor:",omitempty"`
+	// Renamed means that Volume lives on under another name. So the visit is outdated even on a new volume that nobody has written.
+	Renamed bool `cbor:",omitempty" json:",omitempty"`
 	visit5
 }
 
 func (v *visit) outdatedOn(id cluster.VolumeID) bool {
-	return !v.Socket && (v.Volume == id && v.Outdated || v.Replaced == id)
+	return !v.Socket && (v.Volume == id && v.Outdated || v.Replaced == id || v.Renamed)
 }
 
 // before reports whether the visit is known to be from another start of its host, or another mount.
@@ -140,7 +142,7 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 			continue
 		}
 		all := &r[at]
-		all.Token, all.Parted = 0, all.Parted && v.Parted
+		all.Token, all.Parted, all.Renamed = 0, all.Parted && v.Parted, all.Renamed || v.Renamed
 		all.Outdated, all.Replaced = all.Outdated || v.Outdated, max(all.Replaced, v.Replaced)
 		r = slices.Delete(r, i, i+1)
 	}
@@ -295,7 +297,7 @@ func (t *txn) contested(v *volume, w cluster.Writer) bool {
 	})
 }
 
-// returnToRosters is called as a volume leaves the trash. It has data that the clients of other volumes of its
+// returnToRosters is called as a volume leaves the trash or is renamed. It has data that the clients of other volumes of its
 // new name have not seen. And if that is not its old name, its own clients will not learn of further writes.
 func (t *txn) returnToRosters(v *volume, name string) {
 	for i, e := range t.p.Rosters[name] {

@@ -33,8 +33,6 @@ type TrashVolume struct {
 	Name string
 	// Force deletes it even if it is open, and Now destroys it instead of keeping it.
 	Force, Now bool `cbor:",omitempty"`
-	// Keep is its time in the trash, if that is longer than the cluster's.
-	Keep time.Duration `cbor:",omitempty"`
 }
 
 // Undelete brings back the newest volume of a name in the trash, or the one with an ID.
@@ -139,7 +137,7 @@ func (t *txn) trashVolume(c *TrashVolume) error {
 	// The owner stays, as after a lost connection: its file system may still be mounted when the volume returns.
 	t.fenceAll(v)
 	t.withdraw(v)
-	keep := max(t.p.Settings.TrashFor, c.Keep)
+	keep := t.p.Settings.TrashFor
 	v.Trash = &trashed{Epoch: t.epoch().epoch, Wall: t.cmd.Stamp.Wall, Until: t.p.Clock.Now + keep}
 	t.enter(v)
 	t.decideVolume(v, ActionTrash, fact.Fact{Kind: fact.Trashed, Duration: keep})

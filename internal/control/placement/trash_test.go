@@ -131,21 +131,6 @@ func TestTheTrashKeepsAVolumeForItsTimeWhateverTheClocks(t *testing.T) {
 	}
 }
 
-func TestADeletionMayLengthenItsTimeInTheTrash(t *testing.T) {
-	f := newFixture(t, 2, 2, 0)
-	f.must(Command{Set: map[string]string{"trash-for": "1h"}})
-	for asked, want := range map[time.Duration]time.Duration{time.Second: time.Hour, 2 * time.Hour: 2 * time.Hour} {
-		f.must(create("a", 1))
-		f.must(Command{TrashVolume: &TrashVolume{Name: "a", Keep: asked}})
-		f.tick(want - time.Minute)
-		before := len(f.Trash())
-		f.tick(time.Minute)
-		if before != 1 || len(f.Trash()) != 0 {
-			t.Fatalf("asked to keep it for %v, the trash did not keep it for %v", asked, want)
-		}
-	}
-}
-
 func TestTheTrashDestroysNothingThatABackupPutThere(t *testing.T) {
 	f := newFixture(t, 2, 2, 0)
 	f.must(Command{Set: map[string]string{"trash-for": "1h"}})

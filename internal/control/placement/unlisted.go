@@ -122,7 +122,7 @@ func (t *txn) noteWriter(v *volume, w cluster.Writer) {
 	u.Written, u.Last = true, ""
 }
 
-// forgetWriter is called when the data under a volume's name may change without a new owner: as a volume is shared or made as a shared one, leaves the trash, or has a copy swapped.
+// forgetWriter is called when the data under a volume's name may change without a new owner: as a volume is shared or made as a shared one, leaves the trash, is renamed, or has a copy swapped.
 func (t *txn) forgetWriter(v *volume) {
 	c := t.epoch()
 	v.LastWriter, c.owners = "", append(c.owners, v.ID)

@@ -118,6 +118,7 @@ var sentences = map[fact.Kind]string{
 	fact.Expired:               `Volume {{.Name}} came to the end of its time in the trash, and was destroyed with its {{count .Count "unit"}}.`,
 	fact.Deleted:               `Volume {{.Name}} was deleted, with its {{count .Count "unit"}}.`,
 	fact.Trashed:               "Volume {{.Name}} was deleted, and is kept in the trash for {{.Duration}}.",
+	fact.NameSet:               "Volume {{.Other}} is now called {{.Name}}.",
 	fact.UndeletedAs:           "Volume {{.Other}} was brought back from the trash as {{.Name}}.",
 	fact.Undeleted:             "Volume {{.Name}} was brought back from the trash.",
 	fact.Created:               `Volume {{.Name}} was created with {{size .Size}} in {{count .Count "unit"}}.`,
