@@ -5,6 +5,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
@@ -22,7 +23,7 @@ func (a *app) warnOfNames(lists ...[]string) {
 	for _, entry := range slices.Concat(lists...) {
 		_, notNetwork := netip.ParsePrefix(entry)
 		switch {
-		case notNetwork == nil, entry == cluster.Nobody, a.hasIssued(entry):
+		case notNetwork == nil, entry == cluster.Nobody, strings.HasPrefix(entry, cluster.GroupPrefix), a.hasIssued(entry):
 		case likeAddress.MatchString(entry):
 			a.notef("warning: %s is taken as a name, not an address: write a network like 10.1.0.0/16\n", entry)
 		case likeFile.MatchString(entry):

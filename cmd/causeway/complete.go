@@ -15,6 +15,7 @@ func (a *app) completeNames(root *cobra.Command) {
 	nodes := completer(a, (*admin.Client).Nodes, func(n admin.Node) string { return n.Name })
 	volumes := completer(a, (*admin.Client).Volumes, func(v admin.Volume) string { return v.Name })
 	trash := completer(a, (*admin.Client).Trash, func(v admin.TrashedVolume) string { return v.Name })
+	groups := completer(a, (*admin.Client).Groups, func(g admin.Group) string { return g.Name })
 	settings := completer(a, (*admin.Client).Settings, func(s admin.Setting) string { return s.Name })
 	for path, complete := range map[string]cobra.CompletionFunc{
 		"node drain": nodes, "node undrain": nodes, "node remove": nodes, "node disk-lost": nodes, "node accept-loss": nodes, "node give-up": nodes,
@@ -22,6 +23,7 @@ func (a *app) completeNames(root *cobra.Command) {
 		"maintenance on": nodes, "maintenance off": nodes,
 		"volume show": volumes, "volume resize": volumes, "volume access": volumes, "volume delete": volumes,
 		"volume release": volumes, "volume readmit": volumes, "volume set": volumes, "volume rename": volumes,
+		"group show": groups, "group set": groups, "group add": groups, "group remove": groups, "group delete": groups,
 		"volume undelete": trash, "volume empty-trash": trash,
 		"snapshot create": volumes, "snapshot list": volumes, "snapshot delete": volumes, "snapshot lock": volumes,
 		"snapshot schedule": volumes, "backup create": volumes, "settings get": settings,

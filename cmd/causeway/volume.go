@@ -25,8 +25,8 @@ func init() {
 var errNoSize = errors.New("the volume needs a size above zero: add one, such as --size 100GiB")
 
 func accessFlags(cmd *cobra.Command, readers, writers *[]string) {
-	cmd.Flags().StringSliceVar(readers, "readers", nil, "certificate `names` and networks (CIDR) that may only read")
-	cmd.Flags().StringSliceVar(writers, "writers", nil, "certificate `names` and networks (CIDR) that may read and write")
+	cmd.Flags().StringSliceVar(readers, "readers", nil, "certificate `names`, networks (CIDR) and @groups that may only read")
+	cmd.Flags().StringSliceVar(writers, "writers", nil, "certificate `names`, networks (CIDR) and @groups that may read and write")
 }
 
 func (a *app) volumeCreate() *cobra.Command {

@@ -41,6 +41,8 @@ type Delta struct {
 	Entrusted []VolumeID `cbor:",omitempty"`
 	// Done is for a server's catalog too.
 	Done []Done `cbor:",omitempty"`
+	// Groups is for a server's catalog too. It has them all, or is nil if none has changed.
+	Groups *AccessGroups `cbor:",omitempty" json:",omitempty"`
 	// Vacated is for a server's catalog too: names that volumes have given up, and by which clients may return. A full delta has them all.
 	Vacated []string `cbor:",omitempty"`
 	// Destroyed goes only to servers, to keep on disk, and only if Full. DeletedVolumes adds to it.

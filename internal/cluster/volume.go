@@ -16,6 +16,8 @@ type Volume struct {
 	// Readers and Writers hold certificate names and networks (CIDR) that may
 	// use the volume. With both empty, every admitted client may write.
 	Readers, Writers []string
+	// Given is set if the lists name groups. Readers and Writers then have those groups' members in their place.
+	Given *GivenLists `cbor:",omitempty" json:",omitempty"`
 	// SizesUnknown is set on a volume that a restore found on disks which do not
 	// describe it. It stays closed until an operator has stated Size and UnitSize.
 	SizesUnknown bool `cbor:",omitempty"`

@@ -111,7 +111,7 @@ func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attache
 		return a, v, nil
 	}
 	a.Volume, a.ReadOnly, a.Questions = *v, !write, questions
-	a.Volume.Readers, a.Volume.Writers, a.Volume.Limits = nil, nil, limitsFor(from.Credential.Name, v.Limits)
+	a.Volume.Readers, a.Volume.Writers, a.Volume.Given, a.Volume.Limits = nil, nil, nil, limitsFor(from.Credential.Name, v.Limits)
 	g.attached.noteStuck(v, q.Stuck)
 	if write { // as in admitForward
 		g.takeDeposit(v, q.Receipts)

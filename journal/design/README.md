@@ -8,6 +8,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A catalog of edits](a-catalog-of-edits.md)
 - [A tag names one cache](a-tag-names-one-cache.md)
 - [Accepting a loss, and restoring the managers](accepted-losses.md)
+- [Groups in access lists](access-groups.md)
 - [Operators' calls: race the managers, and let the log ignore repeats](admin-api.md)
 - [How fast to approve degraded writes](approval-speed.md)
 - [`attach` on Windows and macOS](attach-on-windows-and-macos.md)

@@ -45,7 +45,8 @@ type Catalog struct {
 	Done    []cluster.Done `cbor:",omitempty"`
 	Vacated []string       `cbor:",omitempty"`
 	// DestroyedIn is nil there too.
-	DestroyedIn cluster.SeriesSpans `cbor:",omitempty"`
+	DestroyedIn cluster.SeriesSpans  `cbor:",omitempty"`
+	Groups      cluster.AccessGroups `cbor:",omitzero" json:",omitzero"`
 	// Gaps are those of the log that Epoch is of.
 	Gaps []cluster.Gap `cbor:",omitempty"`
 }

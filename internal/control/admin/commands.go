@@ -27,6 +27,7 @@ func (s *Service) handleCommands() {
 	handle(s, opSetLimit, s.setLimit)
 	handle(s, opSetCopies, s.setCopies)
 	s.handleAccess()
+	s.handleGroups()
 
 	commit(s, opDrain, func(t toggle) cmd { return cmd{Drain: flip(t)} })
 	commit(s, opDrainServers, func(t serversToggle) cmd { return cmd{DrainAll: &placement.DrainAll{Servers: t.Servers, On: t.On}} })

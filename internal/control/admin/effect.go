@@ -55,14 +55,15 @@ func await(ctx context.Context, behind func() []string) []string {
 // uninformed returns the servers that may serve a volume as it was before an epoch, through a gateway that has not heard either.
 func (s *Service) uninformed(id cluster.VolumeID, epoch cluster.Epoch) []string {
 	var attached bool
-	s.manager.View(func(state *placement.State) {
-		o := state.Ownership(id)
-		attached = o.Owner != nil && o.Owner.Attach || slices.ContainsFunc(o.Writers, func(w cluster.Writer) bool { return w.Attach })
-	})
+	s.manager.View(func(state *placement.State) { attached = writtenByAttach(state.Ownership(id)) })
 	if !attached && s.manager.GatewaysHave(epoch) {
 		return nil
 	}
 	return s.manager.UninformedServers(id, epoch)
+}
+
+func writtenByAttach(o placement.Ownership) bool {
+	return o.Owner != nil && o.Owner.Attach || slices.ContainsFunc(o.Writers, func(w cluster.Writer) bool { return w.Attach })
 }
 
 // saved holds a command's reply back until a restore would keep its outcome. A refusal stands either way: it has changed nothing.

@@ -143,6 +143,9 @@ const (
 	Created               Kind = "created"
 	Grew                  Kind = "grew"
 	SharingSet            Kind = "sharing-set"
+	GroupSet              Kind = "group-set"
+	GroupDeleted          Kind = "group-deleted"
+	GroupsDiffer          Kind = "groups-differ"
 	AccessSet             Kind = "access-set"
 )
 

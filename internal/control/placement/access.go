@@ -54,17 +54,30 @@ func checkAccess(lists ...[]string) error {
 	return nil
 }
 
+// checkEntries is checkAccess for lists that may name groups. Before format 6 none could, and the refusal is part of the log's state.
+func (t *txn) checkEntries(lists ...[]string) error {
+	if t.before(6) {
+		return checkAccess(lists...)
+	}
+	for _, list := range lists {
+		if err := checkAccess(slices.DeleteFunc(slices.Clone(list), isGroup)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (t *txn) setAccess(c *SetAccess) error {
 	v, err := t.volume(c.Name)
 	if err != nil {
 		return err
 	}
-	next := v.Volume
-	next.Readers, next.Writers = c.Readers, c.Writers
+	next, given := v.Volume, cluster.GivenLists{Readers: c.Readers, Writers: c.Writers}
 	if c.Edit != nil {
-		next, err = c.Edit.apply(v.Volume)
+		given, err = c.Edit.apply(v.Volume)
+		err = cmp.Or(t.checkEntries(c.Edit.AddReaders, c.Edit.AddWriters, c.Edit.Remove), err)
 	}
-	if err := cmp.Or(err, v.needsSizes(), checkAccess(next.Readers, next.Writers)); err != nil {
+	if err := cmp.Or(err, v.needsSizes(), t.giveLists(&next, given)); err != nil {
 		return err
 	}
 	cut := t.cutOffBy(v, &next)
@@ -75,23 +88,21 @@ func (t *txn) setAccess(c *SetAccess) error {
 		return fmt.Errorf("this may cut off %s, now writing to volume %s, so nothing was done: keep it among the writers "+
 			"(--add-reader, --add-writer and --remove change one entry), or add --force", words.And(cut), v.Name)
 	}
-	v.Readers, v.Writers = next.Readers, next.Writers
+	v.Volume = next
 	t.fenceShutOut(v)
 	t.decideVolume(v, ActionAccess, fact.Fact{Kind: fact.AccessSet, Names: v.Writers, Others: v.Readers})
 	return nil
 }
 
-func (e *AccessEdit) apply(v cluster.Volume) (cluster.Volume, error) {
+func (e *AccessEdit) apply(volume cluster.Volume) (cluster.GivenLists, error) {
+	v := volume.GivenLists()
 	named := slices.Concat(e.AddReaders, e.AddWriters, e.Remove)
-	if err := checkAccess(e.AddReaders, e.AddWriters, e.Remove); err != nil {
-		return v, err
-	}
 	if len(named) == 0 || len(distinct(slices.Clone(named))) < len(named) {
 		return v, errors.New("name at least one entry to add or remove, and each only once")
 	}
 	for _, entry := range e.Remove {
 		if !slices.Contains(v.Readers, entry) && !slices.Contains(v.Writers, entry) {
-			return v, fmt.Errorf("%q is in neither list of volume %s: `causeway volume show %[2]s` shows them", entry, v.Name)
+			return v, fmt.Errorf("%q is in neither list of volume %s: `causeway volume show %[2]s` shows them", entry, volume.Name)
 		}
 	}
 	if e.Closes {
@@ -105,7 +116,7 @@ func (e *AccessEdit) apply(v cluster.Volume) (cluster.Volume, error) {
 		v.Readers = []string{cluster.Nobody}
 	}
 	if len(v.Readers)+len(v.Writers) == 0 {
-		return v, fmt.Errorf("with both lists empty, every client could write to volume %s, so nothing was done: add another entry first, or use --open", v.Name)
+		return v, fmt.Errorf("with both lists empty, every client could write to volume %s, so nothing was done: add another entry first, or use --open", volume.Name)
 	}
 	return v, nil
 }

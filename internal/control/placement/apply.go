@@ -27,7 +27,7 @@ func (s *State) Apply(c *Command) Result {
 	t.result.Err = t.run()
 	t.result.Epoch = s.p.Epoch
 	if c.Request != 0 && s.p.Cluster != 0 && !errors.Is(t.result.Err, ErrPlacedTooEarly) {
-		a := answer{Request: c.Request, Key: c.RequestKey, Epoch: s.p.Epoch, Volume: t.result.Volume}
+		a := answer{Request: c.Request, Key: c.RequestKey, Epoch: s.p.Epoch, Volume: t.result.Volume, FencedOn: t.result.Fenced}
 		if t.result.Err != nil {
 			a.Refusal = t.result.Err.Error()
 		}
@@ -50,8 +50,9 @@ type answer struct {
 	Epoch     cluster.Epoch
 	Refusal   string `cbor:",omitempty"`
 	Volume    cluster.Volume
-	Completed bool          `cbor:"Fenced,omitempty"`
-	Loss      *cluster.Loss `cbor:",omitempty"`
+	Completed bool               `cbor:"Fenced,omitempty"`
+	Loss      *cluster.Loss      `cbor:",omitempty"`
+	FencedOn  []cluster.VolumeID `cbor:",omitempty" json:",omitempty"`
 }
 
 // Answered returns what an operator's request came to, if the log has had it.
@@ -71,9 +72,9 @@ func (s *State) Answered(request cluster.Nonce) (first Result, found bool) {
 }
 
 func (s *State) repeat(a *answer) Result {
-	r := Result{Epoch: a.Epoch, Volume: a.Volume, Completed: a.Completed}
+	r := Result{Epoch: a.Epoch, Volume: a.Volume, Completed: a.Completed, Fenced: a.FencedOn}
 	if a.Epoch < s.p.Restored { // it may have come from a catalog: see cluster.Done
-		r.Volume.Readers, r.Volume.Writers, r.ListsUnknown = nil, nil, true
+		r.Volume.Readers, r.Volume.Writers, r.Volume.Given, r.ListsUnknown = nil, nil, nil, true
 	}
 	if a.Refusal != "" {
 		r.Err = errors.New(a.Refusal)
@@ -143,6 +144,8 @@ func (t *txn) run() error {
 		return t.resizeVolume(c.ResizeVolume)
 	case c.SetAccess != nil:
 		return t.setAccess(c.SetAccess)
+	case c.ChangeGroup != nil:
+		return t.changeAccessGroup(c.ChangeGroup)
 	case c.SetShared != nil:
 		return t.setShared(c.SetShared)
 	case c.SetLimit != nil:

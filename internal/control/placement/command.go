@@ -61,6 +61,7 @@ type Command struct {
 	CreateVolume *CreateVolume   `cbor:",omitempty"`
 	ResizeVolume *ResizeVolume   `cbor:",omitempty"`
 	SetAccess    *SetAccess      `cbor:",omitempty"`
+	ChangeGroup  *ChangeGroup    `cbor:",omitempty"`
 	SetShared    *SetShared      `cbor:",omitempty"`
 	SetLimit     *SetLimit       `cbor:",omitempty"`
 	SetCopies    *SetCopies      `cbor:",omitempty"`
@@ -286,6 +287,8 @@ type Result struct {
 	ListsUnknown bool
 	// Answerers are the servers that may have answered for a volume that TrashVolume has just destroyed. A repeat has none.
 	Answerers map[string]bool
+	// Fenced are the volumes on which ChangeGroup has fenced a writer.
+	Fenced []cluster.VolumeID
 	// Joined answers Join; a refusal is in it as well as in Err.
 	Joined wire.Joined
 	// Changed answers Changes, one for one.

@@ -24,7 +24,7 @@ type changed struct {
 	epoch                       cluster.Epoch
 	request                     cluster.Nonce // the operator's, if any
 	settings, managers, revoked bool
-	canWait, joined             bool
+	groups, canWait, joined     bool
 	nodes                       []cluster.NodeID
 	volumes, fences, owners     []cluster.VolumeID
 	units                       []cluster.UnitID
@@ -94,6 +94,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	if c.managers {
 		d.Managers = append([]cluster.Address{}, s.p.Managers...)
 	}
+	if c.groups && server {
+		d.Groups = new(s.p.Groups)
+	}
 	if c.revoked {
 		d.Revoked = new(s.Revoked())
 	}
@@ -150,7 +153,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	for _, id := range distinct(described) {
 		d.Described = append(d.Described, s.description(s.volumes[id]))
 	}
-	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences)+len(d.Vacated)+len(d.Done) > 0
+	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || d.Groups != nil || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences)+len(d.Vacated)+len(d.Done) > 0
 }
 
 func (s *State) description(v *volume) cluster.Description {
@@ -191,6 +194,7 @@ func (h *history) since(e cluster.Epoch, id cluster.NodeID, server bool) changed
 	for _, c := range h.epochsAfter(e) {
 		all.settings = all.settings || c.settings
 		all.managers = all.managers || c.managers
+		all.groups = all.groups || c.groups
 		all.revoked = all.revoked || c.revoked
 		all.nodes = append(all.nodes, c.nodes...)
 		all.volumes = append(all.volumes, c.volumes...)
@@ -206,7 +210,7 @@ func (h *history) since(e cluster.Epoch, id cluster.NodeID, server bool) changed
 }
 
 func (s *State) everything(id cluster.NodeID, server bool) changed {
-	c := changed{settings: true, managers: true, revoked: true}
+	c := changed{settings: true, managers: true, revoked: true, groups: true}
 	for _, n := range s.p.Nodes {
 		c.nodes = append(c.nodes, n.ID)
 	}

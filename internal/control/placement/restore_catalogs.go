@@ -11,7 +11,8 @@ import (
 
 // catalog returns what a server would remember of this state, if it held every volume.
 func (s *State) catalog() *wire.Catalog {
-	c := &wire.Catalog{Epoch: s.p.Epoch, Gaps: s.p.Gaps, Done: s.doneSince(0), Destroyed: s.destroyed(), DestroyedIn: s.p.DestroyedIn}
+	c := &wire.Catalog{Epoch: s.p.Epoch, Gaps: s.p.Gaps, Done: s.doneSince(0), Destroyed: s.destroyed(), DestroyedIn: s.p.DestroyedIn,
+		Groups: s.p.Groups}
 	for _, n := range s.servers() {
 		c.Servers, c.Processes = append(c.Servers, n.Name), append(c.Processes, wire.ProcessOf(&n.Node))
 	}

@@ -17,7 +17,7 @@ func (f *fixture) disks() disks {
 	for _, n := range f.servers() {
 		delta, _ := f.Delta(n.ID, 0)
 		catalog := &wire.Catalog{Epoch: f.Epoch(), Destroyed: delta.Destroyed, Done: delta.Done, Vacated: delta.Vacated, Gaps: delta.Gaps, Revoked: f.Revoked(),
-			DestroyedIn: delta.DestroyedIn}
+			DestroyedIn: delta.DestroyedIn, Groups: *delta.Groups}
 		for _, other := range f.servers() {
 			catalog.Servers, catalog.Processes = append(catalog.Servers, other.Name), append(catalog.Processes, wire.ProcessOf(&other.Node))
 		}

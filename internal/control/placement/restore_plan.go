@@ -162,6 +162,7 @@ func (r *restoration) rebuild(servers []Inventory, q RestoreRequest) {
 	r.enrol(servers, gone)
 	r.recallVolumes()
 	r.restoreVolumes()
+	r.restoreGroups()
 	r.restoreSnapshots()
 	r.placeUnits()
 	r.markStandIns()

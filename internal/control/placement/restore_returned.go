@@ -100,7 +100,7 @@ func (r *restoration) takeMissed(v *volume, d wire.Described, missed cluster.Uns
 		r.describeTrash(v, d)
 	}
 	if missed.Has(d.Dates.Listed) {
-		v.Readers, v.Writers, v.Dates.Listed = d.Readers, d.Writers, r.p.Restored
+		v.Readers, v.Writers, v.Given, v.Dates.Listed = d.Readers, d.Writers, d.Given, r.p.Restored
 	}
 	if missed.Has(d.Dates.Handed) {
 		v.Ownership.Owner, v.Ownership.Barred, v.LastWriter, v.Dates.Handed = d.Owner, d.Barred, d.LastWriter, r.p.Restored
@@ -112,8 +112,7 @@ func (r *restoration) takeMissed(v *volume, d wire.Described, missed cluster.Uns
 func (r *restoration) passOver(v *volume, d wire.Described, missed cluster.Unseen) {
 	sameLists := slices.Equal(v.Readers, d.Readers) && slices.Equal(v.Writers, d.Writers)
 	if missed.Has(d.Dates.Listed) && !sameLists {
-		v.Readers, v.Writers, v.Dates.Listed = []string{cluster.Nobody}, nil, r.p.Restored
-		r.note(fact.Fact{Kind: fact.ListsDiffer, Name: v.Name})
+		r.closeVolume(v)
 	}
 	if missed.Has(d.Dates.Handed) {
 		r.disown(d)

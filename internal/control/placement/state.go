@@ -52,6 +52,8 @@ type persistent struct {
 	Rosters      rosters               `cbor:",omitempty"`
 	Hashed       hashedByName          `cbor:",omitempty"`
 
+	Groups cluster.AccessGroups `cbor:",omitzero" json:",omitzero"`
+
 	// Unlisted is sorted by name.
 	Unlisted []*unlisted `cbor:",omitempty"`
 	// Destroyed is explained in destroyed.go.

@@ -74,7 +74,7 @@ func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) 
 			highest = max(highest, Elsewhere)
 		case c.canWait && !slices.Contains(c.nodes, n.ID) && !slices.ContainsFunc(c.byServer[n.ID], follows):
 			highest = CanWait
-		case c.settings || c.managers || c.revoked || len(c.nodes) > 0,
+		case c.settings || c.managers || c.revoked || c.groups || len(c.nodes) > 0,
 			len(c.volumes) > 0 && (n.Role != cluster.Server || c.holders[n.ID]),
 			n.Role == cluster.Server && len(c.byServer[n.ID])+len(c.fences) > 0,
 			n.Role != cluster.Server && len(c.units) > 0:

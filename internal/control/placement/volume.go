@@ -64,11 +64,11 @@ func (t *txn) createVolume(c *CreateVolume) error {
 	if err := t.checkNewName(c.Name); err != nil {
 		return err
 	}
-	v := &volume{Volume: cluster.Volume{ID: t.p.LastVolume + 1, Name: c.Name, Shared: c.Shared, Readers: c.Readers, Writers: c.Writers}}
+	v := &volume{Volume: cluster.Volume{ID: t.p.LastVolume + 1, Name: c.Name, Shared: c.Shared}}
 	if err := v.setLayout(c.Size, c.UnitSize, c.Stripe); err != nil {
 		return err
 	}
-	if err := checkAccess(c.Readers, c.Writers); err != nil {
+	if err := t.giveLists(&v.Volume, cluster.GivenLists{Readers: c.Readers, Writers: c.Writers}); err != nil {
 		return err
 	}
 	copies, err := t.copiesFor(c)

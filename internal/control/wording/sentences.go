@@ -124,5 +124,8 @@ var sentences = map[fact.Kind]string{
 	fact.Created:               `Volume {{.Name}} was created with {{size .Size}} in {{count .Count "unit"}}.`,
 	fact.Grew:                  `Volume {{.Name}} grew to {{size .Size}} in {{count .Count "unit"}}.`,
 	fact.SharingSet:            `Volume {{.Name}} {{if .On}}is now shared, and takes several writers at once{{else}}is no longer shared: the next client to write owns it{{end}}.`,
+	fact.GroupSet:              `Group {{.Name}} now has {{count .Count "member"}}.{{if .Names}} It gained {{list .Names}}.{{end}}{{if .Others}} It lost {{list .Others}}.{{end}}`,
+	fact.GroupDeleted:          "Group {{.Name}} was deleted.",
+	fact.GroupsDiffer:          "An earlier restore missed a change of group {{.Name}}, which has changed again since. It is left without {{list .Names}}.",
 	fact.AccessSet:             `Volume {{.Name}} may now be written by {{if or .Names .Others}}{{or (join .Names ", ") "nobody"}}, and only read by {{or (join .Others ", ") "nobody"}}{{else}}every admitted client{{end}}.`,
 }

@@ -26,7 +26,7 @@ func (c *catalog) nextEdit(s *Server) (edit *catalogEdit, whole bool) {
 		},
 	}}
 	if !edit.SameNodes {
-		edit.Processes, edit.Members = processes(c.view), members(c.view)
+		edit.Processes, edit.Members, edit.Groups = processes(c.view), members(c.view), c.accessGroups
 		for _, p := range edit.Processes {
 			edit.Servers = append(edit.Servers, p.Server)
 		}

@@ -72,7 +72,7 @@ type catalogEdit struct {
 	// Of these units and volumes, nothing that earlier records say still holds.
 	Units     []cluster.UnitID   `cbor:",omitempty"`
 	Forgotten []cluster.VolumeID `cbor:",omitempty"`
-	// SameNodes stands for the earlier Servers, Processes and Members.
+	// SameNodes stands for the earlier Servers, Processes, Members and Groups.
 	SameNodes bool `cbor:",omitempty"`
 }
 
@@ -95,7 +95,7 @@ func parseCatalog(file []byte) (*savedCatalog, error) {
 			return nil, err
 		}
 		if edit.SameNodes {
-			edit.Servers, edit.Processes, edit.Members = saved.Servers, saved.Processes, saved.Members
+			edit.Servers, edit.Processes, edit.Members, edit.Groups = saved.Servers, saved.Processes, saved.Members, saved.Groups
 		}
 		copies.replace(edit.Units, edit.savedCopies)
 		for _, id := range edit.Forgotten {
