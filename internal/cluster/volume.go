@@ -49,6 +49,8 @@ type Description struct {
 	Dates      Dates   `cbor:",omitzero"`
 	Clients    Clients `cbor:",omitzero"`
 	Series     Series  `cbor:",omitempty"`
+	// FormerNames are those by which its clients from before a rename may return.
+	FormerNames []string `cbor:",omitempty" json:",omitempty"`
 
 	Snapshots Snapshots `cbor:",omitzero" json:",omitzero"`
 }

@@ -25,5 +25,5 @@ the commonest rename, which puts a restored volume in a damaged one's place. Nei
 ## Costs and limits
 
 - A client that used a name before needs `volume readmit` or a new tag there, even if the volume is only renamed back.
-- The mark is not in the catalogs. After a restore from a backup older than the rename, a namesake that nobody has written is open to the old clients, as after a deletion.
+- Rosters are not in the catalogs, so a volume's description lists up to 256 former names. After a restore, even an unwritten volume of such a name takes plain clients only once they are readmitted.
 - `undelete --as` keeps its own rules.

@@ -54,11 +54,8 @@ func checkAccess(lists ...[]string) error {
 	return nil
 }
 
-// checkEntries is checkAccess for lists that may name groups. Before format 6 none could, and the refusal is part of the log's state.
-func (t *txn) checkEntries(lists ...[]string) error {
-	if t.before(6) {
-		return checkAccess(lists...)
-	}
+// checkEntries is checkAccess for lists that may name groups.
+func checkEntries(lists ...[]string) error {
 	for _, list := range lists {
 		if err := checkAccess(slices.DeleteFunc(slices.Clone(list), isGroup)); err != nil {
 			return err
@@ -75,7 +72,7 @@ func (t *txn) setAccess(c *SetAccess) error {
 	next, given := v.Volume, cluster.GivenLists{Readers: c.Readers, Writers: c.Writers}
 	if c.Edit != nil {
 		given, err = c.Edit.apply(v.Volume)
-		err = cmp.Or(t.checkEntries(c.Edit.AddReaders, c.Edit.AddWriters, c.Edit.Remove), err)
+		err = cmp.Or(t.refuseGroups5(c.Edit.AddReaders, c.Edit.AddWriters, c.Edit.Remove), err)
 	}
 	if err := cmp.Or(err, v.needsSizes(), t.giveLists(&next, given)); err != nil {
 		return err
@@ -97,6 +94,9 @@ func (t *txn) setAccess(c *SetAccess) error {
 func (e *AccessEdit) apply(volume cluster.Volume) (cluster.GivenLists, error) {
 	v := volume.GivenLists()
 	named := slices.Concat(e.AddReaders, e.AddWriters, e.Remove)
+	if err := checkEntries(e.AddReaders, e.AddWriters, e.Remove); err != nil {
+		return v, err
+	}
 	if len(named) == 0 || len(distinct(slices.Clone(named))) < len(named) {
 		return v, errors.New("name at least one entry to add or remove, and each only once")
 	}

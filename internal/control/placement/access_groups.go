@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -155,7 +156,7 @@ func (s *State) roomForLists(gs groupTable, changed *cluster.Volume) error {
 
 // giveLists checks a command's lists, and gives them to a record that has yet to be stored.
 func (t *txn) giveLists(v *cluster.Volume, given cluster.GivenLists) error {
-	if err := t.checkEntries(given.Readers, given.Writers); err != nil {
+	if err := cmp.Or(t.refuseGroups5(given.Readers, given.Writers), checkEntries(given.Readers, given.Writers)); err != nil {
 		return err
 	}
 	err := groupTable(t.p.Groups.All).give(v, given)

@@ -35,16 +35,15 @@ func (f *fixture) expectLists(volume string, readers, writers []string) {
 
 func TestAListKeepsItsGroupsThroughEdits(t *testing.T) {
 	f := newFixture(t, 2, 2, 0)
-	edit := func(e AccessEdit) Command { return Command{SetAccess: &SetAccess{Name: "v", Edit: &e}} }
 	f.refuse(createFor("v", "@g"), "no group")
 	f.must(setGroup("g"))
 	f.must(createFor("v", "@g"))
 	f.expectLists("v", []string{cluster.Nobody}, nil)
-	f.must(edit(AccessEdit{AddReaders: []string{"b"}}))
+	f.must(editAccess(AccessEdit{AddReaders: []string{"b"}}))
 	f.must(setGroup("g", "a", "b"))
 	f.expectLists("v", []string{"b"}, []string{"a"})
-	f.refuse(edit(AccessEdit{Remove: []string{"a"}}), "neither list")
-	f.must(edit(AccessEdit{Remove: []string{"@g"}}))
+	f.refuse(editAccess(AccessEdit{Remove: []string{"a"}}), "neither list")
+	f.must(editAccess(AccessEdit{Remove: []string{"@g"}}))
 	f.must(setGroup("g", "c"))
 	f.expectLists("v", []string{"b"}, nil)
 	f.must(Command{ChangeGroup: &ChangeGroup{Name: "g", Delete: true}})

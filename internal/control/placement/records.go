@@ -182,6 +182,8 @@ type volume struct {
 	Ownership Ownership
 	// LastWriter is the identity of the last owner, if it is known that the data under this name has not changed since.
 	LastWriter string `cbor:",omitempty"`
+	// FormerNames lists, in order, the names that renames took from it while they had clients.
+	FormerNames []string `cbor:",omitempty" json:",omitempty"`
 	// Dates are explained in restore_returned.go.
 	Dates     cluster.Dates `cbor:",omitzero"`
 	Snapshots snapshots.Set `cbor:",omitzero" json:",omitzero"`

@@ -16,6 +16,9 @@ import (
 // ActionRename gives a volume another name.
 const ActionRename Action = "rename-volume"
 
+// maxFormerNames bounds the names in one volume's description.
+const maxFormerNames = 256
+
 // RenameVolume renames a volume that has no owner and no connected writer. It is refused unless Name is that of ID.
 type RenameVolume struct {
 	Name, To string
@@ -40,6 +43,11 @@ func (t *txn) renameVolume(c *RenameVolume) error {
 	if t.hasClients(c.To) && (visits > maxVisits || tags > maxHashed) {
 		return fmt.Errorf("the log cannot remember the clients of both %s and %s under one name: choose a name that no volume has had", c.Name, c.To)
 	}
+	former := distinct(append(slices.Clone(v.FormerNames), c.Name))
+	if t.hasClients(c.Name) && len(former) > maxFormerNames {
+		return fmt.Errorf("volume %s has had clients under %d other names: make sure that its present ones are gone, "+
+			"and run `causeway volume release --no-bar %[1]s` first", c.Name, maxFormerNames)
+	}
 
 	t.fenceAll(v)
 	v.SharedAt = v.Ownership.Fence.Horizon
@@ -54,6 +62,7 @@ func (t *txn) renameVolume(c *RenameVolume) error {
 	t.forgetWriter(v)
 	t.copyUnlisted(c.Name, c.To)
 	if t.hasClients(c.Name) {
+		v.FormerNames = former
 		open := t.epoch()
 		open.vacated = append(open.vacated, c.Name)
 	}

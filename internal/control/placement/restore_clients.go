@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -52,6 +53,12 @@ func (r *restoration) doubtClients() {
 		})
 		if r.sharing[v.ID].GuestsOnly && u.Last != "" { // as if one of its guests had been the first to write
 			u.First, u.Last = &firstWriter{Identity: u.Last}, ""
+		}
+	}
+	for _, v := range r.p.Volumes {
+		for _, name := range v.FormerNames { // as with visit.Renamed
+			all[name] = cmp.Or(all[name], &unlisted{Name: name})
+			all[name].Written = true
 		}
 	}
 	r.p.Unlisted = slices.SortedFunc(maps.Values(all), func(a, b *unlisted) int { return strings.Compare(a.Name, b.Name) })

@@ -12,7 +12,8 @@ import (
 func (f *fixture) changeEverything() cluster.Volume {
 	before := *f.VolumeNamed("v")
 	f.must(Command{ResizeVolume: &ResizeVolume{Name: "v", Size: before.Size + before.UnitSize}})
-	f.must(Command{SetAccess: &SetAccess{Name: "v", Readers: []string{"r1"}, Writers: []string{"w1"}}})
+	f.must(setGroup("g", "w2"))
+	f.must(Command{SetAccess: &SetAccess{Name: "v", Readers: []string{"r1"}, Writers: []string{"w1", "@g"}}})
 	f.must(Command{SetShared: &SetShared{Name: "v", Shared: true}})
 	f.must(f.start("s5", "r3"))
 	f.must(Command{SetCopies: &SetCopies{Name: "v", Copies: 3}})

@@ -81,7 +81,7 @@ func (r *restoration) catchUp(d wire.Described) {
 	unseen := &v.Dates.Unseen[at]
 	r.catchUpSize(v, d)
 	v.Snapshots = v.Snapshots.With(r.describedSnapshots(&d.Description))
-	v.Series = cmp.Or(v.Series, d.Series)
+	v.Series, v.FormerNames = cmp.Or(v.Series, d.Series), distinct(slices.Concat(v.FormerNames, d.FormerNames))
 	v.Swapped, v.SharedAt = max(v.Swapped, d.Swapped), max(v.SharedAt, d.SharedAt)
 	if max(v.Dates.Defined, v.Dates.Listed, v.Dates.Handed) <= unseen.After {
 		r.takeMissed(v, d, *unseen)

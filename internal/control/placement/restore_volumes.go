@@ -156,7 +156,7 @@ func (r *restoration) keepDeleted(v *volume) {
 func (r *restoration) describe(v *volume, d wire.Described) {
 	v.Volume, v.Ownership.Owner, v.Ownership.Barred = d.Volume, d.Owner, d.Barred
 	v.LastWriter, v.Dates, v.Series = d.LastWriter, d.Dates, cmp.Or(d.Series, v.Series)
-	v.Snapshots = r.describedSnapshots(&d.Description)
+	v.Snapshots, v.FormerNames = r.describedSnapshots(&d.Description), d.FormerNames
 	r.sharing[v.ID] = d.Description
 	r.accounted[v.ID], r.describedAt[v.ID] = max(r.accounted[v.ID], d.Accounted), d.At
 	r.extend(v, d.Size)

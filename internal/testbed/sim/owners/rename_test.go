@@ -148,3 +148,24 @@ func TestARenameLetsInNobodyWhomARestoreKeptOut(t *testing.T) {
 		writeAndLeave(s, "w2", "new/second", '3')
 	})
 }
+
+func TestARestoreKeepsARenamedVolumesClientsOffAnUnwrittenNamesake(t *testing.T) {
+	t.Parallel()
+	for name, madeBefore := range map[string]bool{"made before it": true, "made after it": false} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+				backup := s.BackUpManagers()
+				writeAndLeave(s, "w1", "v/tag", '1')
+				s.Must(tryRename(s, "v", "new", false))
+				if madeBefore {
+					s.Create(admin.NewVolume{Name: "v", Size: sim.MiB})
+				}
+				s.CrashAndRestore(backup)
+				if !madeBefore {
+					s.Create(admin.NewVolume{Name: "v", Size: sim.MiB})
+				}
+				expectOnlyReads(s, "w1", "v/tag", 0)
+			})
+		})
+	}
+}
