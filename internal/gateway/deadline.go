@@ -12,7 +12,8 @@ import (
 // time that a piece's unit was known to be at work. A primary says when that was as it refuses a piece, and shows it by
 // holding or answering pieces for longer than it would if it had stopped.
 //
-// Nor does a piece fail while it is in a queue. Whatever holds, it ends timing.LongestWait after its first deadline.
+// Nor does a piece fail while it is in a queue. But one request can hang on a disk that works. So a piece ends
+// timing.LongestWait after its first deadline, unless others that left about as long ago are still being answered.
 
 // A peer that holds a piece for provingStalls times stallAfter is serving, since one that had stopped would have refused it.
 const provingStalls = cluster.StallsAtMost + 1
@@ -23,6 +24,8 @@ type deadlines struct {
 	stallAfter time.Duration
 	// portIsFull is as of this review.
 	portIsFull bool
+	// lateAnswer is the last piece to be answered after its deadline.
+	lateAnswer struct{ since, at time.Time }
 }
 
 // watch is what the reviews have seen of a piece that is under way. One that is answered before a review reads no clock.
@@ -30,6 +33,8 @@ type watch struct {
 	since time.Time
 	// heldSince is when its peer was first seen to have this attempt and to be heard from, or zero.
 	heldSince time.Time
+	// matchedAt is when one that left about as long ago was last answered.
+	matchedAt time.Time
 	// stillSince is its flow's, as of its own last refusal.
 	stillSince time.Time
 }
@@ -46,6 +51,9 @@ func (ds *deadlines) answered(p *piece) {
 		f.movingSince = p.watch.heldSince
 	}
 	f.movedAt = time.Now()
+	if f.movedAt.After(p.deadline) {
+		ds.lateAnswer.since, ds.lateAnswer.at = p.watch.since, f.movedAt
+	}
 	ds.served(p, f.movingSince, f.movedAt)
 }
 
@@ -103,7 +111,15 @@ func (ds *deadlines) overdue(p *piece, now time.Time) bool {
 	if now.Before(p.deadline) {
 		return false
 	}
-	return p.restsForCopy() || !ds.waitsItsTurn(p, now, p.timeout()) || now.Sub(p.watch.since) > p.timeout()+timing.LongestWait
+	return p.restsForCopy() || !ds.waitsItsTurn(p, now, p.timeout()) || ds.leftBehind(p, now)
+}
+
+func (ds *deadlines) leftBehind(p *piece, now time.Time) bool {
+	w := &p.watch
+	if ds.lateAnswer.since.Sub(w.since) < usualDeadline {
+		w.matchedAt = ds.lateAnswer.at
+	}
+	return now.Sub(w.since) > p.timeout()+timing.LongestWait && now.Sub(w.matchedAt) > usualDeadline
 }
 
 // waitsItsTurn reports whether a piece is to outlive some deadline. A forwarded one's sender keeps the count for its unit.

@@ -19,6 +19,7 @@ func TestWhenAPieceFails(t *testing.T) {
 		from, every, until time.Duration
 		// Other pieces of its flow are answered one after another for a time, each after took.
 		servedFrom, servedUntil, took time.Duration
+		waited                        time.Duration // each of those, since it left
 		fails                         time.Duration
 	}{
 		"refused all along":                      {heldUntil: 10 * ms, fails: deadline},
@@ -30,6 +31,8 @@ func TestWhenAPieceFails(t *testing.T) {
 		"steady service":                         {heldUntil: 10 * ms, servedUntil: 60 * s, took: 10 * ms, fails: 60*s + deadline},
 		"a spell of service between two outages": {heldUntil: 10 * ms, servedFrom: 8 * s, servedUntil: 13 * s, took: 10 * ms, fails: deadline},
 		"copies that meet, and stop again":       {heldUntil: 10 * ms, from: 9 * s, every: 8 * s, until: 8 * s, fails: deadline},
+		"held while newer ones pass":             {heldUntil: time.Hour, servedUntil: time.Hour, took: s, waited: 20 * s, fails: deadline + timing.LongestWait},
+		"held in a queue of minutes":             {heldUntil: time.Hour, servedFrom: 110 * s, servedUntil: 150 * s, took: s, waited: 140 * s, fails: 150*s + deadline},
 		"disks that have hung":                   {heldUntil: s, every: s, fails: deadline},
 		"slow disks that then hang":              {heldUntil: s, every: 10 * s, until: 60 * s, fails: 60*s + deadline},
 		"slow disks that never come to it":       {heldUntil: s, every: 10 * s, until: time.Hour, fails: deadline + timing.LongestWait},
@@ -46,7 +49,7 @@ func TestWhenAPieceFails(t *testing.T) {
 					ds.refused(p, true, wire.AppendStandstill(nil, age-min(age.Truncate(c.every), c.until)), time.Now())
 				}
 				if c.servedFrom < age && age <= c.servedUntil && age%c.took == 0 {
-					ds.answered(&piece{began: began, deadline: p.deadline, flow: p.flow, watch: watch{heldSince: time.Now().Add(-c.took)}})
+					ds.answered(&piece{began: began, deadline: p.deadline, flow: p.flow, watch: watch{since: time.Now().Add(-c.waited), heldSince: time.Now().Add(-c.took)}})
 				}
 				time.Sleep(reviewEvery)
 			}

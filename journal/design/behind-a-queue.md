@@ -76,6 +76,8 @@ So we were wrong that one rule could replace them all. The leader's settles who 
 - A server that dies within 3 s of having a queue is given up after 0.75 s of silence, and among other full ports after about 3 s.
 - A hung disk behind a queue is dropped only when its server reports it, after about 4 s.
 - A port that passes under one packet in 50 ms still looks dead from its first moment. Telling would slow every failover.
+- One server far slower than its peers is still dropped after 288 to 461 ms in the simulation. Stalls were not timed on a quiet machine.
+- Gateways that are all equally narrow are named `slow` by turns, since each compares itself with the servers.
 - With only two machines of servers nobody can make the comparison, so a server behind a long queue is never dropped, and its clients wait.
-- With every gateway at 1 MiB/s, a request through `attach` got `EIO` in 1 lab of 8. We think that it had just moved to a gateway of whose queue nothing was known yet.
+- With every gateway at 1 MiB/s, a request through `attach` got `EIO` in 1 lab of 28. We think that it had just moved to a gateway of whose queue nothing was known yet.
 - Where the only route crosses a relay of 128 KiB/s and has yet to be found, requests still fail, in 20 runs of 32.
