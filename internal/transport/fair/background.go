@@ -117,8 +117,6 @@ func (b *Background) limit(s Stage) float64 {
 		return size
 	case s == Disks:
 		return max(size, 4*largePiece+b.claim)
-	case !b.load.Serves: // a very narrow port has a queue of the links' own probes
-		size = max(size, smallPiece)
 	}
 	return max(size, b.claim, leastSparePiece, float64(b.Forwarded)*2/3)
 }
@@ -199,7 +197,7 @@ func (w *stage) learn(bytes int64, took, spare time.Duration, floor float64) {
 // steerClaim waits until its last step can have shown.
 func (b *Background) steerClaim(trip Trip, queued time.Duration) {
 	now := trip.Returned
-	if b.restoring == 0 {
+	if b.restoring == 0 || !b.load.Serves {
 		b.claim = 0
 		return
 	}
@@ -213,7 +211,8 @@ func (b *Background) steerClaim(trip Trip, queued time.Duration) {
 	case step <= 1:
 		b.claim *= step
 	case !unused:
-		b.claim = max(b.claim*step, firstClaim)
+		proven := leastSparePiece * float64(idleTarget) / float64(max(b.gauge.base, 1)) // the path carries so much in that time
+		b.claim = max(b.claim*step, min(firstClaim, proven), leastSparePiece)
 	}
 	b.claimedAt = now
 }

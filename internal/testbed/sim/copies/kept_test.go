@@ -102,8 +102,12 @@ func TestAResyncKeepsTheBlocksThatItCannotReplace(t *testing.T) {
 	})
 }
 
+// With more servers to compare it with, the stale one would be found slow.
 func TestAResyncThatCannotKeepABlockLeavesItAlone(t *testing.T) {
-	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
+	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Must(c.Write(sim.ChunkOf(0), 0))
+		time.Sleep(30 * time.Second)
 		s.Must(s.Kill(s.B))
 		s.Must(c.Write(sim.BlockOf('x'), 0))
 		time.Sleep(time.Minute / 3)

@@ -8,8 +8,9 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
+// With more servers to compare it with, this one would be found slow.
 func TestTheFirstStatusHasTheTimeLeftOfACrawlingResync(t *testing.T) {
-	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
 		const rate = 256 << 10
 		c := s.Connect("w1", "g1")
 		s.Must(s.Kill(s.B))
