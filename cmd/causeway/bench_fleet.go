@@ -29,8 +29,8 @@ These run small labs, and need free space for about three times --data:
   restart   a server's restart time, and its memory for each TB stored
   moves     a flapping server is evacuated beside editors, with each server capped at --bandwidth
   moves-4k  the same beside 4 KiB requests alone
-  rebuild   a dead server of 12 TB is rebuilt beside editors, in a scale model of 100 servers with 25 Gb/s ports
-  rack      the same for a rack of 20, which needs 16 cores and 30 GiB of free space
+  rebuild   a dead server of 12 TB is rebuilt beside editors, in a scale model of 24 servers with 25 Gb/s ports
+  rack      the same for a rack of three
   resume    a move's target crashes, and then its sender
   full      a third of the servers of a cluster that is 85% full are isolated
   failover  the leader is killed or paused in every kind of fault, --failovers times (about 20 s each)
