@@ -29,6 +29,13 @@ func accessFlags(cmd *cobra.Command, readers, writers *[]string) {
 	cmd.Flags().StringSliceVar(writers, "writers", nil, "certificate `names`, networks (CIDR) and @groups that may read and write")
 }
 
+// copiesFlag is hidden, and the default is two. A third copy serves through two faults at once, for half as much disk
+// again. Show the flag once it meets its targets for stalls: see journal/design/three-copies-timed.md.
+func copiesFlag(cmd *cobra.Command, copies *int) {
+	cmd.Flags().IntVar(copies, "copies", 0, "keep 2 or 3 copies, each in a rack of its own")
+	cmd.Flag("copies").Hidden = true
+}
+
 func (a *app) volumeCreate() *cobra.Command {
 	var spec admin.NewVolume
 	cmd := a.operate("create NAME --size SIZE [--writers LIST | --open]", "Create a volume, and wait until every reachable gateway serves it", cobra.ExactArgs(1),
@@ -51,7 +58,7 @@ func (a *app) volumeCreate() *cobra.Command {
 	sizeFlag(cmd, &spec.UnitSize, "unit-size", "the size of the pieces that are placed and moved (default: by the volume's and the servers' sizes)")
 	newStripeFlags(cmd, &spec.Striping)
 	cmd.Flags().BoolVar(&spec.Shared, "shared", false, "allow several writers at once")
-	cmd.Flags().IntVar(&spec.Copies, "copies", 0, "keep 2 or 3 copies, each in a rack of its own (default: the cluster's setting)")
+	copiesFlag(cmd, &spec.Copies)
 	accessFlags(cmd, &spec.Readers, &spec.Writers)
 	cmd.Flags().BoolVar(&spec.Open, "open", false, "let every client that a gateway admits write; outside a lab, give this or a list")
 	return cmd

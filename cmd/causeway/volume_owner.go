@@ -148,7 +148,7 @@ func (a *app) volumeSet() *cobra.Command {
 	var shared bool
 	var copies int
 	var cmd *cobra.Command
-	cmd = a.operate("set NAME --shared[=false] | --copies N", "Change whether a volume is shared, or how many copies it keeps", cobra.ExactArgs(1),
+	cmd = a.operate("set NAME --shared[=false]", "Change whether a volume is shared", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			if cmd.Flags().Changed("copies") {
 				return a.setCopies(ctx, c, args[0], copies)
@@ -160,7 +160,7 @@ func (a *app) volumeSet() *cobra.Command {
 			return a.emit(v, func() { a.printSharing(v) })
 		})
 	cmd.Flags().BoolVar(&shared, "shared", false, "allow several writers at once, as a live migration needs; not while the volume is open")
-	cmd.Flags().IntVar(&copies, "copies", 0, "keep 2 or 3 copies; clients may go on writing")
+	copiesFlag(cmd, &copies)
 	cmd.MarkFlagsOneRequired("shared", "copies")
 	cmd.MarkFlagsMutuallyExclusive("shared", "copies")
 	return cmd

@@ -127,9 +127,14 @@ Cores waited for 26, 11 and 9 s in the first three, and 0.4 in the others. No re
 
 On the quiet host every single fault is within its limit, and its median is 0 to 16 ms over its goal, or under it. No fault at all costs 26 to 37.
 Seven of the first 33 trials began with units short of a copy, among them all three of the hung disk, which makes those easier. None of the others did.
-Two pauses [cannot meet theirs](the-odd-one-out.md#what-cannot-be-met). **So `--copies` is offered again,** with these figures. No row has had ten trials.
+Two pauses [cannot meet theirs](the-odd-one-out.md#what-cannot-be-met). No row has had ten trials.
+With `--reads`, on a real disk, a paused rack cost writes 76 and 112 ms. They kept 98% in the worst second, and none of 337 frames was late.
 
-A rack of 20 is timed by:
+**A rack of 20 misses by ten times, so `--copies` stays hidden.** c87fdbbd offered it before that was timed, and was taken back. With all 523 nodes on 32 cores, which waited 133 s for the host,
+one trial took 2,193 ms for a kill, 2,426 for an isolation and 8 with no fault. No request failed, and no write went to one copy. No log was kept, and no earlier build was run, so the cause is unknown.
+
+Next, run this with `--logs`, against 748fc28a and with two copies. Suspect the new rules first. A busy leader finds no asker prompt within 40 ms, and counts each as late, which sets the brake.
+And one such asker ends the others' three in a row. The 2,400 to 2,900 handshakes are the other suspect.
 
 ```sh
 causeway bench cuts --copies 3 --rows rack-killed,rack-isolated --racks 20 --servers 400 --gateways 120 --labs 1 --reuse --small --size 12MiB --iops 4800

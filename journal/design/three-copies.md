@@ -164,7 +164,7 @@ Two servers at once took 34 to 100 ms, and a rack of two 19 to 98.
 
 [The log's half](three-copies-control.md) has its own list. For the data path, in order:
 
-1. Medians are up to 18 ms over their targets. The longest stall is that of the most patient partner, which could be told when another has had the server dropped.
+1. A rack of 20 stalls for over 2 s: see the timed entry. In a small lab, medians are up to 18 ms over their targets. The longest stall is that of the most patient partner, which could be told when another has had the server dropped.
 2. A copy that is kept out is not current. If both others are lost meanwhile, the unit waits.
 3. A third copy's resync gives way to clients, and never becomes urgent as an outrun move does.
 4. `model/copies.pml` lacks managers on old disks, and clones.
