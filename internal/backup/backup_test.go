@@ -332,3 +332,53 @@ func TestOnlyAPlacesOwnSnapshotsAreDeleted(t *testing.T) {
 		t.Fatalf("the volume has %v", v.snapshots)
 	}
 }
+
+// The cluster is put back, or restored from its rival disks. So its new snapshots have lower IDs than those in the place.
+func TestBackupsOfAClusterThatWentBackAreTheLatest(t *testing.T) {
+	for _, named := range []string{"", "mine"} {
+		r, lost, v := newRig(t), newVolume("a", 1), newVolume("a", 1)
+		for i := range int64(5) {
+			r.create(lost.write(i, 1))
+		}
+		for i := range int64(2) {
+			v.write(10+i, 1).snapshots = nil
+			_, _ = v.Take(t.Context(), "mine")
+			_, err := r.Create(t.Context(), v, Options{Snapshot: named})
+			r.must(err)
+			r.must(r.prune(2))
+			latest, err := r.Choose(t.Context(), "", "a")
+			r.must(err)
+			r.restores(latest, v.live)
+		}
+	}
+}
+
+func TestABackupOfAnOldSnapshotHidesNoDamageToTheLatest(t *testing.T) {
+	r, v := newRig(t), newVolume("a", 1)
+	_, _ = v.write(0, 1).Take(t.Context(), "monday")
+	latest := r.create(v.write(1, 1))
+	_, err := r.Create(t.Context(), v, Options{Snapshot: "monday"})
+	r.must(err)
+	r.objects[r.recordKey(latest.ID, manifestSuffix)] = []byte("rot")
+	_, err = r.Choose(t.Context(), "", "a")
+	r.refused(err, "the latest backup is not whole")
+}
+
+func TestAnInterruptedPruneGoesOn(t *testing.T) {
+	for n := int64(1); ; n++ {
+		r, v := newRig(t), newVolume("a", 1)
+		for range 3 {
+			r.create(v.write(0, 8))
+		}
+		stopped, reached := r.stoppingAt(n)
+		_ = stopped.prune(1)
+		r.must(r.prune(1))
+		if left := r.keys(""); len(left) != 4 {
+			t.Fatalf("after a stop at call %d, %v are left", n, left)
+		}
+		r.restores(r.all()[0], v.live)
+		if !reached() {
+			return
+		}
+	}
+}

@@ -122,9 +122,14 @@ func (a *Archive) List(ctx context.Context) ([]Backup, error) {
 		last[b.Origin] = b.ID
 	}
 	slices.SortStableFunc(c.backups, func(x, y Backup) int {
-		return cmp.Or(cmp.Compare(last[x.Origin], last[y.Origin]), cmp.Compare(x.Snapshot.ID, y.Snapshot.ID))
+		return cmp.Or(cmp.Compare(last[x.Origin], last[y.Origin]), compareAge(x, y))
 	})
 	return c.backups, err
+}
+
+// compareAge orders two backups of one origin, oldest first.
+func compareAge(x, y Backup) int {
+	return cmp.Or(cmp.Compare(x.record.History, y.record.History), cmp.Compare(x.Snapshot.ID, y.Snapshot.ID))
 }
 
 // Named returns the backups that have an ID, or else a snapshot's name. Without a name it returns all. It fails if there is none.
@@ -170,8 +175,8 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 	}
 	const remedy = "choose one from `causeway backup list`, and name it as VOLUME@ID"
 	for _, b := range found {
-		mayBeLater := b.number() >= chosen.number()
 		otherVolume := b.Origin != chosen.Origin
+		mayBeLater := b.number() >= chosen.number() || !otherVolume && compareAge(b, chosen) > 0
 		otherCluster := b.Cluster != chosen.Cluster && chosen.Cluster != intoCluster
 		switch {
 		case b.State == Damaged && mayBeLater:

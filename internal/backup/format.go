@@ -79,6 +79,8 @@ type record struct {
 	Description
 	// Series is in the names of the snapshots that are taken for this place.
 	Series string `json:"series"`
+	// History counts how often its cluster has been found to have gone back. Snapshots' IDs rise only within one history.
+	History int `json:"history,omitempty"`
 	// Data counts the bytes that are not zero, in whole blocks. Added is the size of its own packs.
 	Data  int64 `json:"data_bytes"`
 	Added int64 `json:"added_bytes"`

@@ -24,7 +24,7 @@ func (a *Archive) Surplus(ctx context.Context, keep int) (surplus []Backup, _ er
 	var latest []Backup
 	kept, newest := map[Origin]int{}, map[Origin]int{}
 	for _, b := range slices.Backward(all) {
-		tooOld := b.State == Whole && kept[b.Origin] >= keep
+		tooOld := b.State != Unfinished && kept[b.Origin] >= keep // a deletion that was interrupted leaves a damaged one
 		superseded := b.State == Unfinished && b.number() < newest[b.Origin]
 		if tooOld || superseded {
 			surplus = append(surplus, b)

@@ -36,6 +36,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A held watch hid a rewound log](held-watch-hid-a-rewound-log.md)
 - [A restore with `--gone` served a stale copy that nothing marked as stale](lone-copy-served-after-a-restore.md)
 - [Managers that forgot the end of a move let the old copies serve](managers-forgot-the-end-of-a-move.md)
+- [A volume's new backups passed for the oldest](new-backups-passed-for-the-oldest.md)
 - [`release --no-bar` did nothing on a restored shared volume](no-bar-did-nothing-on-a-restored-shared-volume.md)
 - [A restore merged one history's changes with each other](one-historys-changes-were-rivals.md)
 - [After two opposite restores, a third believed only the side with the higher epochs](one-side-destroyed-what-the-other-used.md)
