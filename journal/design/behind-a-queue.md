@@ -54,7 +54,7 @@ In the simulation, 24 MiB written through servers that have just narrowed takes 
 | No witnesses may convict a node that was behind a queue in the last 3 s | That delays a real death. Now their question waits for all other such nodes instead. |
 | Date an answer by when the leader hears of it | Late replies kept a dead server alive for 14 s. So did half a frame, whose silence counted as a third for ever. |
 | Go by whoever has replied | A server with both its queues full was heard only by others like it, and was marked `down`. It now has the benefit of the doubt until they have replied. |
-| Drop the probes that are held back | A probe that waits in a cut finds its heal. `TestCallsFirstArriveInOrderThroughChangingRoutes` failed 21 times of 30. With the newest 32 kept until the link answers, it passed 200. |
+| Drop the probes that are held back | A probe that waits in a cut finds its heal. `TestCallsFirstArriveInOrderThroughChangingRoutes` failed 21 times of 30. With the newest 32 kept until the link answers, it still failed once in 260, against none of 446 with no limit. So a link with no known queue now holds nothing back for its first 1.5 s. |
 | Hold back all probes that only pass through the neighbour, and let no queue start a survey of sound links | `TestANarrowRouteIsFoundAmongLossyOnes` failed 2 runs of 40, and 2 of 100 with three such probes let through. With the survey back it passed 200. |
 
 ## The links' guesses
@@ -81,3 +81,4 @@ So we were wrong that one rule could replace them all. The leader's settles who 
 - With only two machines of servers nobody can make the comparison, so a server behind a long queue is never dropped, and its clients wait.
 - With every gateway at 1 MiB/s, a request through `attach` got `EIO` in 1 lab of 28. We think that it had just moved to a gateway of whose queue nothing was known yet.
 - Where the only route crosses a relay of 128 KiB/s and has yet to be found, requests still fail, in 20 runs of 32.
+- After a sudden narrowing a quiet volume waits behind the first burst: 3 to 18 s in seven labs, and 3 to 26 s in five once brief cuts held no probes back. Bounding that burst comes next.

@@ -2,10 +2,12 @@ package link
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/transport/carry"
+	"causeway/internal/transport/health"
 	"causeway/internal/transport/timing"
 )
 
@@ -15,22 +17,27 @@ import (
 
 // undelivered times one of the probes and queries that a connection has taken. The connection's lock guards it.
 type undelivered struct {
-	timedAt time.Duration // or zero
-	behind  uint64        // the bytes that the socket had been given before it
+	timedAt   time.Duration // or zero
+	overdueAt time.Duration // when it was first found so, or zero
+	behind    uint64        // the bytes that the socket had been given before it
 	// It has taken so many since that one was overdue, for the neighbour and for nodes beyond.
 	ending, passing int
 	waiting         []carry.Frame
 }
 
 // admit reports whether the connection may take another.
-func (u *undelivered) admit(f carry.Frame, s *socket, now time.Duration) bool {
+func (u *undelivered) admit(f carry.Frame, s *socket, queued bool, now time.Duration) bool {
 	if u.timedAt != 0 && now-u.timedAt < timing.Queue {
 		return true
 	}
 	written, acknowledged := s.delivered()
 	uncounted := acknowledged == 0 // a socket with counters would have had its handshake acknowledged
 	if u.timedAt == 0 || acknowledged > u.behind || uncounted {
-		u.timedAt, u.behind, u.passing, u.ending = now, written, 0, 0
+		u.timedAt, u.behind, u.overdueAt, u.passing, u.ending = now, written, 0, 0, 0
+		return true
+	}
+	u.overdueAt = cmp.Or(u.overdueAt, now)
+	if !queued && now-u.overdueAt < health.LateAfter { // most likely a brief cut, whose heal these probes will find
 		return true
 	}
 	count := &u.passing
@@ -47,7 +54,7 @@ const mostWaiting = 32
 // holdBack reports whether a probe or a query must not go yet. It needs c.mu.
 func (c *conn) holdBack(f carry.Frame) bool {
 	u, now := &c.searches, c.node.now()
-	if u.admit(f, c.sock, now) {
+	if u.admit(f, c.sock, c.peer.queue.QueuedAt(now), now) {
 		return false
 	}
 	f.Header, f.Body = bytes.Clone(f.Header), buf.Buf{B: bytes.Clone(f.Body.B)}
