@@ -2,6 +2,7 @@ package workstation
 
 import (
 	"context"
+	"crypto/rand"
 	"sync"
 	"time"
 
@@ -38,9 +39,12 @@ func Connect(ctx context.Context, o Options, in cluster.Nonce) (*Connection, err
 	}
 	c := &Connection{link: link.New(link.Config{Self: credentials.Identity(), Network: link.TCP{}, Security: link.TLS(credentials),
 		Release: cluster.ThisRelease(o.Version), Log: o.Log})}
+	// It has cached nothing, as after a reboot. So an earlier connection that died does not shut it out.
+	tokens := noTokenFile()
+	tokens.Boot = rand.Text()
 	c.attachment, err = attach.Start(ctx, attach.Config{
 		Link: c.link, Identity: credentials.Identity().Name, Volume: o.Volume, Cluster: in, Gateways: gateways,
-		Tokens: noTokenFile(), Deadline: o.Deadline, Log: o.Log,
+		Tokens: tokens, Deadline: o.Deadline, Log: o.Log,
 	})
 	if err != nil {
 		c.link.Close()

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"causeway/internal/backup"
@@ -267,5 +269,53 @@ func TestBackupCommandsOnAFolder(t *testing.T) {
 	got := backupAnswer[admin.Volume](v, "restore masters")
 	if got.Copies != 2 || !slices.Equal(got.Readers, []string{"client"}) || !bytes.Equal(v.wholeExport("masters"), r.wholeExport("masters")) {
 		t.Fatalf("it was restored wrongly, as %+v", got)
+	}
+}
+
+// The first run dies before it writes, so the second's writes outdate it. That must shut out neither the third, nor anybody later.
+func TestARestoreGoesOnAfterTwoInterruptions(t *testing.T) {
+	r := newRigWith(t, lab.Options{Managers: 1, Servers: 3, Gateways: 1})
+	v := vault{rig: r, address: t.TempDir()}
+	r.do("volume create masters --size 9MiB")
+	r.scribble("masters", 0, 9<<20)
+	backupAnswer[any](v, "create masters")
+	const restore = "restore masters --as back"
+	// interrupted runs a restore that hangs on an object, since that is a pipe, until the volume is in some state.
+	interrupted := func(suffix string, reached func(admin.Volume) bool, end func(pipe string, kill func())) {
+		objects, err := filepath.Glob(filepath.Join(v.address, "masters/data/0/*"+suffix))
+		r.must(err)
+		pipe := objects[0]
+		r.must(errors.Join(os.Rename(pipe, pipe+"~"), syscall.Mkfifo(pipe, 0o600)))
+		ctx, kill := context.WithCancel(t.Context())
+		defer kill()
+		ended := make(chan error, 1)
+		go func() {
+			_, err := v.try(ctx, restore)
+			ended <- err
+		}()
+		r.until("the restore", func() bool {
+			all, _ := r.Admin.Volumes(t.Context())
+			return len(all) == 2 && reached(all[0])
+		})
+		end(pipe, kill)
+		if <-ended == nil {
+			t.Fatal("the restore succeeded without " + pipe)
+		}
+		r.must(os.Rename(pipe+"~", pipe))
+	}
+	interrupted(".index", func(half admin.Volume) bool {
+		var shown struct{ Clients []any }
+		r.decode([]byte(r.do("volume show --json "+half.Name)), &shown)
+		return len(shown.Clients) > 0
+	}, func(_ string, kill func()) { kill() })
+	interrupted(".pack", func(half admin.Volume) bool { return half.Owner != nil }, func(pipe string, _ func()) {
+		r.must(os.WriteFile(pipe, nil, 0o600))
+	})
+	for range 2 {
+		got := backupAnswer[admin.Volume](v, restore)
+		if slices.Contains(got.Outdated, "client") || !bytes.Equal(r.wholeExport("back"), r.wholeExport("masters")) {
+			t.Fatalf("it was restored wrongly, as %+v", got)
+		}
+		r.do("volume delete back --now --force --yes")
 	}
 }

@@ -12,6 +12,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 ## Entries
 
 <!-- generated: titles -->
+- [A dead restore of a volume shut out the next](a-dead-restore-shut-out-the-next.md)
 - [A manager with another history retired gateways](a-manager-with-another-history-retired-gateways.md)
 - [After opposite restores, a read counted as a write](a-read-counted-as-a-sides-write.md)
 - [After opposite restores, `status` offered a mix of the two sides](advice-mixed-two-sides-of-a-volume.md)
