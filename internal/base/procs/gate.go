@@ -33,8 +33,6 @@ type gate struct {
 	mixed atomic.Int32
 	// sinceLook counts the bytes that have passed since the last look.
 	sinceLook atomic.Int64
-	// large is the same, with those that came while it was not in use.
-	large atomic.Int64
 
 	// mu is held by the one caller that waits for a poll. The others queue for it.
 	mu        sync.Mutex
@@ -98,14 +96,10 @@ func (g *Governor) Mixed() bool {
 // GiveWay lets the sockets that are ready be read before the caller does so many bytes of large work.
 // The caller must hold nothing that a small request needs.
 func (g *Governor) GiveWay(bytes int) {
-	if g == nil || g.gate.Load() == nil {
-		return
-	}
-	gate := g.gate.Load()
-	gate.large.Add(int64(bytes))
 	if !g.Mixed() {
 		return
 	}
+	gate := g.gate.Load()
 	gate.mu.Lock()
 	defer gate.mu.Unlock()
 	if gate.sincePoll >= Slice*int(g.processors.Load()) {

@@ -67,7 +67,6 @@ func (g *Governor) run(look, rest *alarm) {
 	for look.sleep(wait) == nil {
 		over, total, before := time.Since(at), rawio.CPUTime(), s.processors
 		cores := float64(total-used) / float64(over)
-		s.large += g.gate.Load().large.Swap(0)
 		s.observe(cores, over, over-wait, g.gate.Load().look())
 		if s.processors != before {
 			runtime.GOMAXPROCS(s.processors)

@@ -25,10 +25,6 @@ const (
 	// then waits at the gate, where no look sees it, and large work does not shrink to fit the time.
 	busyGate = 64 << 20
 	gatedAt  = 0.75
-	// From fastStream bytes a second of large work, they are kept under streamAt. Such a stream's stages must run side by side,
-	// and on fewer they wait for each other without making them busy. See journal/design/one-stream.md.
-	fastStream = 1280 << 20
-	streamAt   = 0.4
 )
 
 // sizer chooses the number of processors from the load that it is shown.
@@ -37,8 +33,7 @@ type sizer struct {
 	// The time and the CPU seconds since the last decision.
 	span  time.Duration
 	used  float64
-	large int64 // bytes of large work
-	short bool  // of processors, at the last look
+	short bool // of processors, at the last look
 	// No work has waited for calm. At patience, one processor fewer is tried.
 	calm, patience time.Duration
 }
@@ -57,8 +52,6 @@ func (s *sizer) observe(cores float64, over, late time.Duration, gated int64) {
 		s.patience = min(4*s.patience+shrinkAfter, mostPatience)
 	case s.span < shrinkAfter:
 		return
-	case float64(s.large) >= fastStream*s.span.Seconds():
-		s.processors = min(s.most, int(s.used/s.span.Seconds()/streamAt)+1)
 	case s.processors == 1:
 		s.patience = 0
 	default:
@@ -67,5 +60,5 @@ func (s *sizer) observe(cores float64, over, late time.Duration, gated int64) {
 		}
 		s.processors = min(s.processors, int(s.used/s.span.Seconds()/shrinkAt)+1)
 	}
-	s.span, s.used, s.large = 0, 0, 0
+	s.span, s.used = 0, 0
 }

@@ -62,19 +62,3 @@ func TestABusyGateGetsProcessorsOnlyOnceTheyAreBusy(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAFastStreamGetsSpareProcessors(t *testing.T) {
-	s := sizer{most: 32, processors: 2}
-	for _, step := range []struct {
-		mibs        int64
-		least, most int
-	}{{1000, 1, 2}, {2000, 4, 4}, {1000, 1, 2}} {
-		for range 4 * shrinkAfter / busyLook {
-			s.large += step.mibs << 20 / int64(time.Second/busyLook)
-			s.observe(1.4, busyLook, 0, 0)
-		}
-		if s.processors < step.least || s.processors > step.most {
-			t.Errorf("%d MiB a second got %d processors", step.mibs, s.processors)
-		}
-	}
-}
