@@ -35,11 +35,31 @@ so a workstation that still has the old default of 208 KiB gets less of this gai
 ## The choice
 
 Two connections: 1.6 times b0dc396 directly, and 2.4 times through `attach`. A third adds 6%, and would need a new lane in every part of the link.
-So the direct stream misses its aim. More connections and more processors both leave it near 2.2 GiB a second, which points at the one NBD connection, or at its client. We did not profile that.
+So the direct stream misses its aim. More connections and more processors both leave it near 2.2 GiB a second, which points at the one NBD connection, or at its client.
 
 The second connection is the Bulk lane, which a gateway did not use, and so has its own detours. Only large reads take it, because they need no order. It is dialled after
 200 ms at 400 MiB a second, and not when a queue builds up: a cut builds a queue too, and must start no handshakes.
 With two connections in use, a killed primary stalled a stream for 19 to 48 ms in six trials, against 25 to 70 with one.
+
+## Why it stays near 2.3 GiB a second
+
+The later aim is about 4 GB a second, and **it is missed.** Our first guess was the benchmark's client. One goroutine received and checked every answer, and was the busiest of the whole path.
+It now checks beside its reader, and the stream still got 1,998 to 2,191 MiB/s, and 1,993 to 2,144 through `attach`.
+
+Our second was the governor: a gateway and a server each used 1.4 cores, too little for it to add processors. These are three runs of `qemu-img bench` at depth 16, on a quiet EPYC without AVX-512:
+
+| | MiB/s | the client's cores | the gateway's |
+| --- | --- | --- | --- |
+| As it is | 2,319–2,391 | 0.6 | 1.5–1.7 |
+| Spare processors for a fast stream (the commit "Give a node spare processors while it carries a very fast stream", reverted) | 2,090–2,245 | 0.6 | 1.8 |
+| Eight processors held | 2,075–2,153 | 0.6 | 1.9 |
+| That, and no regard for the client's window | 2,005–2,060 | 0.6 | 1.8–1.9 |
+| That, and no cap on segments | 2,057–2,132 | 0.6 | 1.9 |
+| Eight processors, and **two clients** on one gateway | **3,523–3,722** | 1.2 | 3.6–3.7 |
+| No Causeway: one TCP connection that only sends from memory | 3,282–3,783 | 0.6 | |
+
+So the limit is the one connection to the client, and on this machine even a bare one stays under the aim. We infer that it is the sender's thread, which copies each MiB from another core's cache and runs loopback's TCP.
+The next things to try are `MSG_ZEROCOPY` on a real network, since loopback copies anyway, and a client with several connections.
 
 ## Passing reads on unopened
 

@@ -45,8 +45,29 @@ Each used its own `bench io` and `bench video`, with `--size 256MiB --duration 4
 | 4 KiB writes | 26.0, 23.3, 24.9 | 23.6, 24.9, 23.9 | 4.8, 4.7, 4.9 | 5.1, 5.3, 5.3 | 1.10 |
 | 4 KiB, 70% reads, skewed | 61.9, 57.7, 57.4 | 56.2, 59.4, 57.6 | 8.9, 8.2, 8.2 | 9.1, 9.8, 9.4 | 1.15 |
 
-**Cached small reads have lost a tenth.** A server's part rose from 18.2 to 19.5 µs, and the rest, which is the gateway's, from 16.9 to 20.3. Which change costs that has not been found.
+**Cached small reads have lost a tenth.** A server's part rose from 18.2 to 19.5 µs, and the rest, which is the gateway's, from 16.9 to 20.3. [Part of that](small-requests.md#after-the-scheduler-and-hedges) was garbage.
 A quiet volume's p99 beside hot reads was 3.7 to 5.2 ms, and is 3.7 to 4.0, but the hot one now keeps 87 to 97% where it kept all. Beside hot writes it was 14 to 15, and is 12 to 13.
+
+### After reuse, joined writes and the cheaper second miss
+
+These are ratios of 769104ea to b302a5a5, on the same kind of machine. Each is one run of 2 s of `bench video --size 256MiB --against`, and the first row is from each build's own `bench io`.
+
+| load | for each core | target with 256-bit VAES | in all |
+| --- | --- | --- | --- |
+| Cached 4 KiB reads | 0.92, 1.00, 1.03 | 1 | 0.94, 0.99, 1.02 |
+| 4 KiB reads from disk | 1.36, 1.15, 1.27 | **1.4** | 1.20, 0.98, 1.13 |
+| 256 KiB reads from disk | 1.27, 1.36, 1.30 | **1.36** | 1.11, 1.16, 1.25 |
+| 1 MiB reads from disk | 1.39, 1.36, 1.26 | **1.44** | 1.14, 1.04, 0.97 |
+| 1 MiB writes | 1.45, 1.38, 1.40 | **1.68** | 1.31, 1.12, 1.16 |
+| 256 KiB overwrites in order | 3.66, 2.05, 2.15 | **2.4** | 3.33, 1.63, 1.79 |
+| 4 KiB writes | 1.13, 1.08, 1.13 | **1.4** | 0.97, 0.98, 0.87 |
+| 4 KiB, 70% reads, sparse | 1.27, 1.25, 1.20 | **1.5** | |
+
+**Every median but the first still misses.** The 3.66 is a bad run of b302a5a5's. The sparse load's p99 was 3.9, 6.6 and 7.5 ms, against 11, 3.6 and 3.6, which settles nothing.
+Cached reads are about level again, and no better: before the last two small steps, three pairs gave 0.93, 0.95 and 1.04. On the busy Xeon they gave 1.08 (0.97–1.13). Vitastor was not run again.
+
+Under `qemu-img bench`, iSCSI cost from 0.49 to 1.05 times NBD's CPU, for reads and writes of 4 KiB and 1 MiB, and writes of 256 KiB. Its totals were at most 7% lower, except for the last: 10, 16 and 29%.
+QEMU's 4 KiB requests cost a gateway about twice as much through NBD as through iSCSI. We did not find out why.
 
 ## What stands between each load and its floor
 
@@ -56,7 +77,9 @@ Causeway then took 1,034 and 2,581: **1.1 and 1.5 times**. The targets came from
 | load | what is left | what to try next |
 | --- | --- | --- |
 | Large reads | A gateway is 37% the kernel's copies and 26% the cipher. A server is 21% the cipher, and 14% each the checksum and a copy. | Zero-copy sends, on a real network |
-| 256 KiB overwrites | Each has its own messages, staged write and commit. Four cost 3,300 µs, and a whole chunk 2,600. | Joining those that are already in the gateway's socket together, which adds no wait |
-| 4 KiB reads | Five messages, since reads are confirmed. These loads also reread blocks whose cache has been dropped. Such a second miss takes two new goroutines and a blocking read, and was over a quarter of a server in one profile. | Serving a second miss with no goroutine; timing volumes too large to be reread |
+| Large writes | Of a server, the cipher is 28%, the sockets 27% and the checksum 9%. The mark is 12% of a gateway. The scheduler [cuts them](overwrites-once.md#cutting-undoes-it) for a slow disk too. | Cutting only for a narrow port; passing sealed segments on to the second copy |
+| 256 KiB overwrites | Only those that arrive together are joined. Random ones are still written twice. | Leaving a chunk split for longer |
+| 4 KiB reads | Five messages, since reads are confirmed. These loads also reread blocks whose cache has been dropped, and such a second miss takes a thread. | Timing volumes too large to be reread |
 | 4 KiB writes | Each is written twice. Putting it in place and writing it back are 17% of a server. | A longer, indexed journal |
-| All small requests | They still allocate, and look their unit up more than once. That is under a tenth of either node. | Pooling the gateway's jobs and pieces |
+| All small requests | A gateway still looks a unit up in several maps, which is 2% of it. A write, and a piece from `attach`, each allocate a closure. | One record for each unit |
+| One stream | [Its one connection](one-stream.md#why-it-stays-near-23-gib-a-second) | Zero-copy sends |
