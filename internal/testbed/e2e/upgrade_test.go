@@ -3,6 +3,8 @@ package e2e
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	bytewise "encoding/binary"
 	"fmt"
 	"io"
@@ -12,11 +14,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
+	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/storage/store"
 	"causeway/internal/testbed/lab"
 	"causeway/internal/testbed/load"
@@ -26,7 +30,7 @@ import (
 type rolling struct {
 	*traffic
 	installed string
-	guest     *guestDisk
+	guests    []*guestDisk
 }
 
 func TestALoadedClusterRollsToALaterReleaseAndBack(t *testing.T) {
@@ -66,7 +70,7 @@ func TestALoadedClusterRollsToALaterReleaseAndBack(t *testing.T) {
 	u.expectOldReleaseRefused(later)
 	u.flowing()
 	u.faultless()
-	u.guest.work()
+	u.awaitGuests()
 	u.Stop()
 	u.must(u.Verify(u.Context(), u.clients))
 }
@@ -87,7 +91,7 @@ func startRolling(t *testing.T) *rolling {
 	u.Run, err = load.Start(t.Context(), load.Config{Clients: u.clients, Seed: 1})
 	u.must(err)
 	u.flowing()
-	u.guest = u.startGuestDisk()
+	u.startGuests()
 	return u
 }
 
@@ -116,11 +120,11 @@ func (u *rolling) roll(program string, meanwhile func()) {
 		u.do("node drain --no-wait " + g.Name) // it would wait for QEMU, which reconnects
 		u.until("attach to leave", func() bool {
 			n := u.listed(g.Name)
-			return n.Clients == 0 || n.Clients == 1 && g == u.Gateway(0)
+			return n.Clients == 0 || n.Clients == len(u.guests) && g == u.Gateway(0)
 		})
 		u.reboot(g.Name)
 		u.do("node undrain " + g.Name)
-		u.guest.work()
+		u.awaitGuests()
 	}
 	u.faultless()
 	u.Logf("the restarts stalled attach for at most %v", max(u.Window(began, paused).LongestStall, u.Window(resumed, time.Now()).LongestStall))
@@ -129,7 +133,7 @@ func (u *rolling) roll(program string, meanwhile func()) {
 func (u *rolling) rollRack(rack string) {
 	u.do("maintenance on --rack " + rack)
 	u.reboot(rack)
-	u.guest.work()
+	u.awaitGuests()
 	u.do("maintenance off --rack " + rack)
 }
 
@@ -197,48 +201,68 @@ func (u *rolling) expectOldReleaseRefused(later string) {
 	}
 }
 
-// guestDisk is QEMU's client on the first gateway, which reconnects.
+// guestDisk is QEMU's client on the first gateway, which reconnects. It keeps writing and reading back, so restarts meet its requests.
 type guestDisk struct {
-	*rig
 	commands io.Writer
 	answers  *bufio.Scanner
-	pattern  int
+	rounds   atomic.Int64
+	failed   context.Context // its cause is the first error
 }
 
-func (r *rig) startGuestDisk() *guestDisk {
-	r.create(admin.NewVolume{Name: "guest", Size: 8 << 20, UnitSize: 1 << 20})
-	host, port, err := net.SplitHostPort(r.Gateway(0).NBD)
-	r.must(err)
-	cmd := exec.CommandContext(r.Context(), "qemu-io", "--image-opts",
-		fmt.Sprintf("driver=nbd,server.type=inet,server.host=%s,server.port=%s,export=guest/one,reconnect-delay=60", host, port))
-	g := &guestDisk{rig: r}
-	g.commands, err = cmd.StdinPipe()
-	r.must(err)
+func (u *rolling) startGuests() {
+	host, port, err := net.SplitHostPort(u.Gateway(0).NBD)
+	u.must(err)
+	u.startGuest("nbd", fmt.Sprintf("driver=nbd,server.type=inet,server.host=%s,server.port=%s,export=nbd/one,reconnect-delay=60", host, port))
+	u.startGuest("iscsi", fmt.Sprintf("driver=iscsi,transport=tcp,lun=0,portal=%s,target=%s,initiator-name=iqn.1993-08.org.debian:one",
+		u.node(u.Gateway(0).Name).ISCSI, iqn.Target{Volume: "iscsi"}))
+	u.awaitGuests()
+}
+
+func (u *rolling) startGuest(volume, options string) {
+	u.create(admin.NewVolume{Name: volume, Size: 8 << 20, UnitSize: 1 << 20})
+	cmd := exec.CommandContext(u.Context(), "qemu-io", "--image-opts", options)
+	in, err := cmd.StdinPipe()
+	u.must(err)
 	out, err := cmd.StdoutPipe()
-	r.must(err)
-	g.answers, cmd.Stderr = bufio.NewScanner(out), cmd.Stdout
-	r.must(cmd.Start())
-	r.Cleanup(func() { _ = cmd.Wait() })
-	g.work()
-	return g
+	u.must(err)
+	cmd.Stderr = cmd.Stdout
+	u.must(cmd.Start())
+	u.Cleanup(func() { _ = cmd.Wait() })
+	failed, fail := context.WithCancelCause(context.Background())
+	g := &guestDisk{commands: in, answers: bufio.NewScanner(out), failed: failed}
+	go func() { fail(fmt.Errorf("over %s: %w", volume, g.work())) }()
+	u.guests = append(u.guests, g)
 }
 
-// work checks what it wrote last, and writes something else.
-func (g *guestDisk) work() {
-	g.Helper()
-	for i, verb := range []string{"read", "write"} {
-		g.pattern += i
-		_, err := fmt.Fprintf(g.commands, "%s -P %d 1020k 8k\n", verb, g.pattern)
-		g.must(err)
-		for !strings.Contains(g.next(), " ops; ") {
+// awaitGuests waits for each to begin and finish another round.
+func (u *rolling) awaitGuests() {
+	u.Helper()
+	for _, g := range u.guests {
+		enough := g.rounds.Load() + 2
+		u.until("QEMU's next write", func() bool { return g.rounds.Load() >= enough || g.failed.Err() != nil })
+		u.must(context.Cause(g.failed))
+	}
+}
+
+// work checks what it wrote last, and writes something else, until that fails.
+func (g *guestDisk) work() error {
+	for pattern := byte(0); ; pattern++ {
+		if err := cmp.Or(g.do("read", pattern), g.do("write", pattern+1)); err != nil {
+			return err
+		}
+		g.rounds.Add(1)
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func (g *guestDisk) do(verb string, pattern byte) error {
+	if _, err := fmt.Fprintf(g.commands, "%s -P %d 1020k 8k\n", verb, pattern); err != nil {
+		return err
+	}
+	for g.answers.Scan() && !strings.Contains(g.answers.Text(), "failed") {
+		if strings.Contains(g.answers.Text(), " ops; ") {
+			return nil
 		}
 	}
-}
-
-func (g *guestDisk) next() string {
-	g.Helper()
-	if !g.answers.Scan() || strings.Contains(g.answers.Text(), "failed") {
-		g.Fatalf("QEMU said %q", g.answers.Text())
-	}
-	return g.answers.Text()
+	return fmt.Errorf("QEMU said %q", g.answers.Text())
 }
