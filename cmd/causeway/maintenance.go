@@ -23,7 +23,7 @@ func init() {
 type serverProgress func(ctx context.Context, c *admin.Client, server string) (progress string, done bool, err error)
 
 func (a *app) maintenance(verb, short string, progress serverProgress) *cobra.Command {
-	var noWait bool
+	var noWait, force bool
 	var group serverGroup
 	on := verb == "on"
 	cmd := a.operate(verb+" [SERVER...]", short, serversOrAll, func(ctx context.Context, c *admin.Client, servers []string) error {
@@ -31,7 +31,7 @@ func (a *app) maintenance(verb, short string, progress serverProgress) *cobra.Co
 		if err != nil {
 			return err
 		}
-		done, label, err := switchMaintenance(ctx, c, servers, on)
+		done, label, err := switchMaintenance(ctx, c, servers, on, force)
 		if len(servers) == 0 && !on {
 			servers = []string{""}
 		}
@@ -41,14 +41,17 @@ func (a *app) maintenance(verb, short string, progress serverProgress) *cobra.Co
 		return a.committed(done, err, "Maintenance is %s for %s.", verb, label)
 	})
 	noWaitFlag(cmd, &noWait)
+	if on {
+		lastGatewayFlag(cmd, &force)
+	}
 	cmd.Flags().StringVar(&group.rack, "rack", "", "take all the servers of this `rack`")
 	group.machineFlag(cmd)
 	return cmd
 }
 
-func switchMaintenance(ctx context.Context, c *admin.Client, servers []string, on bool) (done admin.Done, label string, err error) {
+func switchMaintenance(ctx context.Context, c *admin.Client, servers []string, on, force bool) (done admin.Done, label string, err error) {
 	if len(servers) > 0 {
-		done, err = c.MaintainServers(ctx, servers, on)
+		done, err = c.MaintainServers(ctx, servers, on, force)
 		return done, some(servers), err
 	}
 	label = "the whole cluster"

@@ -60,7 +60,7 @@ func findNode(ctx context.Context, c *admin.Client, name string) (admin.Node, er
 }
 
 func (a *app) nodeDrain() *cobra.Command {
-	var noWait bool
+	var noWait, force bool
 	var group serverGroup
 	cmd := a.operate("drain NAME", "Move a server's or a machine's units away, or stop a gateway taking new clients", nodeOrMachine,
 		func(ctx context.Context, c *admin.Client, args []string) error {
@@ -69,7 +69,7 @@ func (a *app) nodeDrain() *cobra.Command {
 				return err
 			}
 			label := cmp.Or(group.machine, names[0])
-			done, err := drainAll(ctx, c, names, true)
+			done, err := drainAll(ctx, c, names, true, force)
 			if err != nil || noWait {
 				return a.committed(done, err, "%s is draining.", label)
 			}
@@ -80,11 +80,19 @@ func (a *app) nodeDrain() *cobra.Command {
 			return a.committed(done, err, "%s is drained. Take it out with `causeway node remove %s`.", label, names[0])
 		})
 	noWaitFlag(cmd, &noWait)
+	lastGatewayFlag(cmd, &force)
 	group.machineFlag(cmd)
 	return cmd
 }
 
-func drainAll(ctx context.Context, c *admin.Client, names []string, on bool) (admin.Done, error) {
+func lastGatewayFlag(cmd *cobra.Command, force *bool) {
+	cmd.Flags().BoolVar(force, "force", false, "go on even if that leaves clients with no gateway")
+}
+
+func drainAll(ctx context.Context, c *admin.Client, names []string, on, force bool) (admin.Done, error) {
+	if len(names) == 1 && force {
+		return c.ForceDrain(ctx, names[0])
+	}
 	if len(names) == 1 {
 		return c.Drain(ctx, names[0], on)
 	}
@@ -138,7 +146,7 @@ func (a *app) nodeUndrain() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			done, err := drainAll(ctx, c, names, false)
+			done, err := drainAll(ctx, c, names, false, false)
 			return a.committed(done, err, "%s is back in service.", cmp.Or(group.machine, names[0]))
 		})
 	group.machineFlag(cmd)

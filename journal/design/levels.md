@@ -45,13 +45,22 @@ The message that is signed is byte for byte what b302a5a5 signed, so the records
 
 **Maintenance is checked in the log.** `maintenance on s1` and `maintenance on s2` each used to succeed, and clients got `EIO` once both were stopped. A check in the command would let two operators race. A move's target counts as a partner.
 
+**So is the last gateway.** The command carries `KeepGateway`, which no released entry has, so those replay as they did. A gateway names no rack or machine, so it goes with the servers at its host.
+The log's record alone was not enough: with g1 killed or paused a second before, `node drain g2` still succeeded. So the leader also asks the others. Waiting for all their answers let one hung gateway delay a drain by a second,
+which `TestADrainStopsAHandshakeThatIsUnderWay` caught. It now takes the first.
+
 ## Measured
 
-`TestALoadedClusterRollsToALaterReleaseAndBack` restarts 3 managers, 6 servers and 3 gateways in each roll, with `attach` at 200 requests a second and QEMU beside it. No request failed.
+`TestALoadedClusterRollsToALaterReleaseAndBack` restarts 3 managers, 6 servers and 3 gateways in each roll, with `attach` at 200 requests a second and QEMU's NBD and iSCSI drivers beside it. No request failed.
 On three busy cores, the longest stall that `attach` saw from the restarts themselves was 48, 36 and 41 ms in the three rolls of one run. Beside other tests it was 53, 62 and 34 ms.
+
+Both of QEMU's drivers wait for their one gateway until it is undrained. With a write waiting, neither failed after 45 s of refused logins, and the iSCSI one came back up to 8 s after the undrain.
 
 ## What remains
 
 - A manager that skips a release can still link to those in between. If it then leads, it raises the level as a stop of the whole cluster would. The manual says to skip none.
 - The check that a server makes before it converts is of the level alone. A folder that is pointed at another cluster's managers is converted, and then refused.
 - Primaries return to a server after its maintenance only once the cluster has been calm for the `cooldown`.
+- A restore takes its level from the backup. One from before `upgrade finish` lowers the level under stores that were raised, until that is run again. All data read back with the later build, but a real later level must first get into the catalogs.
+- Nothing knows the rack of a gateway on a machine of its own, or which gateways a workstation lists.
+- A roll's planned stops show in `incidents` as racks that could not be reached.

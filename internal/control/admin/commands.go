@@ -29,15 +29,7 @@ func (s *Service) handleCommands() {
 	s.handleAccess()
 	s.handleGroups()
 
-	commit(s, opDrain, func(t toggle) cmd { return cmd{Drain: flip(t)} })
-	commit(s, opDrainServers, func(t serversToggle) cmd { return cmd{DrainAll: &placement.DrainAll{Servers: t.Servers, On: t.On}} })
-	commit(s, opMaintenance, func(t toggle) cmd {
-		if t.Name == "" {
-			return cmd{Maintenance: flip(t)}
-		}
-		return cmd{Maintain: &placement.Maintain{Servers: []string{t.Name}, On: t.On}}
-	})
-	commit(s, opMaintainServers, func(t serversToggle) cmd { return cmd{Maintain: &placement.Maintain{Servers: t.Servers, On: t.On}} })
+	s.handleDrains()
 	commit(s, opRebalance, func(t toggle) cmd { return cmd{Rebalance: flip(t)} })
 	commit(s, opPauseMoves, func(t toggle) cmd { return cmd{PauseMoves: flip(t)} })
 	commit(s, opApproveRack, func(t toggle) cmd { return cmd{ApproveRack: flip(t)} })

@@ -6,10 +6,10 @@ import (
 
 var (
 	opNodes           = op[none, []Node]{"nodes", question}
-	opDrain           = op[toggle, Done]{"drain", command}
+	opDrain           = op[nodeToggle, Done]{"drain", command}
 	opDrainServers    = op[serversToggle, Done]{"drain-servers", command}
-	opMaintenance     = op[toggle, Done]{"maintenance", command}
-	opMaintainServers = op[serversToggle, Done]{"maintain-servers", command}
+	opMaintenance     = op[nodeToggle, Done]{"maintenance", command}
+	opMaintainServers = op[maintenanceToggle, Done]{"maintain-servers", command}
 	opRebalance       = op[toggle, Done]{"rebalance", command}
 	opPauseMoves      = op[toggle, Done]{"pause-moves", command}
 	opApproveRack     = op[toggle, Done]{"approve-rack", command}
@@ -20,12 +20,29 @@ type serversToggle struct {
 	On      bool     `json:"on"`
 }
 
+type nodeToggle struct {
+	toggle
+	// Force goes on even if clients are left with no gateway.
+	Force bool `json:"force,omitempty"`
+}
+
+type maintenanceToggle struct {
+	serversToggle
+	// Force goes on even if clients are left with no gateway.
+	Force bool `json:"force,omitempty"`
+}
+
 // Nodes returns the servers, then the gateways.
 func (c *Client) Nodes(ctx context.Context) ([]Node, error) { return do(ctx, c, opNodes, none{}) }
 
-// Drain starts or stops the draining of a server or gateway. It does not wait for it.
+// Drain starts or stops the draining of a server or gateway. It does not wait for it. It refuses the last gateway that takes clients.
 func (c *Client) Drain(ctx context.Context, node string, on bool) (Done, error) {
-	return do(ctx, c, opDrain, toggle{node, on})
+	return do(ctx, c, opDrain, nodeToggle{toggle: toggle{node, on}})
+}
+
+// ForceDrain starts a drain, even of the last gateway.
+func (c *Client) ForceDrain(ctx context.Context, node string) (Done, error) {
+	return do(ctx, c, opDrain, nodeToggle{toggle{node, true}, true})
 }
 
 // DrainServers is Drain for all of some servers, such as a machine's, or none.
@@ -35,12 +52,13 @@ func (c *Client) DrainServers(ctx context.Context, servers []string, on bool) (D
 
 // Maintenance says whether a server's absence moves nothing; with no name, any server's.
 func (c *Client) Maintenance(ctx context.Context, server string, on bool) (Done, error) {
-	return do(ctx, c, opMaintenance, toggle{server, on})
+	return do(ctx, c, opMaintenance, nodeToggle{toggle: toggle{server, on}})
 }
 
-// MaintainServers is Maintenance for all of some servers, or none. It is refused if every copy of a unit would be in maintenance.
-func (c *Client) MaintainServers(ctx context.Context, servers []string, on bool) (Done, error) {
-	return do(ctx, c, opMaintainServers, serversToggle{servers, on})
+// MaintainServers is Maintenance for all of some servers, or none. It is refused if two copies of a unit would be in maintenance,
+// or the machine of the last gateway.
+func (c *Client) MaintainServers(ctx context.Context, servers []string, on, force bool) (Done, error) {
+	return do(ctx, c, opMaintainServers, maintenanceToggle{serversToggle{servers, on}, force})
 }
 
 // Rebalance starts or stops moving units from the fullest servers to the emptiest.

@@ -6,6 +6,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
+	"causeway/internal/transport/link"
 )
 
 // Running asks every manager, and every gateway that is not down, what it and its workstations run. It leaves out the silent.
@@ -25,6 +26,25 @@ func (m *Manager) Running(ctx context.Context) map[string]wire.Running {
 	answers := askEach[struct{}, wire.Running](ctx, m, wire.KindRunning, questions)
 	answers[m.cfg.Self.Name] = wire.Running{Release: m.cfg.Link.Release()}
 	return answers
+}
+
+// AnyAnswers asks some gateways at once, and returns at the first answer.
+func (m *Manager) AnyAnswers(ctx context.Context, gateways []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	outcomes := make(chan error, len(gateways))
+	for _, name := range gateways {
+		go func() {
+			_, err := link.Ask[struct{}, wire.Running](ctx, m.cfg.Link.Peer(name, link.Main), wire.KindRunning, struct{}{})
+			outcomes <- err
+		}()
+	}
+	for range gateways {
+		if <-outcomes == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // tryJoin answers a Join that only asks whether its release would be taken.

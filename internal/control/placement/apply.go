@@ -95,6 +95,11 @@ type txn struct {
 
 func (t *txn) run() error {
 	c := t.cmd
+	if c.KeepGateway != nil && !t.p.Restoring {
+		if err := t.checkGatewayRemains(c); err != nil {
+			return err
+		}
+	}
 	switch {
 	case c.Init != nil:
 		return t.init(c.Init)

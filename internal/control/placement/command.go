@@ -87,6 +87,8 @@ type Command struct {
 	GiveUp       *GiveUp         `cbor:",omitempty"` // State.SourceRisks is the dry run
 	Rebuild      *Rebuild        `cbor:",omitempty"` // only logs before format 6 have it
 	Restored     *Restored       `cbor:",omitempty"` // ends a restore
+	// KeepGateway may go with a Drain or a Maintain that is On.
+	KeepGateway *KeepGateway `cbor:",omitempty"`
 	// Snapshots is an operator's, or the leader's own.
 	Snapshots *snapshots.Command `cbor:",omitempty"`
 	// Level raises the cluster's level.

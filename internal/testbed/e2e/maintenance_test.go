@@ -48,3 +48,11 @@ func TestMaintenanceTakesOneRackAtATime(t *testing.T) {
 	r.do("maintenance off s1 s4")
 	r.do("maintenance on s2 s5")
 }
+
+func TestTheLastGatewayIsDrainedOnlyByForce(t *testing.T) {
+	r := newRigWith(t, smallLab)
+	r.calm()
+	r.do("node drain g1")
+	r.refused("node drain g2", "no gateway")
+	r.do("node drain g2 --force")
+}

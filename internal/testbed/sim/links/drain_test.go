@@ -2,6 +2,7 @@ package links
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,11 +38,28 @@ func TestDrainsMoveAnAttachedClientButNeverStrandIt(t *testing.T) {
 				return
 			}
 			drained = append(drained, used[0])
-			_, err := s.Admin().Drain(s.Context(), used[0], true)
+			_, err := s.Admin().ForceDrain(s.Context(), used[0])
 			s.Must(err)
 		}
 		if used := inUse(); len(used) != 1 {
 			t.Errorf("with every gateway draining, the client counts at %v", used)
+		}
+	})
+}
+
+func TestAGatewayIsNotDrainedJustAfterTheOthersHaveFailed(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		s.Must(s.Kill("g1"))
+		s.Must(s.Pause("g2", true))
+		_, err := s.Admin().Drain(s.Context(), "g3", true)
+		if err == nil || !strings.Contains(err.Error(), "no gateway") {
+			s.Errorf("the drain gave %v", err)
+		}
+		s.Must(s.Pause("g2", false))
+		time.Sleep(30 * time.Second)
+		for _, name := range []string{"g3", "g1"} {
+			_, err = s.Admin().Drain(s.Context(), name, true)
+			s.Must(err)
 		}
 	})
 }

@@ -1,0 +1,42 @@
+package admin
+
+import (
+	"context"
+
+	"causeway/internal/control/placement"
+)
+
+// handleDrains serves the commands that take nodes out of service.
+func (s *Service) handleDrains() {
+	type cmd = placement.Command
+	handle(s, opDrain, func(ctx context.Context, c Call, t nodeToggle) (Done, error) {
+		return s.switchNodes(ctx, c, cmd{Drain: &placement.Switch{Name: t.Name, On: t.On}}, t.On && !t.Force)
+	})
+	commit(s, opDrainServers, func(t serversToggle) cmd { return cmd{DrainAll: &placement.DrainAll{Servers: t.Servers, On: t.On}} })
+
+	maintain := func(ctx context.Context, c Call, t maintenanceToggle) (Done, error) {
+		return s.switchNodes(ctx, c, cmd{Maintain: &placement.Maintain{Servers: t.Servers, On: t.On}}, t.On && !t.Force)
+	}
+	handle(s, opMaintainServers, maintain)
+	handle(s, opMaintenance, func(ctx context.Context, c Call, t nodeToggle) (Done, error) {
+		if t.Name == "" {
+			return s.switchNodes(ctx, c, cmd{Maintenance: &placement.Switch{On: t.On}}, false)
+		}
+		return maintain(ctx, c, maintenanceToggle{serversToggle{[]string{t.Name}, t.On}, t.Force})
+	})
+}
+
+func (s *Service) switchNodes(ctx context.Context, c Call, cmd placement.Command, keepGateway bool) (Done, error) {
+	if keepGateway {
+		var others []string
+		s.manager.View(func(state *placement.State) {
+			taken, left := state.GatewaysAfter(&cmd)
+			if len(taken) > 0 {
+				others = state.Names(left)
+			}
+		})
+		cmd.KeepGateway = &placement.KeepGateway{OthersSilent: len(others) > 0 && !s.manager.AnyAnswers(ctx, others)}
+	}
+	result, err := s.commit(ctx, c, cmd)
+	return Done{result.Epoch}, err
+}
