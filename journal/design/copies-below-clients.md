@@ -50,6 +50,8 @@ Among 24 servers, on the first build, 12.3 TB took **7 minutes** at full size, a
   The cause was that each of five senders claimed a quarter of its *own* port, which is more than all of the returning server's.
 - Passing the forwarded writes' delay on to heavy clients gained nothing: 101 to 1,230 ms.
 - A piece of a quarter of the window looked like a queue on a path of 5 ms, which it filled to 42%. Pieces are now sized by time.
+- **We thought that an idle resync needed no least window.** Among six servers, behind 256 KiB/s, it then gave way to the links' probes: 16 MiB took 108 to 117 s, not 84 to 87 (simulated).
+  Its story had meanwhile been cut to two servers, which hid that. It now runs with both. With six, the port is found slow in about a quarter of the runs, and a rebuild ends sooner.
 - Without the fixed rate a refill that lacks room fails within milliseconds. A look once a second for damaged files to clear then never met it.
 
 ## Not shown

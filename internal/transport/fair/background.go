@@ -117,6 +117,8 @@ func (b *Background) limit(s Stage) float64 {
 		return size
 	case s == Disks:
 		return max(size, 4*largePiece+b.claim)
+	case !b.load.Serves: // a very narrow port has a queue of the links' own probes, to which an only copy must not give way
+		size = max(size, smallPiece)
 	}
 	return max(size, b.claim, leastSparePiece, float64(b.Forwarded)*2/3)
 }

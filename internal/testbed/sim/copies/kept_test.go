@@ -2,6 +2,7 @@ package copies
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -102,28 +103,50 @@ func TestAResyncKeepsTheBlocksThatItCannotReplace(t *testing.T) {
 	})
 }
 
-// With more servers to compare it with, the stale one would be found slow.
 func TestAResyncThatCannotKeepABlockLeavesItAlone(t *testing.T) {
-	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
-		c := s.Connect("w1", "g1")
-		s.Must(c.Write(sim.ChunkOf(0), 0))
-		time.Sleep(30 * time.Second)
-		s.Must(s.Kill(s.B))
-		s.Must(c.Write(sim.BlockOf('x'), 0))
-		time.Sleep(time.Minute / 3)
-		s.Rot(s.A, sim.BlockOf('x'))
-		s.Net.Throttle(s.B, 512<<10)
-		s.Must(c.Write(sim.ChunkOf(7)[4096:], 4096)) // so that the chunk takes a while
-		s.Must(s.Start(s.B))
-		time.Sleep(time.Second)
-		s.Disk(s.B).FailOpens(syscall.EMFILE)
-		time.Sleep(20 * time.Second)
-		if !s.Unit().Degraded {
-			s.Fatal("the resync has ended")
-		}
-		s.Disk(s.B).FailOpens(nil)
-		s.Await("the resync", func() bool { return !s.Unit().Degraded && len(s.KeptFiles(s.B)) == 1 })
+	t.Parallel()
+	t.Run("six servers", func(t *testing.T) { sim.TellSettled(t, failToKeepABlock) })
+	t.Run("two servers", func(t *testing.T) {
+		sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
+			c := s.Connect("w1", "g1")
+			s.Must(c.Write(sim.ChunkOf(0), 0))
+			time.Sleep(30 * time.Second)
+			failToKeepABlock(s, c)
+		})
 	})
+}
+
+// Where there are servers to compare it with, the stale one may be found slow. Its block must then outlast the rebuild.
+func failToKeepABlock(s *sim.Story, c *nbdclient.Client) {
+	s.Must(s.Kill(s.B))
+	s.Must(c.Write(sim.BlockOf('x'), 0))
+	time.Sleep(time.Minute / 3)
+	s.Rot(s.A, sim.BlockOf('x'))
+	s.Net.Throttle(s.B, 512<<10)
+	s.Must(c.Write(sim.ChunkOf(7)[4096:], 4096)) // so that the chunk takes a while
+	s.Must(s.Start(s.B))
+	time.Sleep(time.Second)
+	s.Disk(s.B).FailOpens(syscall.EMFILE)
+	time.Sleep(20 * time.Second)
+	if !s.Unit().Degraded {
+		s.Fatal("the resync has ended")
+	}
+	s.Disk(s.B).FailOpens(nil)
+	s.Await("the second copy", func() bool { return !s.Unit().Degraded })
+	rebuilt := s.Decided("sideline") > 0 && !slices.Contains(s.Unit().Copies, s.B)
+	keeper := s.B
+	if rebuilt {
+		s.Log("the unit was rebuilt elsewhere")
+		time.Sleep(time.Minute)
+		giveUpSource(s, s.B)
+		keeper = s.Unit().Copies[0]
+	}
+	s.Await("the kept file", func() bool { return len(s.KeptFiles(keeper)) == 1 })
+	data, err := disk.ReadFile(s.Disk(keeper), s.KeptFiles(keeper)[0])
+	s.Must(err)
+	if !bytes.Equal(data, sim.ChunkOf(0)[:4096]) {
+		s.Errorf("the file has %d bytes that are not the old block", len(data))
+	}
 }
 
 func TestAPrimaryThatReadsNothingDestroysNothing(t *testing.T) {

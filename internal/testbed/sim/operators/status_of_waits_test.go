@@ -8,24 +8,30 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// With more servers to compare it with, this one would be found slow.
 func TestTheFirstStatusHasTheTimeLeftOfACrawlingResync(t *testing.T) {
-	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
-		const rate = 256 << 10
-		c := s.Connect("w1", "g1")
-		s.Must(s.Kill(s.B))
-		s.Fill(c, 16, 'x')
-		s.Net.Throttle(s.B, rate)
-		s.Must(s.Start(s.B))
-		time.Sleep(30 * time.Second)
-		copies := s.Status().Copies
-		if len(copies) != 1 {
-			s.Fatalf("the copies under way are %+v", copies)
-		}
-		if got, want := copies[0].SecondsLeft, float64(copies[0].Left)/rate; got < want/2 || got > 2*want || want == 0 {
-			s.Fatalf("%.1f s are said to be left, want about %.0f s", got, want)
-		}
-	})
+	t.Parallel()
+	t.Run("two servers", func(t *testing.T) { sim.TellOn(t, sim.TwoServers, sim.OneUnit, askAboutACrawlingResync) })
+	t.Run("six servers", func(t *testing.T) { sim.Tell(t, sim.OneUnit, askAboutACrawlingResync) })
+}
+
+// Where there are servers to compare it with, the stale one may be found slow. A rebuild must then beat the resync.
+func askAboutACrawlingResync(s *sim.Story) {
+	const chunks, rate = 16, 256 << 10
+	c := s.Connect("w1", "g1")
+	s.Must(s.Kill(s.B))
+	s.Fill(c, chunks, 'x')
+	s.Net.Throttle(s.B, rate)
+	s.Must(s.Start(s.B))
+	time.Sleep(30 * time.Second)
+	copies := s.Status().Copies
+	if len(copies) != 1 {
+		s.AwaitWithin(15*time.Second, "a slow verdict, as no resync is under way", func() bool { return s.StateOf(s.B) == "slow" })
+		s.AwaitWithin(40*time.Second, "the rebuild", func() bool { return !s.Unit().Degraded })
+		return
+	}
+	if got, want := copies[0].SecondsLeft, float64(copies[0].Left)/rate; got < want/2 || got > 2*want || want == 0 {
+		s.Fatalf("%.1f s are said to be left, want about %.0f s", got, want)
+	}
 }
 
 func TestAReadThatWaitsForAnotherCopyLeavesItsUnitAvailable(t *testing.T) {
