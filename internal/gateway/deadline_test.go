@@ -20,6 +20,7 @@ func TestWhenAPieceFails(t *testing.T) {
 		// Other pieces of its flow are answered one after another for a time, each after took.
 		servedFrom, servedUntil, took time.Duration
 		waited                        time.Duration // each of those, since it left
+		ofAnotherFlow                 bool          // at the same peer
 		fails                         time.Duration
 	}{
 		"refused all along":                      {heldUntil: 10 * ms, fails: deadline},
@@ -33,6 +34,10 @@ func TestWhenAPieceFails(t *testing.T) {
 		"copies that meet, and stop again":       {heldUntil: 10 * ms, from: 9 * s, every: 8 * s, until: 8 * s, fails: deadline},
 		"held while newer ones pass":             {heldUntil: time.Hour, servedUntil: time.Hour, took: s, waited: 20 * s, fails: deadline + timing.LongestWait},
 		"held in a queue of minutes":             {heldUntil: time.Hour, servedFrom: 110 * s, servedUntil: 150 * s, took: s, waited: 140 * s, fails: 150*s + deadline},
+		"its peer serves others promptly":        {heldUntil: 10 * ms, servedUntil: 60 * s, took: 10 * ms, ofAnotherFlow: true, fails: deadline},
+		"its peer was held up once":              {heldUntil: 10 * ms, servedFrom: 10 * s, servedUntil: 12 * s, took: 4 * s, ofAnotherFlow: true, fails: deadline},
+		"its peer was held up twice":             {heldUntil: 10 * ms, servedFrom: 10 * s, servedUntil: 14 * s, took: 2 * s, ofAnotherFlow: true, fails: deadline},
+		"its peer is far behind":                 {heldUntil: 10 * ms, every: 5 * s, until: 60 * s, servedUntil: 60 * s, took: 5 * s, ofAnotherFlow: true, fails: 60*s + deadline},
 		"disks that have hung":                   {heldUntil: s, every: s, fails: deadline},
 		"slow disks that then hang":              {heldUntil: s, every: 10 * s, until: 60 * s, fails: 60*s + deadline},
 		"slow disks that never come to it":       {heldUntil: s, every: 10 * s, until: time.Hour, fails: deadline + timing.LongestWait},
@@ -49,7 +54,12 @@ func TestWhenAPieceFails(t *testing.T) {
 					ds.refused(p, true, wire.AppendStandstill(nil, age-min(age.Truncate(c.every), c.until)), time.Now())
 				}
 				if c.servedFrom < age && age <= c.servedUntil && age%c.took == 0 {
-					ds.answered(&piece{began: began, deadline: p.deadline, flow: p.flow, watch: watch{since: time.Now().Add(-c.waited), heldSince: time.Now().Add(-c.took)}})
+					other := &piece{began: began, deadline: p.deadline, flow: p.flow}
+					other.watch = watch{since: time.Now().Add(-c.waited), heldSince: time.Now().Add(-c.took)}
+					if c.ofAnotherFlow {
+						other.flow = new(flow)
+					}
+					ds.answered(other)
 				}
 				time.Sleep(reviewEvery)
 			}

@@ -63,6 +63,30 @@ func TestCutsAreFoundOnLinksThatHadAQueue(t *testing.T) {
 	})
 }
 
+func TestAPeerThatPausesIsNotBehindAQueue(t *testing.T) {
+	for _, gap := range []time.Duration{0, 20 * ms, 150 * ms} {
+		simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+			p := f.peer("g1", "s1")
+			tr := drive(t, p, ms, 512)
+			time.Sleep(time.Second)
+			f.Host("s1").Pause()
+			time.Sleep(gap)
+			f.Host("s1").Resume()
+			time.Sleep(50 * ms)
+			f.Host("s1").Pause()
+			for range 10 {
+				time.Sleep(100 * ms)
+				if p.BehindQueue() {
+					t.Errorf("after a gap of %v, its silence is excused", gap)
+				}
+			}
+			f.Host("s1").Resume()
+			time.Sleep(time.Second)
+			tr.finish(1100 * ms)
+		})
+	}
+}
+
 // A server that hears nothing still sends, and what it sends comes far apart.
 func TestADeafPeerIsNotBehindAQueue(t *testing.T) {
 	simulate(t, 3, 6, func(t *testing.T, f *fleet) {

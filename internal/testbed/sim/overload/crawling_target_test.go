@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
-// Left alone, the move would end in about 12 s. It must not end while they write 16 times what its target takes, since that would then set their pace.
+// Left alone, the move would end in about 12 s. The writers send 16 times what its target takes.
 func TestACrawlingTargetHoldsUpNoWriter(t *testing.T) {
 	const size, span = 12 << 20, 8 * time.Second
 	sim.Tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *sim.Story) {
@@ -33,6 +34,7 @@ func TestACrawlingTargetHoldsUpNoWriter(t *testing.T) {
 		if slowest := time.Duration(writers.slowest.Load()); slowest > time.Second {
 			s.Errorf("a write took %v", slowest)
 		}
+		known.Bug(s, known.Sometimes, s.Decided("finish-move") == 0, "the writers have kept the move from ending")
 		writers.stop()
 		s.AwaitWithin(2*time.Minute, "the move's end", func() bool { return s.Decided("finish-move") > 0 })
 	})

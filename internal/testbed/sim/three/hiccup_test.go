@@ -39,7 +39,13 @@ func TestTwoFaultsJustAfterOneHiccupGiveNoError(t *testing.T) {
 }
 
 // A sound copy is dropped for some hiccups, and kept out. Then another server fails, which is the only real fault.
-func TestAFaultAfterHiccupsPutsNoWriteOnOneCopy(t *testing.T) {
+func TestAFaultAfterHiccupsPutsNoWriteOnOneCopy(t *testing.T) { faultAfter(t, hiccupTwice, true) }
+
+func TestAFaultAfterOneHiccupPutsNoWriteOnOneCopy(t *testing.T) {
+	faultAfter(t, func(s *sim.Story, server string) { s.PauseFor(server, 100*time.Millisecond) }, false)
+}
+
+func faultAfter(t *testing.T, hiccup func(s *sim.Story, server string), keptOut bool) {
 	t.Parallel()
 	for _, name := range []string{"killed", "isolated"} {
 		for place, role := range roles[:2] {
@@ -47,13 +53,15 @@ func TestAFaultAfterHiccupsPutsNoWriteOnOneCopy(t *testing.T) {
 				sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
 					s.CopyRate("16MiB")
 					w, copies := startWriters(s), s.Unit().Copies
-					hiccupTwice(s, copies[2])
+					hiccup(s, copies[2])
 					time.Sleep(200 * time.Millisecond)
 					for chunk := range int64(8) {
 						s.Must(w.c.Write(sim.ChunkOf(chunk), (1+chunk)*sim.MiB))
 					}
 					time.Sleep(100 * time.Millisecond)
-					expectCounts(s, 0, 1)
+					if keptOut {
+						expectCounts(s, 0, 1)
+					}
 
 					end := faults[name](s, copies[place])
 					time.Sleep(time.Second)
