@@ -26,4 +26,4 @@ the commonest rename, which puts a restored volume in a damaged one's place. Nei
 
 - A client that used a name before needs `volume readmit` or a new tag there, even if the volume is only renamed back.
 - Rosters are not in the catalogs, so a volume's description lists up to 256 former names. After a restore, even an unwritten volume of such a name takes plain clients only once they are readmitted.
-- `undelete --as` keeps its own rules.
+- `undelete --as` and `recover --as` [follow the same rule](../bugs/owners/a-new-name-forgot-who-was-outdated.md).

@@ -39,44 +39,77 @@ func (t *txn) renameVolume(c *RenameVolume) error {
 	if users := t.Users(v.ID); len(users) > 0 {
 		return OpenForChange(v.Name, users)
 	}
-	visits, tags := len(t.p.Rosters[c.Name])+len(t.p.Rosters[c.To]), len(t.p.Hashed[c.Name].Tags)+len(t.p.Hashed[c.To].Tags)
-	if t.hasClients(c.To) && (visits > maxVisits || tags > maxHashed) {
-		return fmt.Errorf("the log cannot remember the clients of both %s and %s under one name: choose a name that no volume has had", c.Name, c.To)
+	if err := t.roomToPassOn(v, c.To); err != nil {
+		return err
 	}
-	former := distinct(append(slices.Clone(v.FormerNames), c.Name))
-	if t.hasClients(c.Name) && len(former) > maxFormerNames {
-		return fmt.Errorf("volume %s has had clients under %d other names: make sure that its present ones are gone, "+
-			"and run `causeway volume release --no-bar %[1]s` first", c.Name, maxFormerNames)
-	}
-
-	t.fenceAll(v)
-	v.SharedAt = v.Ownership.Fence.Horizon
-	t.copyClients(c.Name, c.To)
-	t.returnToRosters(v, c.To)
-	for i, e := range t.p.Rosters[c.Name] {
-		t.p.Rosters[c.Name][i].Renamed = e.Renamed || e.Volume == v.ID
-	}
+	t.passClientsOn(v, c.To)
 	t.withdraw(v)
 	v.Name = c.To
 	t.enter(v)
-	t.forgetWriter(v)
-	t.copyUnlisted(c.Name, c.To)
-	if t.hasClients(c.Name) {
-		v.FormerNames = former
-		open := t.epoch()
-		open.vacated = append(open.vacated, c.Name)
-	}
 	t.decideVolume(v, ActionRename, fact.Fact{Kind: fact.NameSet, Other: c.Name})
 	return nil
 }
 
-// copyClients adds one name's roster and hashed tags to another's.
-func (t *txn) copyClients(from, to string) {
+// roomToPassOn refuses a new name under which the log could not remember a volume's clients.
+func (t *txn) roomToPassOn(v *volume, to string) error {
+	visits, tags := len(t.p.Rosters[v.Name])+len(t.p.Rosters[to]), len(t.p.Hashed[v.Name].Tags)+len(t.p.Hashed[to].Tags)
+	if t.hasClients(to) && (visits > maxVisits || tags > maxHashed) {
+		return fmt.Errorf("the log cannot remember the clients of both %s and %s under one name: choose a name that no volume has had", v.Name, to)
+	}
+	if t.hasClients(v.Name) && len(v.FormerNames) >= maxFormerNames && !slices.Contains(v.FormerNames, v.Name) {
+		return fmt.Errorf("volume %s has had clients under %d other names: make sure that its present ones are gone, "+
+			"and run `causeway volume release --no-bar %[1]s` first", v.Name, maxFormerNames)
+	}
+	return nil
+}
+
+// passClientsOn is called just before a volume takes another name: by a rename, from the trash, or as it is recovered.
+func (t *txn) passClientsOn(v *volume, to string) {
+	from := v.Name
+	t.fenceAll(v)
+	v.SharedAt = v.Ownership.Fence.Horizon
+	t.copyClients(v, to)
+	t.returnToRosters(v, to)
+	for i, e := range t.p.Rosters[from] {
+		// A socket serves a deleted volume's namesake, and its attach keeps the old processes off that. Marking one would shut all out.
+		leftToAttach := e.Process && v.Trash != nil
+		t.p.Rosters[from][i].Renamed = e.Renamed || e.Volume == v.ID && !leftToAttach
+	}
+	t.copyUnlisted(from, to)
+	if u := t.unlistedOn(from); u != nil {
+		u.Written = true
+		if namesake := t.namesakeOf(v); namesake == nil || namesake.LastWriter != u.Last {
+			u.Last = ""
+		}
+	}
+	open := t.epoch()
+	v.LastWriter, open.owners = "", append(open.owners, v.ID)
+	if t.hasClients(from) {
+		v.FormerNames = distinct(append(slices.Clone(v.FormerNames), from))
+		open.vacated = append(open.vacated, from)
+	}
+}
+
+// namesakeOf returns the volume that has taken the name of one in the trash, or nil.
+func (s *State) namesakeOf(v *volume) *volume {
+	if v.Trash == nil {
+		return nil
+	}
+	return s.volumeNames[v.Name]
+}
+
+// copyClients adds the roster and hashed tags of a volume's name to another's. It leaves out the clients of a volume
+// that has taken the name meanwhile, since those have no reason to follow.
+func (t *txn) copyClients(v *volume, to string) {
+	from, namesake := v.Name, t.namesakeOf(v)
 	listed, identities := map[visit]bool{}, map[string]bool{}
 	for _, e := range t.p.Rosters[to] {
 		listed[e], identities[e.Identity] = true, true
 	}
 	for _, e := range t.p.Rosters[from] {
+		if namesake != nil && e.Volume == namesake.ID {
+			continue
+		}
 		e.Lost = true
 		if identities[e.Identity] || t.p.Hashed[to].mention(e.Identity) {
 			e.Outdated = true // or a guest would pass for the successor of the one that is outdated there
@@ -93,6 +126,7 @@ func (t *txn) copyClients(from, to string) {
 
 // copyUnlisted does the same for the clients that a restore has forgotten. If both names have some, nobody is vouched for.
 func (t *txn) copyUnlisted(from, to string) {
+	t.unlistedOn(to).forgetWriter()
 	old := t.unlistedOn(from)
 	if old == nil {
 		return

@@ -58,6 +58,10 @@ func (t *txn) stateSizes(c *StateSizes) error {
 		}
 		name = c.Rename
 	}
+	clientsFollow := name != v.Name && !t.before(6)
+	if err := t.roomToPassOn(v, name); err != nil && clientsFollow {
+		return err
+	}
 	stated := volume{}
 	if err := stated.setLayout(c.Size, c.UnitSize, c.Stripe); err != nil {
 		return err
@@ -81,6 +85,9 @@ func (t *txn) stateSizes(c *StateSizes) error {
 				u.Lost = true
 			})
 		}
+	}
+	if clientsFollow {
+		t.passClientsOn(v, name)
 	}
 	delete(t.volumeNames, v.Name)
 	v.Name, v.SizesUnknown, v.Written, t.volumeNames[name] = name, false, nil, v

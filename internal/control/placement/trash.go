@@ -163,7 +163,14 @@ func (t *txn) undelete(c *Undelete) error {
 	if err := t.checkNewName(name); err != nil {
 		return err
 	}
-	t.returnToRosters(v, name)
+	if name == v.Name || t.before(6) {
+		t.returnToRosters(v, name)
+	} else {
+		if err := t.roomToPassOn(v, name); err != nil {
+			return err
+		}
+		t.passClientsOn(v, name)
+	}
 	t.withdraw(v)
 	v.Name, v.Trash = name, nil
 	t.enter(v)

@@ -122,11 +122,17 @@ func (t *txn) noteWriter(v *volume, w cluster.Writer) {
 	u.Written, u.Last = true, ""
 }
 
-// forgetWriter is called when the data under a volume's name may change without a new owner: as a volume is shared or made as a shared one, leaves the trash, is renamed, or has a copy swapped.
+// forgetWriter is called when the data under a volume's name may change without a new owner: as a volume is shared or made as a shared one, leaves the trash, or has a copy swapped.
 func (t *txn) forgetWriter(v *volume) {
 	c := t.epoch()
 	v.LastWriter, c.owners = "", append(c.owners, v.ID)
-	if u := t.unlistedOn(v.Name); u != nil && v.Trash == nil {
+	if v.Trash == nil {
+		t.unlistedOn(v.Name).forgetWriter()
+	}
+}
+
+func (u *unlisted) forgetWriter() {
+	if u != nil {
 		u.Written, u.Last, u.Spared = true, "", 0
 	}
 }

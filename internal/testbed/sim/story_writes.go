@@ -102,7 +102,7 @@ func (s *Story) FenceAttach() {
 	}
 }
 
-// PassName renames "v" to "archive" in the only way there is, and makes a new "v".
+// PassName renames "v" to "archive" through the trash, even if it is open, and makes a new "v".
 func (s *Story) PassName() {
 	s.Helper()
 	v := s.Volume()

@@ -70,7 +70,7 @@ func TestAttachTakesNoFormerVolumeFromAGatewayThatIsBehind(t *testing.T) {
 		_, err = s.Admin().UndeleteVolume(s.Context(), admin.Undeletion{Name: "v", As: "former"})
 		s.Must(err)
 		s.Create(admin.NewVolume{Name: "v", Size: 4 << 20})
-		s.Write(s.Connect("w2", "g2"), '2')
+		s.Write(s.Tagged(s.Dial("w2", "g2"), "fresh"), '2')
 		c, detach := s.ConnectByAttach("reader")
 		defer detach()
 		s.Expect(c, '2')

@@ -50,8 +50,7 @@ func TestAGuestDoesNotWriteIntoANewVolumeThatItsTwinHasWritten(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		dial := s.Dial("w1", "g1")
 		s.Boot(dial, "first").Close()
-		s.PassName()
-		time.Sleep(time.Second)
+		makeAgain(s, false)
 		s.Boot(dial, "second").Close()
 		second := s.Boot(dial, "second")
 		s.Write(second, '1')

@@ -169,3 +169,15 @@ func TestARestoreKeepsARenamedVolumesClientsOffAnUnwrittenNamesake(t *testing.T)
 		})
 	}
 }
+
+func TestARenameAfterARestoreKeepsTheLastWriterOffTheOldName(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		backup := s.BackUpManagers()
+		writeAndLeave(s, "w1", "v/tag", '1')
+		s.CrashAndRestore(backup)
+		s.Must(tryRename(s, "v", "new", false))
+		s.Create(admin.NewVolume{Name: "v", Size: sim.MiB})
+		expectOnlyReads(s, "w1", "v/tag", 0)
+		writeAndLeave(s, "w1", "new/tag", '2')
+	})
+}
