@@ -69,8 +69,6 @@ type Clients struct {
 	// Hashed dates the last outdated tag that the log kept only as a hash. Listed lacks those.
 	// It is zero if a restore would keep them all out anyway: the volume is not shared, and none has its last writer's identity.
 	Hashed Generation `cbor:",omitempty"`
-	// Inherited means that its name has outdated clients though it has no last writer, as when an earlier volume left them.
-	Inherited bool `cbor:",omitempty"`
 }
 
 // Remembered is a client that may return with its cache, as the log lists it.

@@ -254,7 +254,7 @@ func (t *txn) readmit5(c *Readmit) error {
 	o := &v.Ownership
 	t.result.Volume = v.Volume
 	outdated := func(e visit) bool {
-		return e.Identity == c.Identity && (e.outdatedOn(v.ID) || v.outdates5(e) && !t.before(5))
+		return e.Identity == c.Identity && (e.outdatedOn(v.ID) || v.outdates(e) && !t.before(5))
 	}
 	barred := o.bars(c.Identity)
 	if t.replayedBefore(4) { // there were no tags

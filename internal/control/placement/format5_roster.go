@@ -166,13 +166,13 @@ func (t *txn) vet5(r roster, v *volume, q *wire.Register) (a wire.Registered) {
 		return wire.Registered{Refusal: wire.Unlisted}
 	}
 	for _, e := range r {
-		moved := v.outdates5(e) && q.Writer.MayHaveMovedFrom(e.Identity)
+		moved := v.outdates(e) && q.Writer.MayHaveMovedFrom(e.Identity)
 		switch {
 		case moved && (t.lost(e) || v.Shared):
 			return wire.Registered{Refusal: wire.Untagged}
 		case moved && !slices.Contains(q.Alive, e.Generation): // one that still answers at its address has not moved
 			a.Refusal, a.Earlier = wire.Untagged, append(a.Earlier, e.Writer)
-		case !v.outdates5(e) || e.before(q.Boot) || !e.mayReturnAs(q.Writer, q.Guest) && !r.mayResume(e, q):
+		case !v.outdates(e) || e.before(q.Boot) || !e.mayReturnAs(q.Writer, q.Guest) && !r.mayResume(e, q):
 		case t.lost(e):
 			return wire.Registered{Refusal: wire.Interrupted}
 		case !t.before(5) || !slices.Contains(q.Alive, e.Generation):
@@ -238,8 +238,4 @@ func (t *txn) markUntagged() {
 			}
 		}
 	}
-}
-
-func (v *volume) outdates5(e visit) bool {
-	return e.outdatedOn(v.ID) || v.Shared && !e.Socket && e.Volume != v.ID
 }

@@ -442,7 +442,7 @@ func (t *txn) release(c *Release) error {
 // To take a volume from its owner is how a crashed guest is started again, and how a tool that sends no goodbye
 // is ended. That says nothing of a guest that is saved or only frozen, so guests and hashed tags stay then.
 func (t *txn) forgetClients(v *volume, from []string) {
-	if d := t.describeClients(v); d.Restricted || d.Inherited || len(d.Listed) > 0 || d.Hashed != 0 {
+	if d := t.describeClients(v); d.Restricted || len(d.Listed) > 0 || d.Hashed != 0 {
 		open := t.epoch()
 		open.owners = append(open.owners, v.ID) // or a restore would keep those clients out again
 	}

@@ -45,9 +45,6 @@ func (s *State) describeClients(v *volume) (d cluster.Clients) {
 	if hashed := s.p.Hashed[v.Name]; v.Shared || hashed.mention(v.LastWriter) {
 		d.Hashed = hashed.Changed
 	}
-	if v.LastWriter == "" && !v.Shared {
-		d.Inherited = slices.ContainsFunc(r, v.outdates) || len(s.p.Hashed[v.Name].Tags) > 0 || s.keepsUnlistedOut(v)
-	}
 	d.Complete = v.Shared || u == nil || u.GuestsListed || slices.Contains(u.Cleared, v.LastWriter)
 	if v.Shared && u != nil {
 		d.Vouched, d.Restricted = s.Vouched(v.ID)
@@ -60,7 +57,6 @@ func (s *State) describeClients(v *volume) (d cluster.Clients) {
 func clientsOfBoth(ours, theirs cluster.Clients) cluster.Description {
 	return cluster.Description{Clients: cluster.Clients{
 		Listed: slices.Concat(ours.Listed, theirs.Listed), Restricted: ours.Restricted || theirs.Restricted, Released: max(ours.Released, theirs.Released),
-		Inherited: ours.Inherited || theirs.Inherited,
 	}}
 }
 
@@ -68,7 +64,7 @@ func clientsOfBoth(ours, theirs cluster.Clients) cluster.Description {
 func (r *restoration) recallClients(v *volume, u *unlisted) {
 	d := r.sharing[v.ID].Clients
 	complete := d.Complete && r.sharing[v.ID].Shared == v.Shared
-	u.GuestsListed, u.Written = complete && !v.Shared, u.Written || d.Inherited
+	u.GuestsListed = complete && !v.Shared
 	if v.Shared {
 		u.Spared, u.Restricted, u.Vouched, u.Released = v.ID, d.Restricted, d.Vouched, d.Released
 	}

@@ -31,6 +31,9 @@ func (r *restoration) doubtClients() {
 	for _, u := range r.p.Unlisted {
 		all[u.Name] = &unlisted{Name: u.Name}
 	}
+	for _, name := range r.catalog.Vacated {
+		all[name] = &unlisted{Name: name}
+	}
 	for _, v := range slices.Concat(r.backup.p.Volumes, r.p.Volumes) {
 		all[v.Name] = &unlisted{Name: v.Name}
 	}
@@ -52,14 +55,11 @@ func (r *restoration) doubtClients() {
 			u.First, u.Last = &firstWriter{Identity: u.Last}, ""
 		}
 	}
-	// Whatever volume has one of these names, now or later, the caches of the name's clients may be of another.
-	givenUp := slices.DeleteFunc(slices.Clone(r.catalog.Vacated), func(name string) bool { return r.volumeNames[name] != nil })
 	for _, v := range r.p.Volumes {
-		givenUp = append(givenUp, v.FormerNames...)
-	}
-	for _, name := range givenUp {
-		all[name] = cmp.Or(all[name], &unlisted{Name: name})
-		all[name].Written = true
+		for _, name := range v.FormerNames { // as with visit.Renamed
+			all[name] = cmp.Or(all[name], &unlisted{Name: name})
+			all[name].Written = true
+		}
 	}
 	r.p.Unlisted = slices.SortedFunc(maps.Values(all), func(a, b *unlisted) int { return strings.Compare(a.Name, b.Name) })
 	if slices.ContainsFunc(r.p.Volumes, func(v *volume) bool { _, restricted := r.Vouched(v.ID); return restricted }) {

@@ -27,12 +27,8 @@ import (
 // network, and the attach remembers its processes.
 
 // outdates reports whether a visit's client may have a cache that is not of this volume's data.
-//
-// A tag's cache is of one volume, so it is outdated on every other, written or not. A client with no tag, or a process
-// on a socket, stands for later programs too. It is let into a new volume until somebody writes, so that a tool can start over.
 func (v *volume) outdates(e visit) bool {
-	tagged := !e.Untagged && !e.Process
-	return e.outdatedOn(v.ID) || e.Volume != v.ID && !e.Socket && (v.Shared || tagged)
+	return e.outdatedOn(v.ID) || v.Shared && !e.Socket && e.Volume != v.ID
 }
 
 // retired reports whether a sharer's connection may never write again.
