@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -9,6 +10,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+
+	"causeway/internal/cluster"
+	"causeway/internal/testbed/known"
 )
 
 func TestRandomHistoriesRestoreExactly(t *testing.T) {
@@ -381,4 +385,25 @@ func TestAnInterruptedPruneGoesOn(t *testing.T) {
 			return
 		}
 	}
+}
+
+// unreadable is a volume one of whose snapshots has lost data.
+type unreadable struct {
+	*volume
+	lost cluster.SnapshotID
+}
+
+func (u unreadable) Open(ctx context.Context, s Snapshot) (Device, error) {
+	if s.ID == u.lost {
+		return nil, errStaged
+	}
+	return u.volume.Open(ctx, s)
+}
+
+func TestAnUnreadableSnapshotHoldsUpNoLaterBackup(t *testing.T) {
+	r, v := newRig(t), unreadable{newVolume("a", 1).write(0, 1), 1}
+	_, err := r.Create(t.Context(), v, Options{})
+	r.refused(err, "backup delete "+r.all()[0].Ref())
+	_, err = r.Create(t.Context(), v, Options{})
+	known.Bug(t, known.Always, err != nil, "the next backup fails on the same snapshot")
 }

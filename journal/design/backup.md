@@ -26,7 +26,7 @@ Locks in a bucket need conditional writes, which not every server has, and a clo
 
 - The first idea was a manifest that is written last, and nothing else. But deleting an unfinished backup sweeps its packs, and its run may be alive and then write that manifest.
   A tombstone would have to stay for ever. Instead a backup is whole only with the record that it began with, which nobody writes twice.
-- Backups are ordered by a counter and by snapshots' IDs, never by time. An origin is a cluster and a volume's ID. A base must have the same origin, and its snapshot must still exist with the same ID and time.
+- Backups are ordered by a counter, [their history](../bugs/restore/new-backups-passed-for-the-oldest.md) and snapshots' IDs, never by time. An origin is a cluster and a volume's ID. A base must have the same origin, and its snapshot must still exist with the same ID and time.
 - A second `create` joins the first's unfinished backup, since it cannot tell a running one from a dead one. Objects are named by content, so both store the same.
   Then it makes its own: finishing Monday's backup on Tuesday must not pass for Tuesday's.
 - A record that cannot be read stops every sweep, and a bad index stops its segment's. `prune` deletes nothing if the latest backup lacks an object.
@@ -96,4 +96,8 @@ unfinished backup that has lost a pack. Each now has a test. Seven lines of Pyth
 - Compression, encryption, a limit on the rate, pruning by age, and the credentials of a cloud's machine roles.
 - Nothing tells `status` or an alert that backups have stopped. If a place is given up, its last `backup-…` snapshot stays until an operator deletes it.
 - An incremental trusts a shared pack that has the right size. `verify` finds rot, but only `--full` mends it.
-- A folder keeps its empty segments' folders. Only SeaweedFS was tried, over HTTP.
+- A folder keeps its empty segments' folders. Only SeaweedFS was tried, over HTTP and behind a proxy for HTTPS.
+- A volume with one unreadable block cannot be backed up, and the unfinished backup then holds up all later ones. Passing over it would leave a snapshot each night, and deleting its snapshot
+  unasked may destroy what `use-aside` could bring back. The format needs a way to say that a range is lost.
+- A unit whose empty or half-filled copy was accepted calls all its blocks changed for good, so each incremental copies it whole.
+- Of two restores to one name at once, the loser may close the volume to all but its client just before the winner renames it. The winner prints those lists. A rename that sets them would mend that.
