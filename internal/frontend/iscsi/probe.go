@@ -56,7 +56,7 @@ func (s *session) ping(ctx context.Context) frontend.Life {
 	tag := s.newTransferTag()
 	s.pings[tag] = answered
 	h.Set(pdu.TransferTag, tag)
-	s.say(&h, nil)
+	s.ask(question{header: h})
 	s.mu.Unlock()
 	defer s.takePing(tag)
 	select {
@@ -74,6 +74,7 @@ func (s *session) takePing(tag uint32) chan struct{} {
 	defer s.mu.Unlock()
 	answered := s.pings[tag]
 	delete(s.pings, tag)
+	s.withdraw(func(q question) bool { return q.task == nil && q.header.Get(pdu.TransferTag) == tag })
 	return answered
 }
 

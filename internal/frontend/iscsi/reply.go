@@ -32,6 +32,7 @@ func (t *task) end(status scsi.Status, sense scsi.Sense, parts ...buf.Buf) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.tasks, t.tag)
+	s.stopAsking(t)
 	if t.numbered {
 		s.widen()
 		s.finish()

@@ -47,6 +47,7 @@ type session struct {
 	// mu is taken after turn, and is all that the export's answers take.
 	mu sync.Mutex
 	numbers
+	questions
 	tasks   map[uint32]*task // by tag, from their commands to their ends
 	started int              // the tasks that have left the queue
 	ordered bool             // one of those must end before another starts

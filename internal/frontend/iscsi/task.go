@@ -52,7 +52,10 @@ type task struct {
 	failure    atomic.Uint32    // the first frontend.Result that is not OK
 	inDoubt    atomic.Bool      // a write has failed, and may yet land
 	aborted    atomic.Bool
-	abortedBy  []*abort // the session's mu guards it
+
+	// The session's mu guards these.
+	abortedBy []*abort
+	owes      bool // see questions
 }
 
 // command reads a SCSI command's immediate data, and answers, starts or queues it.
@@ -291,7 +294,7 @@ func (t *task) proceed() {
 	defer s.mu.Unlock()
 	t.transferTag = s.newTransferTag()
 	h.Set(pdu.TransferTag, t.transferTag)
-	s.say(&h, nil)
+	s.ask(question{h, t})
 }
 
 // dataOut acts on data that was asked for.
@@ -341,6 +344,9 @@ func (s *session) takeData(q *pdu.Header) (supplied *task, _ error) {
 	case t.lostData:
 		t.end(scsi.CheckCondition, scsi.DataLost)
 	default:
+		s.mu.Lock()
+		s.stopAsking(t)
+		s.mu.Unlock()
 		supplied = t
 	}
 	return supplied, nil

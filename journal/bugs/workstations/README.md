@@ -30,6 +30,7 @@ These lie in what systemd and the kernel do, so test them on a real kernel.
 - [needrestart would restart every node after an upgrade](needrestart-restarted-everything.md)
 - [After an upgrade in place, a killed `attach` left its requests hanging](no-abort-after-an-upgrade-in-place.md)
 - [One volume's stop held up the others on its workstation](one-volumes-stop-held-up-the-others.md)
+- [A look at a volume broke its owner's iSCSI session](ping-broke-qemus-iscsi-session.md)
 - [`attach`'s port lent its credential to every user](port-served-every-user.md)
 - [A poweroff stopped `attach` under the clients of its socket](poweroff-under-a-sockets-client.md)
 - [A poweroff unmounted a volume under running programs](poweroff-unmounted-under-programs.md)
