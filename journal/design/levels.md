@@ -53,6 +53,7 @@ which `TestADrainStopsAHandshakeThatIsUnderWay` caught. It now takes the first.
 
 `TestALoadedClusterRollsToALaterReleaseAndBack` restarts 3 managers, 6 servers and 3 gateways in each roll, with `attach` at 200 requests a second and QEMU's NBD and iSCSI drivers beside it. No request failed.
 On three busy cores, the longest stall that `attach` saw from the restarts themselves was 48, 36 and 41 ms in the three rolls of one run. Beside other tests it was 53, 62 and 34 ms.
+With both guests at work, nine rolls on five shared cores gave 28 to 66 ms. Fifteen on two cores, beside a second lab and at a load average over 200, gave 58 to 627 ms, and ten were over 100. No quiet machine has timed a roll, and `bench` has none.
 
 Both of QEMU's drivers wait for their one gateway until it is undrained. With a write waiting, neither failed after 45 s of refused logins, and the iSCSI one came back up to 8 s after the undrain.
 
