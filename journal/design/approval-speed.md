@@ -51,3 +51,15 @@ values; [the stall table](../../docs/performance.md#stalls) was measured with it
 
 Where hosts pause for a few hundred milliseconds as a matter of course, 400 ms avoids those approvals
 and stays within the 1 s limit.
+
+## The times that result
+
+The leader has up to six witnesses probe a silent server, and marks it `down` if most miss it. With the [later rules for deaths](deaths.md):
+
+| the server | is given up after about |
+| --- | --- |
+| Has ended, so its port refuses connections | 20 ms |
+| Has lost power, or is cut off | 50 ms, or `suspect-after` less 100 ms if that is more |
+| Is paused or starved | `suspect-after` and 130 ms more: 280 ms |
+
+The leader waits longer, up to 2 s, while nodes keep being late or the server's port is full.
