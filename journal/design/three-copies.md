@@ -160,6 +160,21 @@ Two servers at once took 34 to 100 ms, and a rack of two 19 to 98.
 
 [Three copies on real processes](three-copies-timed.md) has the other figures, and those of design B and of a chain.
 
+## What an operator would see
+
+This belongs in the manual once three copies are offered.
+
+| | two | three |
+| --- | --- | --- |
+| A server or rack is lost | Writes go to one copy | Writes go to two |
+| Two are lost at once | `EIO` | Writes go to one, if it is current: after a hiccup that takes a resync, and after several up to 30 s |
+| A server is paused or slow | It is dropped once witnesses agree | It is dropped [sooner](../../docs/performance.md#stalls) |
+| A server stays away after a power cut | Its units [wait for a command](../../docs/runbook.md#after-a-power-cut) | **The same** |
+| Disk, and the servers' work for a write | | Half as much again |
+
+Clients may go on writing while you change the number. Three are refused without three racks, or room for what the volume holds.
+Third copies are made by moves, which give way to rebuilds. They are done when `status` shows no unit on two of three.
+
 ## What is not built
 
 [The log's half](three-copies-control.md) has its own list. For the data path, in order:
