@@ -78,6 +78,7 @@ Each late answer also drew a ping, and then a search, which a recall no longer d
 
 **So is the memory of noise.** On separate machines we have seen the network go silent for 0.25 s. No evidence tells the first such dropout from a death, but the second is no surprise.
 Hiccups of whole machines and of processes are remembered apart, so a starved fleet still gives up a dead machine quickly.
+A restart is no hiccup. When one within 250 ms counted, the next dead machine cost 207 to 360 ms.
 
 **Deltas have an urgency instead of a switch.** The prototype held all deltas back for 3 s after any death, in fleets of over 64 nodes, which also delayed fences and new volumes by up to 2 s. Now each epoch
 says whether it is only about a failover. Those wait up to 2 ms for each node in the fleet, and any other epoch takes them along at once. The exception is a server that has become, or stopped being, a current secondary.

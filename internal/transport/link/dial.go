@@ -343,7 +343,7 @@ func (p *Peer) adopt(o *outage, c *conn) {
 	p.direct = c
 	p.own(c)
 	p.directProven()
-	p.answered()
+	p.answered(c)
 }
 
 // worthWarning reports whether a dial failed for a reason other than the network or a stopped peer.

@@ -21,6 +21,7 @@ type work struct {
 	seekUntil  time.Duration // see Seek
 	seeking    bool          // the peer has not been heard from since
 	foundAt    time.Time     // see Found
+	answeredBy string        // see Process
 	waiters    int           // in Reach
 	reached    chan struct{} // closed for them when the peer is heard from; may be nil
 }
@@ -37,7 +38,8 @@ func (w *work) noteWork(now time.Duration, hasCalls bool) {
 func (w *work) probe(now time.Duration) { w.probing, w.probeUntil = true, now+probeFor }
 
 // answered notes that the peer has been heard from, by some route.
-func (p *Peer) answered() {
+func (p *Peer) answered(c *conn) {
+	p.answeredBy = c.nonce
 	if healed := p.Cell() == cluster.Cut && p.carrier == p.direct; p.sought() && !healed {
 		p.foundAt = time.Now()
 	}
@@ -46,6 +48,13 @@ func (p *Peer) answered() {
 		close(p.reached)
 		p.reached = nil
 	}
+}
+
+// Process names the peer's process that last answered, by any route. It is empty until one has.
+func (p *Peer) Process() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.answeredBy
 }
 
 // Probe gives the link work, a ping by any route, so that Silent and Cell get fresh evidence.

@@ -100,3 +100,20 @@ func TestTwoFaultsAfterAHiccupWaitAndLoseNothing(t *testing.T) {
 		w.expectAcked()
 	})
 }
+
+// A server that has restarted was dead, however briefly. That earns the next one no patience.
+func TestAQuickRestartSlowsNoLaterFailover(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		w := startWriters(s)
+		back := faults["unpowered"](s, s.B)
+		time.Sleep(100 * time.Millisecond)
+		back()
+		s.Await("its return", func() bool { return s.Decided("rejoin") > 0 })
+		time.Sleep(time.Second)
+		w.takeLongest()
+
+		faults["unpowered"](s, s.A)
+		time.Sleep(time.Second)
+		w.end(150 * time.Millisecond)
+	})
+}
