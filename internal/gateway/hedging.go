@@ -176,9 +176,10 @@ func (h *hedger) hedge(p *piece, unit *route, holder cluster.NodeID, now time.Ti
 }
 
 // inOwnQueue reports whether a heavy client's read is most likely late for the queue that the scheduler lets it make.
+// That queue can bring the answers in bunches, so a server whose kernel answers is heard until it is suspect.
 func (h *hedger) inOwnQueue(p *piece, holder cluster.NodeID, now time.Time) bool {
 	peer := h.routes.peer(holder)
-	heard := peer != nil && !overdue(peer)
+	heard := peer != nil && !suspect(peer) && !peer.Evidence().Mute
 	return heard && now.Sub(p.hedging.since) < timing.MaxPatience && h.d.admission.isHeavy(p)
 }
 
