@@ -52,6 +52,8 @@ Among 24 servers, on the first build, 12.3 TB took **7 minutes** at full size, a
 - A piece of a quarter of the window looked like a queue on a path of 5 ms, which it filled to 42%. Pieces are now sized by time.
 - **We thought that an idle resync needed no least window.** Among six servers, behind 256 KiB/s, it then gave way to the links' probes: 16 MiB took 108 to 117 s, not 84 to 87 (simulated).
   Its story had meanwhile been cut to two servers, which hid that. It now runs with both. With six, the port is found slow in about a quarter of the runs, and a rebuild ends sooner.
+- **The disks' window first ignored the forwarded writes**, though a chunk waits behind them twice. With four units' backlogs in a port of 10 MiB/s, a lab's resync of 128 MiB took over 100 s, not 39.
+  Now it grows with them, and that takes 46 s (one run each). Growing it from the first byte made a throttled writer wait over 600 ms in 1 simulated run of 30. From 6 MiB on, none of 300 did.
 - Without the fixed rate a refill that lacks room fails within milliseconds. A look once a second for damaged files to clear then never met it.
 
 ## Not shown

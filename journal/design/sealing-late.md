@@ -13,6 +13,7 @@ From then on clients waited behind whatever writes the learner still owed, up to
 - It is sealed when its lag, and its link's recent silences, are within 40 ms. That leeway grows by a quarter of the time that it has trailed, up to `stall-after`. So a slow disk counts in the end, at a good moment.
 - After a silence of half of `stall-after` it holds no writer, and is let go if it is sealed. A silence is recalled for 16 times its length. A link that only has a queue is never silent for long.
 - Writers that outrun a prompt learner are still slowed, but no write past a third of the deadline. A move's target must first have shown 2 MiB/s.
+  The learner of an only copy may hold a write for 25 s, once its link has not stood still for 30 s.
 
 What makes a copy current has not changed. The model lets a seal come at any time after the last chunk, and a learner be let go at any time.
 
@@ -34,3 +35,5 @@ After a long silence a mended link waits up to 24 s more for its seal. A move to
 - A target first became urgent as soon as its backlog overflowed. A crawling one then held writes for up to 2.4 s before it was measured.
 - Once seals had no backlog, the first large write went on the main connection, and behind 512 KiB/s made the learner suspect. It is now excused while it is heard on the other.
 - A write's bound of 5 s, in place of 25, did not cure the errors when one of two servers returns behind 1 MiB/s. We thought so after 60 clean runs. Most of its copies are current by then.
+- That bound, applied to every learner, let writers with over 5 s of its port in flight outrun it for good. On a lab, with 32 MiB in flight and 3 MiB/s, a resync of 64 MiB
+  had stopped gaining after 100 s. It had taken 51 s, and now takes 88, with waits of up to 21 and 14 s (one run each). It also let go of a learner that had just been sealed, in 1 simulated run of 42.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"causeway/internal/cluster"
@@ -28,9 +29,21 @@ const leastTaken = 6 << 20
 //
 // The writers of a move then wait no more, since they would wait as long ever after, were the target to count. The move
 // stops gaining, and the managers try another target. One that has become twice as quick gets another chance.
-// The writers of an only copy are slowed to what they have in flight for each such span. A learner that
-// cannot take even that gains nothing, and is replaced as stalled.
 func (e *env) longestHeld() time.Duration { return e.Host.Settings().Deadline / 3 }
+
+// The writers of an only copy are slowed to what they have in flight for each such span, which can still outrun a narrow link.
+// So a learner that has gone provenAfter without faltering may hold them for longestHeldIfProven, which is well short of
+// timing.LongestWait. One that cannot take even that gains nothing, and is replaced as stalled.
+const provenAfter, longestHeldIfProven = 30 * time.Second, 25 * time.Second
+
+// holdLimit is the longest that a write now waits for a learner, sealed or not.
+func (p *primary) holdLimit() time.Duration {
+	proven := func(f *follower) bool { return f.learner != nil && f.learner.steadyFor() >= provenAfter }
+	if p.alone && slices.ContainsFunc(p.followers, proven) {
+		return max(p.longestHeld(), longestHeldIfProven)
+	}
+	return p.longestHeld()
+}
 
 // throttleSilence is the least silence of a learner at which writers stop waiting. One that receives bytes sends some back
 // with each packet, however long its queue is, so no queue excuses this silence.
@@ -168,7 +181,7 @@ func (c *clients) tellAwaited() {
 
 // unthrottle starts the next write that need wait no longer, and reports whether there was one.
 func (c *clients) unthrottle() bool {
-	if c.throttled.Len() == 0 || c.primary.outrunsLearners() && c.now.Sub(c.throttled.Peek().throttledAt) < c.longestHeld() {
+	if c.throttled.Len() == 0 || c.primary.outrunsLearners() && c.now.Sub(c.throttled.Peek().throttledAt) < c.primary.holdLimit() {
 		return false
 	}
 	c.startWrite(c.throttled.Pop())

@@ -34,6 +34,8 @@ type promptness struct {
 	// silence is the longest of its link's that it has not lived down, as of notedAt.
 	silence time.Duration
 	notedAt time.Time
+	// falteredAt is by its clock.
+	falteredAt time.Duration
 }
 
 // third reports whether a server has a stale copy beside two current ones.
@@ -41,6 +43,9 @@ func (r *Record) third(id cluster.NodeID) bool { return !r.Alone() && r.stale(id
 
 func (l *Learner) tick() {
 	l.clock += TickEvery
+	if l.falters() {
+		l.falteredAt = l.clock
+	}
 	if l.trails {
 		l.trailed += TickEvery
 	}
@@ -66,6 +71,8 @@ func (l *Learner) noteSilence() {
 
 // falters reports whether the learner's link has lately stood still. Nobody then waits for it.
 func (l *Learner) falters() bool { return l.silence >= l.p.Host.Settings().StallAfter/2 }
+
+func (l *Learner) steadyFor() time.Duration { return l.clock - l.falteredAt }
 
 // longestLag is the most that a learner is ever sealed with: what a secondary may be late by.
 func (l *Learner) longestLag() time.Duration {

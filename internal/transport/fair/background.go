@@ -34,6 +34,9 @@ const (
 	longestClaimed = 2 * lightTarget
 	// firstClaim is where a claim starts, in a queue that leaves the window nothing.
 	firstClaim = 4 * smallPiece
+	// Copies may have besideWrites times as much under way as the forwarded writes.
+	// The disks' least window is enough for a shortBacklog of those.
+	besideWrites, shortBacklog = 2.0 / 3, 6 << 20
 )
 
 // Stage is a part of a copy's way that has a window of its own.
@@ -115,12 +118,14 @@ func (b *Background) limit(s Stage) float64 {
 	switch {
 	case b.restoring == 0:
 		return size
+	case s == Disks && b.Forwarded > shortBacklog: // a chunk waits behind it twice: as pieces, and to take its place
+		return max(size, 4*largePiece+b.claim, 2*besideWrites*float64(b.Forwarded))
 	case s == Disks:
 		return max(size, 4*largePiece+b.claim)
 	case !b.load.Serves: // a very narrow port has a queue of the links' own probes, to which an only copy must not give way
 		size = max(size, smallPiece)
 	}
-	return max(size, b.claim, leastSparePiece, float64(b.Forwarded)*2/3)
+	return max(size, b.claim, leastSparePiece, besideWrites*float64(b.Forwarded))
 }
 
 // Piece returns how many bytes to send at a time: so few that their own time on the wire does not look like a queue.
