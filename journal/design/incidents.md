@@ -43,6 +43,8 @@ and rests 500 times as long as a count took, up to 10 s. With 400 servers down a
 - The first version said "no client was seen to be hurt" of a dead gateway, since the only witness had died. It now says how many clients that gateway last had.
 - A long time without a leader, and the failover that it had held up, were two incidents: the gap's end did not count as a turn.
 - A cluster's restart, 11 s after an outage of 2 units, made that one of 24. An outage or stale copy now goes with a fault that has just begun, before its own last time.
+- A gateway was cut off for 25 s. As it returned it told of a stuck request, which opened a second incident, an outage of "0.0 ms", and that took its client's error.
+  A cause's end counted as a turn only from the next look. It now counts in the same one.
 - At first a leader timed that gap by itself. One that had just restarted called 49 s without a leader 743 ms, in 1 run of 30.
 - A story compared the copies as soon as the new leader showed no degraded unit, and failed 3 times in 30. The primary alone had a write that had failed, and had yet to meet its restarted partner.
   A read at that moment waited 313 ms for the decision, and the copies were equal after 349 ms. The story now writes first.

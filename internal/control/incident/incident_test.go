@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"causeway/internal/cluster/wire"
+	"causeway/internal/testbed/known"
 )
 
 func second(n int) Time { return Time(1e18).Add(time.Duration(n) * time.Second) }
@@ -63,6 +64,16 @@ func observe(o *Observation, now int, line string) {
 	default:
 		o.Faults = append(o.Faults, Fault{Condition: Condition{Kind: Kind(verb), Nodes: strings.Split(name, ","), Units: number, Since: second(from)}})
 	}
+}
+
+func TestASecondFloodIsNotBlamedOnTheFirstOnesClient(t *testing.T) {
+	var b Book
+	for i, client := range []string{"farm1", "farm2"} {
+		now, busy := second(30*i), Busy{wire.Use{Volume: "renders", Client: client}, int64(200-i) << 20}
+		b.Step(Observation{Now: now, Harms: []Harm{harm(now, "g1", "view1", time.Second, 0)}, Busiest: []Busy{busy}})
+	}
+	summary := b.Incidents[len(b.Incidents)-1].Summary()
+	known.Bug(t, known.Always, !strings.Contains(summary, "farm2"), "while farm2 floods, the summary is: "+summary)
 }
 
 // randomStep returns the errors that it has told of.

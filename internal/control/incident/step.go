@@ -60,6 +60,7 @@ func (h *Harm) began() Time { return h.At.Add(-max(h.Longest, time.Second)) }
 // Step takes an observation.
 func (b *Book) Step(o Observation) {
 	b.Revision++
+	b.noteEnds(o)
 	b.takeFaults(o)
 	b.takeHarms(o)
 	for _, d := range o.Decisions {
@@ -113,11 +114,15 @@ func (in *Incident) has(test func(*Cause) bool) bool {
 	return false
 }
 
+// covers reports whether a fault is of the cause's kind, and lies in its nodes.
+func (c *Cause) covers(f Fault) bool {
+	return c.Kind == f.Kind && (len(f.Nodes) == 0 || overlap(c.Nodes, f.Nodes))
+}
+
 // homeOf returns the incident that a fault belongs to, or nil.
 func (b *Book) homeOf(now Time, f *Fault) *Incident {
-	same := func(c *Cause) bool { return c.Kind == f.Kind && (len(f.Nodes) == 0 || overlap(c.Nodes, f.Nodes)) }
-	goesOn := func(c *Cause) bool { return c.Holds && same(c) }
-	recurring := func(c *Cause) bool { return now.Sub(c.Last) <= recurs && same(c) }
+	goesOn := func(c *Cause) bool { return c.Holds && c.covers(*f) }
+	recurring := func(c *Cause) bool { return now.Sub(c.Last) <= recurs && c.covers(*f) }
 	// A bad link may stand for weeks, and explains nothing else that befalls its ends.
 	related := func(c *Cause) bool { return c.Holds && c.Kind != Link && overlap(c.Nodes, f.Nodes) }
 	// What follows from other faults goes with one that has just begun, sooner than with its own last time.
@@ -128,6 +133,16 @@ func (b *Book) homeOf(now Time, f *Fault) *Incident {
 		func(in *Incident) bool { return in.turnedNear(f.Since) },
 		func(in *Incident) bool { return in.has(recurring) },
 		func(in *Incident) bool { return in.has(related) })
+}
+
+// noteEnds comes before takeFaults, so that what begins just as a cause ends goes with its incident.
+func (b *Book) noteEnds(o Observation) {
+	ends := func(c *Cause) bool { return c.Holds && !slices.ContainsFunc(o.Faults, c.covers) }
+	for _, in := range b.Incidents {
+		if in.has(ends) {
+			in.Turned = o.Now
+		}
+	}
 }
 
 func (b *Book) takeFaults(o Observation) {

@@ -29,7 +29,7 @@ var causeClauses = map[Kind]string{
 var reactionSentences = map[string]string{
 	"detour":      "Sent requests round the bad links.",
 	"demote":      "Made the other copy lead, for UNITS.",
-	"sideline":    "Took work off the slow server.",
+	"sideline":    "Took work off the slow node.",
 	"fence":       "Fenced the gateway, so that others serve its clients.",
 	"hold":        "Held back moves, since no one part explains the fault.",
 	"mark-down":   "Marked what nobody reaches as down.",
@@ -69,6 +69,8 @@ func (in *Incident) Clause(c *Cause) string {
 	switch {
 	case c.Kind == Link && len(c.Nodes) == 2:
 		clause = "The link failed between NODES"
+	case c.Kind == Outage && c.Lasted == 0: // it was seen once, which gives no length
+		clause = "UNITS could not be served"
 	case c.Restarted:
 		clause = "The managers were stopped for an unknown time, and then had no leader for TIME"
 	case c.Kind == Clients && in.Errors > 0:

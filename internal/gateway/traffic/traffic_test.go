@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster/wire"
+	"causeway/internal/testbed/known"
 )
 
 type client struct {
@@ -131,6 +132,19 @@ func TestWhoCountsAsSlowedOrFailing(t *testing.T) {
 			t.Errorf("%s: got %+v, and serious is %v", name, s, serious)
 		}
 	}
+}
+
+func TestAFloodWhoseConnectionsTakeTurnsIsNoVictim(t *testing.T) {
+	r := newRig()
+	conns := []*client{r.connect("farm"), r.connect("farm"), r.connect("farm")}
+	for _, c := range conns {
+		c.waits, c.behind = true, deep
+	}
+	for second := range 6 {
+		conns[second%len(conns)].reads(5, 10*time.Second)
+		r.pass(1)
+	}
+	known.Bug(t, known.Always, r.Summary().Slowed > 0, "a flood that gets answers every second counts as slowed")
 }
 
 func TestAClientThatLeftIsForgottenOnceItsRequestsAndErrorsAreOld(t *testing.T) {

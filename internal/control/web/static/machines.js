@@ -24,9 +24,9 @@ export const capacity = {
       tile("The loss of a rack", c.rack_loss_fits ? "would fit" : "may not fit", !c.rack_loss_fits && "warn"),
       tile("Snapshots", number(c.snapshots)),
       tile("Volumes in the trash", number(c.trashed_volumes)));
-    fill($("racks"), table(["Rack", "#Servers", "Used", "#Room", "Its loss"],
+    fill($("racks"), table(["Rack", "#Servers", "Used", "#Stored", "Its loss"],
       c.racks.map(r => [link("machines", { search: r.name }, r.name), number(r.servers), used(r), of(r), loss(r)])));
-    fill($("fullest"), table(["Server", "Rack", "Used", "#Room"], c.servers.slice(0, fullest).map(s =>
+    fill($("fullest"), table(["Server", "Rack", "Used", "#Stored"], c.servers.slice(0, fullest).map(s =>
       [[link("machines", { search: s.name }, s.name), " ", full(s.name) && badge("bad", "full")], s.rack, used(s), of(s)])),
       c.unheard_servers.length > 0 && el("p.warn", `The use of ${some(c.unheard_servers)} is not known.`));
   },
@@ -55,7 +55,7 @@ export const machines = {
     const found = [...Map.groupBy(all, n => `${n.role} ${n.rack} ${n.machine ?? n.name}`).values()].filter(matches)
       .sort((a, b) => a.every(well) - b.every(well));
     const offset = params.offset > 0 && params.offset < found.length ? Math.floor(params.offset) : 0, rows = found.slice(offset, offset + size);
-    fill($("machine-list"), table(["Machine", "Role", "Rack", "Nodes", "Used", "#Room", "#Copies", "#Clients", "Address", "Release"], rows.map(row)));
+    fill($("machine-list"), table(["Machine", "Role", "Rack", "Nodes", "Used", "#Stored", "#Copies", "#Clients", "Address", "Release"], rows.map(row)));
     fill($("machine-pager"), pager({ rows, offset, size, count: found.length }));
   },
 };
