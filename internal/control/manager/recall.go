@@ -26,6 +26,8 @@ const (
 	endedSilence = 10 * time.Millisecond
 	// recallLimit bounds the wait for most nodes' answers.
 	recallLimit = wire.WitnessWait
+	// mostConnections bounds those that the fleet makes to show that several servers have ended together.
+	mostConnections = 1000
 )
 
 // silenceLeft returns how much longer a suspect must stay unheard to be convicted, by a recall made at an age of its round.
@@ -72,7 +74,17 @@ type recollection struct {
 //
 // A firewall can refuse too. But one that refuses every node leaves no path by which anybody could be served, and a single node that
 // is not refused speaks for the server. So does a recent answer, since a firewall may spare the connections that it has.
+//
+// That takes a connection from every node to every suspect. For a rack of a large fleet the witnesses are quicker.
 func (l *leader) hasEnded(ctx context.Context, suspect cluster.NodeID) bool {
+	var nodes int
+	l.View(func(s *placement.State) { nodes = len(s.Nodes()) })
+	l.mu.Lock()
+	suspects := len(l.rounds)
+	l.mu.Unlock()
+	if suspects > 1 && suspects*nodes > mostConnections {
+		return false
+	}
 	heard, answered := l.recalls.ask(ctx, recallOf{suspect: suspect, refusing: true})
 	return answered && heard.Answer >= endedSilence
 }
