@@ -133,8 +133,7 @@ With `--reads`, on a real disk, a paused rack cost writes 76 and 112 ms. They ke
 **A rack of 20 misses by ten times, so `--copies` stays hidden.** c87fdbbd offered it before that was timed, and was taken back. With all 523 nodes on 32 cores, which waited 133 s for the host,
 one trial took 2,193 ms for a kill, 2,426 for an isolation and 8 with no fault. No request failed, and no write went to one copy. No log was kept, and no earlier build was run, so the cause is unknown.
 
-Next, run this with `--logs`, against 748fc28a and with two copies. Suspect the new rules first. A busy leader finds no asker prompt within 40 ms, and counts each as late, which sets the brake.
-And one such asker ends the others' three in a row. The 2,400 to 2,900 handshakes are the other suspect.
+[A rack at full size](a-rack-at-full-size.md) has what later runs showed.
 
 ```sh
 causeway bench cuts --copies 3 --rows rack-killed,rack-isolated --racks 20 --servers 400 --gateways 120 --labs 1 --reuse --small --size 12MiB --iops 4800
