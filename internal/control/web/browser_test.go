@@ -90,7 +90,7 @@ func TestPageSaysWhenServiceIsUnknown(t *testing.T) {
 
 // views has an element of each view, with what it shows of a fake with 9,000 volumes.
 var views = []struct{ name, id, text string }{
-	{"overview", "hurt", hostile + " on " + hostile + " 3 errors"},
+	{"overview", "hurt", hostile + " on " + hostile + " 3 errors since it connected"},
 	{"incidents", "incident-list", "Fault 45 hurt " + hostile},
 	{"clients", "client-list", hostile + " failing " + hostile},
 	{"volumes", "volume-list", hostile + " clients hurt " + hostile},

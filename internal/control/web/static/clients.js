@@ -11,7 +11,8 @@ export const silence = page => page.silent_gateways?.length > 0 &&
   el("p.warn", `No answer from ${some(page.silent_gateways)}, whose clients are left out.`);
 
 export function showWho({ hurt, busiest, total }) {
-  const harm = a => [a.errors && count(a.errors, "error"), a.state === "slowed" && `waits ${wait(a.longest_wait_ms)}`].filter(Boolean).join(", ");
+  const harm = a => [a.errors && `${count(a.errors, "error")} since it connected`,
+    a.state === "slowed" && `waits ${wait(a.longest_wait_ms)}`].filter(Boolean).join(", ");
   fill($("hurt"),
     hurt.count === 0 && el("p.dim", "No client is seen to get errors or long waits."),
     hurt.rows.map(a => el("div.bar.item", el("span", state(a), use(a)), el("strong", harm(a)))),
