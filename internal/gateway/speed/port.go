@@ -45,7 +45,10 @@ func (j *Judge) checkPort(ctx context.Context) (_ *wire.Slowness, rest time.Dura
 	bar := max(rate, wideRate/wire.SlowTimes)
 	trial := workAt(bar).Trial(wire.SlowTimes, portWatch)
 	trial.Link, trial.OneWay, trial.Calm = true, true, timing.Stall
+	oneAtATime := make(chan struct{}, 1) // trials that meet at a narrow server's port crowd its clients out
 	quicker := j.most(panel, func(server *link.Peer) bool {
+		oneAtATime <- struct{}{}
+		defer func() { <-oneAtATime }()
 		passed, err := link.Ask[wire.Trial, bool](ctx, server, wire.KindTrial, trial)
 		return err == nil && passed
 	})
