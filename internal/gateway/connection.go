@@ -75,12 +75,13 @@ func (g *Gateway) hangUpRevoked(view *member.View) {
 // direct is the registry as a gateway's own clients reach it.
 type direct struct {
 	*member.Member
-	g *Gateway
+	g          *Gateway
+	reinstates bool // see ExportName
 }
 
 // Register implements Registry.
 func (d direct) Register(ctx context.Context, q wire.Register) (wire.Registered, error) {
-	return d.g.register(ctx, q)
+	return d.g.register(ctx, q, d.reinstates)
 }
 
 // openWriter makes a connection's writer. It returns nil for a client that may only read.
@@ -88,7 +89,7 @@ func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, 
 	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce(), Caller: who.Caller}, Plain: true}
 	name.Describe(&q)
 	return g.pipeline.pacer.open(ctx, pacedClient{volume: v.ID, identity: q.Writer.Identity}, func() (*Writer, error) {
-		w := g.pipeline.newWriter(v, q, direct{g.member, g}, s)
+		w := g.pipeline.newWriter(v, q, direct{g.member, g, name.reinstates}, s)
 		g.connections.change(func() { g.connections.writers[q.Writer.Token] = w })
 		w.Forget = func() { g.connections.change(func() { delete(g.connections.writers, q.Writer.Token) }) }
 		return w.Open(ctx, s, name.Own)

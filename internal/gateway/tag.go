@@ -38,6 +38,8 @@ type ExportName struct {
 	start string
 	// mount is new at each mount. It says that the tag's earlier mounts are over, and that this one ends with its goodbye.
 	mount string
+	// reinstates is set for a host's iSCSI login, which must end the sessions that the host has given up.
+	reinstates bool
 	// patience, if it is longer, replaces the deadline for the client's requests.
 	patience time.Duration
 }
@@ -74,7 +76,7 @@ func splitExport(export string) (ExportName, error) {
 func ExportFor(export string, client frontend.ClientInfo) (ExportName, error) {
 	name, err := splitExport(export)
 	if client.GoodbyeEndsCache {
-		name.mount = "until its goodbye"
+		name.mount, name.reinstates = "until its goodbye", true
 	}
 	return name, err
 }

@@ -231,6 +231,22 @@ func TestNothingLandsOnceAnAbortOrTheNextLoginIsAnswered(t *testing.T) {
 	}
 }
 
+// The old session's gateway is still trying to send the write when its links heal.
+func TestALoginToASharedVolumeFencesTheSessionThatItsHostGaveUp(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		c, other := logIn(s, "w1", "g1"), logIn(s, "w2", "g2")
+		s.Must(write(c, '1'))
+		s.Isolate(true, "g1")
+		c.Write(0, sim.BlockOf('!')).Start()
+		time.Sleep(time.Second)
+		logIn(s, "w1", "g2")
+		s.Must(write(other, '2'))
+		s.Isolate(false, "g1")
+		time.Sleep(20 * time.Second)
+		expect(s, other, '2')
+	})
+}
+
 func TestTheAbortOfAWriteThatWasNeverSentKeepsTheSession(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		c := logIn(s, "w1", "g1")
