@@ -40,6 +40,8 @@ type ClientInfo struct {
 	Viewer bool
 	// GoodbyeEndsCache means that the client keeps its tag for life, and drops its cache when it says goodbye.
 	GoodbyeEndsCache bool
+	// Reinstates means that the client takes its handshake for the end of the connections that it has given up.
+	Reinstates bool
 }
 
 // Process names a local process until the host restarts. It is empty if that is not known.

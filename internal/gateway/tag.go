@@ -38,7 +38,7 @@ type ExportName struct {
 	start string
 	// mount is new at each mount. It says that the tag's earlier mounts are over, and that this one ends with its goodbye.
 	mount string
-	// reinstates is set for a host's iSCSI login, which must end the sessions that the host has given up.
+	// reinstates is set for an iSCSI login, which must end the sessions that its initiator has given up.
 	reinstates bool
 	// patience, if it is longer, replaces the deadline for the client's requests.
 	patience time.Duration
@@ -75,8 +75,9 @@ func splitExport(export string) (ExportName, error) {
 // ExportFor returns what a client asks for. One whose goodbye ends its cache has a mount that never changes.
 func ExportFor(export string, client frontend.ClientInfo) (ExportName, error) {
 	name, err := splitExport(export)
+	name.reinstates = client.Reinstates
 	if client.GoodbyeEndsCache {
-		name.mount, name.reinstates = "until its goodbye", true
+		name.mount = "until its goodbye"
 	}
 	return name, err
 }

@@ -41,7 +41,9 @@ An abort is immediate, so it can overtake its command. The command's number is t
 A session that was given up needs no table for reinstatement: the next login has the gateway ping it, and fence it after 2 s of silence. A fenced write needs an answered ping, which no relay can give.
 
 On a shared volume that was at first untrue: only the new session's first write fenced the old. The test passed 19 times in 20, because a gateway mostly resets a connection that holds a cancelled write.
-Otherwise the aborted write landed on a colleague's. A host's login now fences its sessions that show no life. QEMU's does not, since the silent one may be a migration's source.
+Otherwise the aborted write landed on a colleague's. A login now fences its initiator's sessions that show no life.
+QEMU's was at first left out, since the silent one may be a migration's source. But that left the same wrong answer, and the target's first write would fence the source anyway. A source that is silent for 2 s may now get an error.
+An initiator with only QEMU's bare name has no tag, so its return cannot be told from another program's arrival. Its unanswered write still lands in that test, as any other client's may.
 
 A write that got `BUSY`, or whose session was lost, is like any failed one: it can still land on *another* client's write to a shared volume, until its unit has the fence.
 Random histories of logins, aborts, paused relays, cuts and restarts (`sim/initiators`) check the rest.

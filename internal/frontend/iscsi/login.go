@@ -234,7 +234,7 @@ func (l *login) open(ctx context.Context) (err error) {
 	}
 	var name string
 	name, info.GoodbyeEndsCache = exportFor(l.target.Volume, l.initiator, l.in.Last.HasRandomID())
-	info.Viewer = l.target.ReadOnly
+	info.Viewer, info.Reinstates = l.target.ReadOnly, true
 	ctx, cancel := context.WithTimeout(ctx, core.HandshakeTimeout)
 	defer cancel()
 	l.export, err = l.server.Backend.Open(ctx, name, *info)

@@ -19,7 +19,7 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-const qemu = "iqn.2008-11.org.linux-kvm"
+const qemu = qemuName
 
 var writeProtected = iscsiclient.Check(scsi.WriteProtected)
 
@@ -43,6 +43,17 @@ func logInOn(s *sim.Story, conn net.Conn, name string, readOnly bool) *iscsiclie
 func logIn(s *sim.Story, host, portal string) *iscsiclient.Client {
 	s.Helper()
 	return logInOn(s, dial(s, host, portal), nameOf(host), false)
+}
+
+const qemuName = "iqn.2008-11.org.linux-kvm"
+
+// logInAsGuest logs in from w1 as QEMU does.
+func logInAsGuest(s *sim.Story, portal, name string) *iscsiclient.Client {
+	c := iscsiclient.New(dial(s, "w1", portal))
+	c.IDType = pdu.RandomID
+	s.Must(c.Finish("InitiatorName="+name, "TargetName="+iqn.Target{Volume: "v"}.String()))
+	s.Cleanup(c.Drop)
+	return c
 }
 
 func write(c *iscsiclient.Client, b byte) error { return c.Write(0, sim.BlockOf(b)).Do() }
@@ -141,13 +152,7 @@ func TestAnInitiatorThatWasCutOffWhileAnotherWroteOnlyReads(t *testing.T) {
 
 func TestALogoutDoesNotEndAGuestsCache(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		as := func(name string) *iscsiclient.Client {
-			c := iscsiclient.New(dial(s, "w1", "g1"))
-			c.IDType = pdu.RandomID
-			s.Must(c.Finish("InitiatorName="+name, "TargetName="+iqn.Target{Volume: "v"}.String()))
-			s.Cleanup(c.Drop)
-			return c
-		}
+		as := func(name string) *iscsiclient.Client { return logInAsGuest(s, "g1", name) }
 		turn(s, as(nameOf("w1")), '0')
 		turn(s, logIn(s, "w1", "g1"), '0') // the host whose name that guest has
 		expectProtected(s, as(nameOf("w1")))
@@ -233,18 +238,25 @@ func TestNothingLandsOnceAnAbortOrTheNextLoginIsAnswered(t *testing.T) {
 
 // The old session's gateway is still trying to send the write when its links heal.
 func TestALoginToASharedVolumeFencesTheSessionThatItsHostGaveUp(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
-		c, other := logIn(s, "w1", "g1"), logIn(s, "w2", "g2")
-		s.Must(write(c, '1'))
-		s.Isolate(true, "g1")
-		c.Write(0, sim.BlockOf('!')).Start()
-		time.Sleep(time.Second)
-		logIn(s, "w1", "g2")
-		s.Must(write(other, '2'))
-		s.Isolate(false, "g1")
-		time.Sleep(20 * time.Second)
-		expect(s, other, '2')
-	})
+	for name, session := range map[string]func(s *sim.Story, portal string) *iscsiclient.Client{
+		"host":  func(s *sim.Story, portal string) *iscsiclient.Client { return logIn(s, "w1", portal) },
+		"guest": func(s *sim.Story, portal string) *iscsiclient.Client { return logInAsGuest(s, portal, nameOf("guest")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+				c, other := session(s, "g1"), logIn(s, "w2", "g2")
+				s.Must(write(c, '1'))
+				s.Isolate(true, "g1")
+				c.Write(0, sim.BlockOf('!')).Start()
+				time.Sleep(time.Second)
+				session(s, "g2")
+				s.Must(write(other, '2'))
+				s.Isolate(false, "g1")
+				time.Sleep(20 * time.Second)
+				expect(s, other, '2')
+			})
+		})
+	}
 }
 
 func TestTheAbortOfAWriteThatWasNeverSentKeepsTheSession(t *testing.T) {
