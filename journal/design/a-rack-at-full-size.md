@@ -13,16 +13,17 @@ All 523 nodes shared 32 cores of a quiet AMD EPYC, and the builds took turns. Ea
 | --- | --- | --- | --- | --- |
 | b302a5a5 | 440, 374, 464 | 130, 123 | 27 | 1 to 7 |
 | ab80a246 | 1,151 | 284 | 53 | 571 |
-| With the bound below | 226, 187 | **519**, 98 | | 2 to 3 |
+| With the bound below | 226, 187, 272 | **519**, 98, **205, 788** | | 2 to 9 |
+| With that, and ten partners for each server in place of forty | | 112, 124 | | 3 to 15 |
 
-The second row's host was busy, so it overstates what the bound gains alone. On that host b302a5a5 finished no row in 185 s. No healthy node was called `down`.
+The second row's host was busy, so it overstates what the bound gains alone. On that host b302a5a5 finished no row in 185 s. No healthy node was marked `down`.
+The third row's first two labs took turns with b302a5a5. Its others took turns with the fourth row, and played the isolation first. The wide cut has too few trials to show anything.
 
 ## The time is CPU
 
 In virtual time, with 100 servers, 20 gateways and a rack of 10, a kill cost 21 to 29 ms and an isolation 37 to 68, with two copies or three. So no rule waits by itself.
 On real processes the lab uses 10 cores at rest, and 26 to 32 just after the fault. If that lasts half a second, sound servers become late too, and each remedy for lateness adds work.
 The kill of 1,151 ms had, in 2.5 s, 41,000 bare connections, 10,000 calls for quorum reads, 4,700 calls to witnesses and 264 MiB of echoes.
-With three copies a kill took 1,082 ms, and also had 497 MiB of races. The leader refused 285 quick drops for its brake, and 42 for askers that were not prompt, out of 408.
 
 ## A bound on connections
 
@@ -34,14 +35,19 @@ The price is the witnesses' 50 ms of silence in place of 10, when two or more se
 
 ## Wrong guesses
 
-- **The patience for nodes behind a queue.** An isolated rack's convictions came at 101 to 262 ms, and at 93 to 252 in b302a5a5.
+- **The patience for nodes behind a queue.** It does not explain the long stalls, which began after the convictions. But it is not cleared:
+  the last of an isolated rack's came at 233 to 480 ms, and at 244 and 252 in b302a5a5.
 - **The pace of idle units.** It begins at 256 units for a pair, and pairs here share a few.
 
 ## What is left
 
-**An isolated rack has a second burst that b302a5a5 lacks.** The stalls of 284 and 519 ms came at 0.8 and 0.9 s, long after the convictions.
-In the latter, 458 requests to write alone were granted, against about 100, and there were 1,628 handshakes, against 202 and 372.
-The likely cause is [forty partners in place of ten](placing-by-bytes.md): far more survivors each search for a dead partner, ask the leader, and dial the keepers of their receipts. It is not proven, and separate machines would share that work.
+**An isolated rack has regressed, through [forty partners in place of ten](placing-by-bytes.md).** With ten, both trials matched b302a5a5.
+The stalls of 284, 519 and 788 ms came at 0.8 to 1 s, in a second burst. There were 600 to 2,800 handshakes, against 200 to 430 with ten partners in either build.
+Far more survivors each probe a dead partner, ask the leader, and dial the keepers of their receipts. Which of those costs most was not measured, and separate machines would share the work.
 
-Next, run it with ten partners. If that is the cause, let idle units go on alone on the log's verdict, spread over time and without a probe.
-For three copies, an asker that is not prompt should not count towards the brake, and races need a budget for the fleet.
+Forty stay, since they spread a rebuild. Next, let idle units go on alone on the log's verdict, spread over time and without a probe.
+
+**Three copies still miss by far, and the bound does not help them.** With volumes of 12 MiB, a kill took 1,082 ms without it and 1,789 with it, and an isolation 3,639.
+Nearly all convictions came within 0.4 s, but the cores stayed full for seconds. In the first of those trials the leader refused 327 of 408 quick drops, only 42 of them because the asker was not prompt.
+Each trial sent 500 to 700 MiB of races, 12,000 to 37,000 calls for quorum reads and 6,000 to 63,000 hints. In the isolation there were 21 convictions, and one approval to write alone.
+Next, give races, hints and quorum reads a budget for the fleet, and time each apart.
