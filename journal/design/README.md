@@ -89,6 +89,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Report storms](report-storms.md)
 - [Clients that return](returning-clients.md)
 - [A server's return](returns.md)
+- [Operators' roles](roles.md)
 - [A learner is sealed only once it keeps up](sealing-late.md)
 - [Sealing a detour](sealing.md)
 - [Separate machines: what the lab could not show](separate-machines.md)
