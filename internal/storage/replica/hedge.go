@@ -94,15 +94,16 @@ func (c *clients) finishHedge(q *Request) {
 //
 // A read is left to its gateway where that has offered to confirm it. A primary that was put back with its memory has broken
 // its own connections to the followers, and the managers may not know. The gateway's still work, and so it hears the truth.
+// No gateway knows of a learner, so while one is required, reads wait for the followers.
 func (r *Replica) FollowerIsLate() {
 	c := &r.clients
-	if c.reads.Len() == 0 {
+	secondaries, learners := c.primary.required()
+	if learners {
 		return
 	}
-	secondaries, learners := c.primary.required()
 	for range c.reads.Len() {
 		q := c.reads.Pop()
-		if learners || q.IO.Op != wire.ReadParallel {
+		if q.IO.Op != wire.ReadParallel {
 			c.reads.Push(q)
 			continue
 		}
@@ -130,7 +131,8 @@ func (r *Replica) Stood(asked Question, stands bool) (confirmed int) {
 			c.finishHedge(q)
 		}
 	}
-	if !stands {
+	_, learners := c.primary.required()
+	if !stands || learners {
 		return 0
 	}
 	for range c.reads.Len() {

@@ -134,27 +134,39 @@ func TestAnEarlierQuestionConfirmsNoLaterRead(t *testing.T) {
 }
 
 // A has asked to count C. If the log has lost its end, C may have been counted there, and have gone on alone.
-func TestTheManagersConfirmNoReadWhileANomineeMayBeAhead(t *testing.T) {
-	for _, id := range []cluster.NodeID{1, 2} {
-		for word, want := range map[string]bool{"heard": true, "unheard": false} {
-			s := &script{t: t}
-			s.run("create 3", "cut A C", "write A 0 1", "wait 200ms", "cut A log", "heal A C", "wait 1100ms", "cut A C")
-			s.cut(2, theLog)
-			p, served := s.servers[id].process, false
-			io := wire.IO{Op: wire.Read, Length: cluster.BlockSize, Epoch: s.log.record.Epoch}
-			note := func(q *request) { served = q.Code == wire.OK }
-			if id == 1 {
-				s.world.request(id, io, nil, note)
-			} else {
-				s.hedge(id, io, note)
-			}
-			s.settle()
-			p.Node(3).MayBeAhead = word == "unheard"
-			p.do(func(r *replica.Replica) { r.Stood(r.Question(), true) })
-			s.settle()
-			if served != want {
-				t.Errorf("with C %s, served is %t on %s", word, served, names[id])
-			}
+func TestTheManagersConfirmNoHedgeWhileANomineeMayBeAhead(t *testing.T) {
+	for word, want := range map[string]bool{"heard": true, "unheard": false} {
+		s := withSilentNominee(t)
+		p, served := s.servers[2].process, false
+		s.hedge(2, wire.IO{Epoch: s.log.record.Epoch}, func(q *request) { served = q.Code == wire.OK })
+		s.settle()
+		p.Node(3).MayBeAhead = word == "unheard"
+		p.do(func(r *replica.Replica) { r.Stood(r.Question(), true) })
+		s.settle()
+		if served != want {
+			t.Errorf("with C %s, served is %t", word, served)
 		}
 	}
+}
+
+// No gateway asks C. So if A had been put back, the managers' word alone would let it serve old data.
+func TestTheManagersConfirmNoReadThatNeedsALearner(t *testing.T) {
+	s := withSilentNominee(t)
+	p, served := s.servers[1].process, false
+	io := wire.IO{Op: wire.ReadParallel, Length: cluster.BlockSize, Epoch: s.log.record.Epoch}
+	s.world.request(1, io, nil, func(q *request) { served = q.Code == wire.OK })
+	s.settle()
+	p.do(func(r *replica.Replica) { r.Stood(r.Question(), true) })
+	s.settle()
+	if served {
+		t.Error("the read was served")
+	}
+}
+
+// withSilentNominee leaves A waiting for the log to count C, which it no longer hears.
+func withSilentNominee(t *testing.T) *script {
+	s := &script{t: t}
+	s.run("create 3", "cut A C", "write A 0 1", "wait 200ms", "cut A log", "heal A C", "wait 1100ms", "cut A C")
+	s.cut(2, theLog)
+	return s
 }

@@ -38,4 +38,6 @@ With the partner healthy and in the gateway's reach, a read of 512 KiB gave old 
 | **Leave it to the gateway when the secondary is late** | Chosen. |
 
 **What remains** takes a second fault, and is [a limit of the fault model](../../design/what-no-node-can-know.md#one-copy-is-put-back-by-a-moment-and-all-who-know-fall-silent).
-A unit whose new copy is about to be counted still asks the managers directly, since a gateway knows of no such copy.
+
+A gateway knows of no copy that is about to be counted, so such a unit's primary asked the managers directly, and the put-back alone was enough again. Now its reads wait for the followers
+(`TestTheManagersConfirmNoReadThatNeedsALearner`). The price is that a follower which pauses in just that moment holds reads up until it is let go. Naming the learner to the gateway would avoid that, and was not built.
