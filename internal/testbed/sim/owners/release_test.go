@@ -133,3 +133,44 @@ func TestAFenceIsNotConfirmedWhileARejoinMayCommit(t *testing.T) {
 		}
 	})
 }
+
+// The cut falls at each step of a first write: the claim, the fence, the write and its reply. It may be acknowledged
+// long after the release, but only if it had landed before.
+func TestAFirstWriteThatIsCutOffLandsBeforeAReleaseOrNever(t *testing.T) {
+	t.Parallel()
+	for delay := time.Millisecond; delay < 20*time.Millisecond; delay += 2 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+				old := s.Tagged(s.Dial("w1", "g1"), "old")
+				s.Expect(old, 0)
+				var outcome func() error
+				s.Slowly(time.Millisecond, func() {
+					outcome = s.Begin(old, nbdclient.Request{Command: load.Write, Data: sim.BlockOf('1')})
+					time.Sleep(delay)
+					s.Isolate(true, "g1")
+				})
+				time.Sleep(300 * time.Millisecond)
+				s.Must(s.Pause("g1", true))
+				s.Must(s.Kill(s.A))
+				time.Sleep(200 * time.Millisecond)
+				if s.Volume().Owner != nil {
+					s.Release(true)
+				}
+				next := s.Connect("w2", "g2")
+				s.Must(next.Write(sim.BlockOf('2'), 3<<20))
+				found := s.ByteAt(next, 0)
+				s.Must(s.Start(s.A))
+				next.Disconnect(s.Context())
+				time.Sleep(time.Second)
+				s.Isolate(false, "g1")
+				s.Must(s.Pause("g1", false))
+				err := outcome()
+				s.Logf("the next owner found %q, and the write gave %v", found, err)
+				if err == nil && found != '1' {
+					s.Error("the write was acknowledged, though the next owner had not found it")
+				}
+				s.Expect(s.Connect("w3", "g2"), found)
+			})
+		})
+	}
+}
