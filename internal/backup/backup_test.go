@@ -339,21 +339,18 @@ func TestOnlyAPlacesOwnSnapshotsAreDeleted(t *testing.T) {
 
 // The cluster is put back, or restored from its rival disks. So its new snapshots have lower IDs than those in the place.
 func TestBackupsOfAClusterThatWentBackAreTheLatest(t *testing.T) {
-	for _, named := range []string{"", "mine"} {
-		r, lost, v := newRig(t), newVolume("a", 1), newVolume("a", 1)
-		for i := range int64(5) {
-			r.create(lost.write(i, 1))
-		}
-		for i := range int64(2) {
-			v.write(10+i, 1).snapshots = nil
-			_, _ = v.Take(t.Context(), "mine")
-			_, err := r.Create(t.Context(), v, Options{Snapshot: named})
-			r.must(err)
-			r.must(r.prune(2))
-			latest, err := r.Choose(t.Context(), "", "a")
-			r.must(err)
-			r.restores(latest, v.live)
-		}
+	r, lost, v := newRig(t), newVolume("a", 1), newVolume("a", 1)
+	for i := range int64(5) {
+		r.create(lost.write(i, 1))
+	}
+	for i := range int64(2) {
+		v.write(10+i, 1).snapshots = nil
+		_, _ = v.Take(t.Context(), "mine")
+		r.create(v)
+		r.must(r.prune(2))
+		latest, err := r.Choose(t.Context(), "", "a")
+		r.must(err)
+		r.restores(latest, v.live)
 	}
 }
 

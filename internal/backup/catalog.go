@@ -127,11 +127,6 @@ func (a *Archive) List(ctx context.Context) ([]Backup, error) {
 	return c.backups, err
 }
 
-// compareAge orders two backups of one origin, oldest first.
-func compareAge(x, y Backup) int {
-	return cmp.Or(cmp.Compare(x.record.History, y.record.History), cmp.Compare(x.Snapshot.ID, y.Snapshot.ID))
-}
-
 // Named returns the backups that have an ID, or else a snapshot's name. Without a name it returns all. It fails if there is none.
 func (a *Archive) Named(ctx context.Context, name string) ([]Backup, error) {
 	all, err := a.List(ctx)
@@ -174,9 +169,10 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 		}
 	}
 	const remedy = "choose one from `causeway backup list`, and name it as VOLUME@ID"
-	for _, b := range found {
+	for _, b := range slices.Backward(found) {
 		otherVolume := b.Origin != chosen.Origin
-		mayBeLater := b.number() >= chosen.number() || !otherVolume && compareAge(b, chosen) > 0
+		notOlder := !otherVolume && b.ID != chosen.ID && !b.precedes(chosen)
+		mayBeLater := b.number() >= chosen.number() || notOlder
 		otherCluster := b.Cluster != chosen.Cluster && chosen.Cluster != intoCluster
 		switch {
 		case b.State == Damaged && mayBeLater:
@@ -185,6 +181,8 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 			a.Notef("Backup %s is unfinished: there is no %s.", b.Ref(), a.place.Name(a.recordKey(b.ID, manifestSuffix)))
 		case b.State == Whole && (otherCluster || otherVolume && name != ""):
 			return Backup{}, fmt.Errorf("%s and %s are backups of different volumes with one name: %s", b.Ref(), chosen.Ref(), remedy)
+		case b.State == Whole && notOlder:
+			return Backup{}, fmt.Errorf("nothing shows which of %s and %s has the later data: %s", b.Ref(), chosen.Ref(), remedy)
 		}
 	}
 	if chosen.ID == "" {

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"causeway/internal/cluster"
 )
 
 // Source is a volume in its cluster.
@@ -19,8 +17,6 @@ type Source interface {
 	Describe() (Origin, Shape)
 	// Snapshots returns those that are ready.
 	Snapshots(ctx context.Context) ([]Snapshot, error)
-	// Epoch is no lower than the ID of any snapshot in the cluster's history.
-	Epoch(ctx context.Context) (cluster.Epoch, error)
 	Take(ctx context.Context, name string) (Snapshot, error)
 	Drop(ctx context.Context, s Snapshot) error
 	// Open fails unless the snapshot's name is still its own.
@@ -119,22 +115,6 @@ func snapshotPrefix(series string) string { return "backup-" + series + "-" }
 
 func randomWord() string { return fmt.Sprintf("%08x", rand.Uint32()) }
 
-// history returns a new backup's History. A cluster that was put back, or restored from rival disks, may be behind the
-// snapshots in the place. By their IDs alone, its backups would pass for the oldest: never restored, and pruned first.
-func (c *creation) history(ctx context.Context) (int, error) {
-	own := filter(c.backups, func(b Backup) bool { return b.Origin == c.origin })
-	if len(own) == 0 {
-		return 0, nil
-	}
-	latest := own[len(own)-1]
-	now, err := c.source.Epoch(ctx)
-	if err != nil || cluster.Epoch(latest.Snapshot.ID) <= now {
-		return latest.record.History, err
-	}
-	c.Notef("The cluster has gone back since backup %s, which may have writes that the volume lacks.", latest.Ref())
-	return latest.record.History + 1, nil
-}
-
 // begin stores a new backup's begun record.
 func (c *creation) begin(ctx context.Context, o Options) (record, error) {
 	r := record{Version: FormatVersion, Series: randomWord()}
@@ -149,10 +129,6 @@ func (c *creation) begin(ctx context.Context, o Options) (record, error) {
 	r.ID = fmt.Sprintf("%08d-%s", number+1, randomWord())
 
 	var err error
-	r.History, err = c.history(ctx)
-	if err != nil {
-		return r, err
-	}
 	named := slices.IndexFunc(c.snapshots, func(s Snapshot) bool { return s.Name == o.Snapshot })
 	switch {
 	case o.Snapshot == "":
@@ -165,6 +141,7 @@ func (c *creation) begin(ctx context.Context, o Options) (record, error) {
 	if err != nil {
 		return r, err
 	}
+	c.rank(&r, o.Snapshot == "")
 
 	for _, b := range c.usable(Whole) {
 		if !o.Full && b.Snapshot.ID <= r.Snapshot.ID {

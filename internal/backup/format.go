@@ -81,6 +81,8 @@ type record struct {
 	Series string `json:"series"`
 	// History counts how often its cluster has been found to have gone back. Snapshots' IDs rise only within one history.
 	History int `json:"history,omitempty"`
+	// Unordered has the IDs of the backups that were there when it began, and may be either older or newer.
+	Unordered []string `json:"unordered,omitempty"`
 	// Data counts the bytes that are not zero, in whole blocks. Added is the size of its own packs.
 	Data  int64 `json:"data_bytes"`
 	Added int64 `json:"added_bytes"`

@@ -13,27 +13,26 @@ import (
 	"causeway/internal/base/words"
 )
 
-// Surplus returns the backups that are beyond the latest so many whole ones of their origin, and the
-// unfinished ones that a whole one has superseded. So a volume's backups never push out those of another with its name.
-// It fails if an origin's latest lacks an object, since an older one may then be all that can be restored.
+// Surplus returns the backups that are known to be older than so many whole ones, and the unfinished ones that a whole one
+// has superseded. So a volume's backups never push out those of another with its name, or any that may be newer.
+// It fails if one that may be the latest lacks an object, since an older one may then be all that can be restored.
 func (a *Archive) Surplus(ctx context.Context, keep int) (surplus []Backup, _ error) {
 	all, err := a.Named(ctx, "")
 	if err != nil {
 		return nil, err
 	}
-	var latest []Backup
-	kept, newest := map[Origin]int{}, map[Origin]int{}
+	var kept, latest []Backup
 	for _, b := range slices.Backward(all) {
-		tooOld := b.State != Unfinished && kept[b.Origin] >= keep // a deletion that was interrupted leaves a damaged one
-		superseded := b.State == Unfinished && b.number() < newest[b.Origin]
+		newer := filter(kept, b.precedes)
+		tooOld := b.State != Unfinished && len(newer) >= keep // a deletion that was interrupted leaves a damaged one
+		superseded := b.State == Unfinished && slices.ContainsFunc(newer, func(o Backup) bool { return b.number() < o.number() })
 		if tooOld || superseded {
 			surplus = append(surplus, b)
 		} else if b.State == Whole {
-			if kept[b.Origin] == 0 {
+			if len(newer) == 0 {
 				latest = append(latest, b)
 			}
-			kept[b.Origin]++
-			newest[b.Origin] = max(newest[b.Origin], b.number())
+			kept = append(kept, b)
 		}
 	}
 	for _, b := range latest {

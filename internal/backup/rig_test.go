@@ -212,12 +212,6 @@ func (v *volume) Snapshots(context.Context) ([]Snapshot, error) {
 	return slices.Clone(v.snapshots), nil
 }
 
-func (v *volume) Epoch(context.Context) (cluster.Epoch, error) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return cluster.Epoch(len(v.history)), nil
-}
-
 func (v *volume) Take(_ context.Context, name string) (Snapshot, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -2,7 +2,6 @@ package volumes
 
 import (
 	"context"
-	"errors"
 
 	"causeway/internal/backup"
 	"causeway/internal/cluster"
@@ -40,14 +39,6 @@ func (s source) Snapshots(ctx context.Context) (ready []backup.Snapshot, _ error
 		}
 	}
 	return ready, err
-}
-
-func (s source) Epoch(ctx context.Context) (cluster.Epoch, error) {
-	status, err := s.admin.Status(ctx)
-	if err == nil && status.Stale {
-		err = errors.New("the managers have no leader, as `causeway status` explains")
-	}
-	return status.Epoch, err
 }
 
 func (s source) Take(ctx context.Context, name string) (backup.Snapshot, error) {

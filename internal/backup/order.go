@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A volume's backups are in the order of their snapshots. But snapshots' IDs rise only while the cluster is not put back
+// or restored from rival disks, and it cannot know that it was. So each backup is ranked against those that it finds in
+// the place as it begins, and its record names any whose order it cannot tell. No command guesses that.
+
+// compareAge sorts two backups of one origin, oldest first. Only precedes says whether that order is known.
+func compareAge(x, y Backup) int {
+	return cmp.Or(cmp.Compare(x.record.History, y.record.History), cmp.Compare(x.Snapshot.ID, y.Snapshot.ID), cmp.Compare(x.ID, y.ID))
+}
+
+// precedes reports whether a backup is known to be of the same volume as another, and older.
+func (b Backup) precedes(o Backup) bool {
+	unordered := slices.Contains(b.record.Unordered, o.ID) || slices.Contains(o.record.Unordered, b.ID)
+	return b.Origin == o.Origin && compareAge(b, o) < 0 && !unordered
+}
+
+// rank sets a new record's History and Unordered. fresh means that its snapshot was taken after the last look.
+func (c *creation) rank(r *record, fresh bool) {
+	seen := filter(c.backups, func(b Backup) bool { return b.Origin == c.origin })
+	if len(seen) == 0 {
+		return
+	}
+	last := seen[len(seen)-1]
+	r.History = last.record.History
+	switch {
+	case !fresh:
+		r.Unordered = c.unordered(describe(r, Unfinished), seen)
+	case r.Snapshot.ID <= last.Snapshot.ID: // it is the latest, whatever its ID
+		c.Notef("The cluster has gone back since backup %s, which may have writes that the volume lacks.", last.Ref())
+		r.History++
+	}
+}
+
+// unordered returns the IDs of the backups that may be either older or newer than a new one of an existing snapshot.
+//
+// One that began earlier and has a lower ID is older, and so is all that precedes it. A higher ID proves nothing,
+// since it may be of a history that was lost, unless the volume still has that snapshot too.
+func (c *creation) unordered(next Backup, seen []Backup) (ids []string) {
+	isOlder := func(b Backup) bool { return b.Snapshot.ID < next.Snapshot.ID || b.Snapshot.is(next.Snapshot) }
+	older := filter(seen, isOlder)
+	for _, b := range seen {
+		isNewer := compareAge(next, b) < 0 && slices.ContainsFunc(c.snapshots, b.Snapshot.is)
+		if !isNewer && !isOlder(b) && !slices.ContainsFunc(older, b.precedes) {
+			ids = append(ids, b.ID)
+		}
+	}
+	return ids
+}
