@@ -22,6 +22,7 @@ import (
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/storage/store"
+	"causeway/internal/testbed/bench"
 	"causeway/internal/testbed/lab"
 	"causeway/internal/testbed/load"
 )
@@ -31,6 +32,7 @@ type rolling struct {
 	*traffic
 	installed string
 	guests    []*guestDisk
+	roller    *bench.Roller
 }
 
 func TestALoadedClusterRollsToALaterReleaseAndBack(t *testing.T) {
@@ -92,6 +94,10 @@ func startRolling(t *testing.T) *rolling {
 	u.must(err)
 	u.flowing()
 	u.startGuests()
+	u.roller = &bench.Roller{
+		Cluster: u.Cluster, Binary: binary, WhileDown: func() { u.flowing() }, Back: u.awaitGuests,
+		PlainClients: map[string]int{u.Gateway(0).Name: len(u.guests)},
+	}
 	return u
 }
 
@@ -105,43 +111,20 @@ func (u *rolling) install(program string) {
 // roll follows docs/operations.md. meanwhile runs after the first rack.
 func (u *rolling) roll(program string, meanwhile func()) {
 	u.install(program)
-	began, leader := time.Now(), u.leader()
-	for _, manager := range append(slices.DeleteFunc([]string{"m1", "m2", "m3"}, func(m string) bool { return m == leader }), leader) {
-		u.reboot(manager)
-		u.must(u.Lab.WaitHealthy(u.Context(), manager))
-	}
+	began := time.Now()
+	u.must(u.roller.RollManagers(u.Context()))
 	u.rollRack("r1")
 	paused := time.Now()
 	meanwhile()
 	resumed := time.Now()
 	u.rollRack("r2")
 	u.rollRack("r3")
-	for _, g := range u.Gateways {
-		u.do("node drain --no-wait " + g.Name) // it would wait for QEMU, which reconnects
-		u.until("attach to leave", func() bool {
-			n := u.listed(g.Name)
-			return n.Clients == 0 || n.Clients == len(u.guests) && g == u.Gateway(0)
-		})
-		u.reboot(g.Name)
-		u.do("node undrain " + g.Name)
-		u.awaitGuests()
-	}
+	u.must(u.roller.RollGateways(u.Context()))
 	u.faultless()
 	u.Logf("the restarts stalled attach for at most %v", max(u.Window(began, paused).LongestStall, u.Window(resumed, time.Now()).LongestStall))
 }
 
-func (u *rolling) rollRack(rack string) {
-	u.do("maintenance on --rack " + rack)
-	u.reboot(rack)
-	u.awaitGuests()
-	u.do("maintenance off --rack " + rack)
-}
-
-func (u *rolling) reboot(nodes string) {
-	u.must(u.Lab.Stop(nodes))
-	u.flowing()
-	u.restart(nodes)
-}
+func (u *rolling) rollRack(rack string) { u.must(u.roller.RollRack(u.Context(), rack)) }
 
 func (u *rolling) leader() string {
 	return u.await("a leader", func(s admin.Status) bool { return s.Leader != "" }).Leader
