@@ -79,6 +79,7 @@ func (m *mirror) apply(d *cluster.Delta, self *Node) {
 }
 
 func TestInvariantsHoldWhateverIsProposed(t *testing.T) {
+	t.Parallel()
 	seenWithTwo, seenMixed := map[Action]int{}, map[Action]int{}
 	for seed := range uint64(120) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -27,6 +27,7 @@ func (w *world) percentFull() (least, mean, most int64) {
 
 // The writer fills s1's units first, then s2's, and so on, at 270 MiB/s. Each server is promised twice its disk.
 func TestASkewedWriterFillsTheClusterBeforeAnyServer(t *testing.T) {
+	t.Parallel()
 	for copies := 2; copies <= 3; copies++ {
 		t.Run(fmt.Sprint(copies), func(t *testing.T) {
 			t.Parallel()

@@ -145,6 +145,7 @@ func TestFailoverHarmsNobody(t *testing.T) {
 }
 
 func TestGuessingAtMissingReportsDoesHarm(t *testing.T) {
+	t.Parallel()
 	for _, guess := range []cluster.Cell{cluster.Cut, cluster.Up} {
 		t.Run(guess.String(), func(t *testing.T) {
 			t.Parallel()

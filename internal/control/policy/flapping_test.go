@@ -71,6 +71,7 @@ func flap(t *testing.T, seed uint64, d time.Duration, cooldown string) flapping 
 }
 
 func TestNoUnitMovesTwiceInTenMinutes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

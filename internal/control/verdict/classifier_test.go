@@ -54,10 +54,12 @@ func settle(f pattern.Fleet, cells []cluster.Cell) map[verdict.Key]bool {
 // Blame that is given despite unknown cells must be given for every way of
 // filling them in. The verdicts that blame nobody must hold at both extremes.
 func TestVerdictsHoldHoweverUnknownCellsTurnOut(t *testing.T) {
+	t.Parallel()
 	checkUnknownCells(t, []pattern.Fleet{{Servers: 6, Gateways: 3, Racks: 3}, {Servers: 8, Gateways: 6, Racks: 4}, {Servers: 20, Gateways: 9, Racks: 5}})
 }
 
 func TestVerdictsOnMachinesHoldHoweverUnknownCellsTurnOut(t *testing.T) {
+	t.Parallel()
 	checkUnknownCells(t, []pattern.Fleet{{Servers: 6, Gateways: 3, Racks: 3, Disks: 2}, {Servers: 12, Gateways: 6, Racks: 2, Disks: 3},
 		{Servers: 24, Gateways: 9, Racks: 2, Disks: 2}})
 }

@@ -52,6 +52,7 @@ func TestCrashesWithSplitChunks(t *testing.T) { crashes(t, opSource{overwriting:
 func TestCrashesWithSplitLayers(t *testing.T) { crashes(t, opSource{layered: true, overwriting: true}) }
 
 func crashes(t *testing.T, kind opSource) {
+	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

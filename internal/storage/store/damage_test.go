@@ -45,6 +45,7 @@ func overwrite(off int64, p []byte) func(disk.File) error {
 
 // TestRotIsNeverOlderData flips a bit in every part of the manifest, the index and the journal.
 func TestRotIsNeverOlderData(t *testing.T) {
+	t.Parallel()
 	used, want := usedDisk(t)
 	for name, step := range map[string]int64{manifestName: 1, "index-1": 7, journalName(0): 997} {
 		refused := 0

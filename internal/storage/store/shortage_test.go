@@ -141,6 +141,7 @@ func TestOrderedWriteMayUseTheFloor(t *testing.T) {
 
 // On a full disk the manifest and the index are written over older files.
 func TestPowerLossAtEachStepOnAFullDisk(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		m := disk.NewMem(1)
 		s := open(t, m, Options{})

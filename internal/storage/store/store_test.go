@@ -139,6 +139,7 @@ func TestHungSyncHoldsOnlyDone(t *testing.T) {
 
 // TestIndexFileStaysSmall also takes the index through many checkpoints and rewrites, with crashes.
 func TestIndexFileStaysSmall(t *testing.T) {
+	t.Parallel()
 	m := disk.NewMem(1)
 	steady := write(7, 0, 3, 2)
 	var last manifest

@@ -61,10 +61,18 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// sample is what -short plays. None of these needs free cores.
+var sample = []string{
+	"TestP1AcknowledgedWritesAreInTwoRacksOrApproved",
+	"TestP2DeposedPrimaryAnswersNoRead",
+	"TestP3GatewayWithAnOldEpochNeverWrites",
+	"TestQemuThroughEveryGateway",
+}
+
 // build makes the binary if no test has yet, and lets the test run beside others.
 func build(t *testing.T) {
-	if testing.Short() {
-		t.Skip("-short leaves out the tests on labs")
+	if testing.Short() && !slices.Contains(sample, t.Name()) {
+		t.Skip("-short plays only a sample of the tests on labs")
 	}
 	if err := built(); err != nil {
 		t.Fatal(err)

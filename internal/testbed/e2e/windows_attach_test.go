@@ -110,7 +110,7 @@ func (w *wine) session(image string) (do func(command string), logOut func()) {
 
 func TestTheWindowsServiceHidesGatewaysFaultsAndRemembersWriters(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it builds for Windows")
+		t.Skip("-short leaves out the build for Windows")
 	}
 	r := newRigWith(t, lab.Options{Servers: 3, Gateways: 2}, "wine", "wineserver", "ld", "qemu-io")
 	r.create(admin.NewVolume{Name: "v", Size: 32 << 20, UnitSize: 4 << 20})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -42,8 +43,16 @@ func RunSchedule(t *testing.T, c *Cluster, cfg chaos.Config) chaos.Result {
 	return result
 }
 
+// skipUnlessSampled lets -short play about one simulation in eight. It goes by the name, so every run plays the same ones.
+func skipUnlessSampled(t *testing.T) {
+	if testing.Short() && crc32.ChecksumIEEE([]byte(t.Name()))%8 != 0 {
+		t.Skip("-short plays only a sample of the simulations")
+	}
+}
+
 // Simulate runs a test on a fresh cluster in virtual time.
 func Simulate(t *testing.T, seed uint64, shape Shape, test func(*testing.T, *Cluster)) {
+	skipUnlessSampled(t)
 	giveWay()
 	var logs lockedBuffer
 	handler := slog.DiscardHandler

@@ -28,9 +28,6 @@ import (
 // This operator does everything else, however unwise. Each block is written once, and a disk that is
 // taken out goes on a shelf. So after every step, each acknowledged block must still be on some disk.
 func TestNoLastCopyIsDeleted(t *testing.T) {
-	if testing.Short() {
-		t.Skip("-short leaves out the random schedules")
-	}
 	t.Parallel()
 	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+*sim.Seeds/3; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -43,9 +40,6 @@ func TestNoLastCopyIsDeleted(t *testing.T) {
 
 // TestNoLastCopyOfThreeIsDeleted is the same with three copies. The operator also changes that number, and a second server often fails.
 func TestNoLastCopyOfThreeIsDeleted(t *testing.T) {
-	if testing.Short() {
-		t.Skip("-short leaves out the random schedules")
-	}
 	t.Parallel()
 	shapes := []sim.Shape{sim.FourRacks, sim.Shapes[0], sim.Shapes[1], sim.Shapes[3]}
 	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+*sim.Seeds/3; seed++ {

@@ -11,9 +11,6 @@ import (
 // Random schedules on machines with several disks, where many faults hit a whole machine. It runs a quarter of -seeds.
 func TestMachineSeeds(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("-short leaves out the random schedules")
-	}
 	shapes := []sim.Shape{
 		{Managers: 3, Racks: 3, Servers: 6, Disks: 2, Gateways: 3},
 		{Managers: 3, Racks: 2, Servers: 8, Disks: 2, Gateways: 3},

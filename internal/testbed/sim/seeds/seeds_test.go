@@ -30,9 +30,6 @@ func TestADetourThatWasCutPutsOffNoError(t *testing.T) {
 }
 
 func runSeeds(t *testing.T, first, count uint64, lossy bool) {
-	if testing.Short() {
-		t.Skip("-short leaves out the random schedules")
-	}
 	var rescued, played atomic.Int64
 	t.Cleanup(func() {
 		const enough = 16 // one schedule may slow no copy

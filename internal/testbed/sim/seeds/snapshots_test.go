@@ -11,9 +11,6 @@ import (
 // TestSeedsWithSnapshots runs TestSeeds' schedules while snapshots come and go, on two copies and three. It runs a quarter of -seeds.
 func TestSeedsWithSnapshots(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("-short leaves out the random schedules")
-	}
 	shapes := []sim.Shape{sim.Shapes[0], sim.Shapes[1], sim.Shapes[3], sim.FourRacks}
 	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+*sim.Seeds/4; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -20,9 +20,6 @@ import (
 // TestNoWrongAnswerWhileTheNumberOfCopiesChanges gives up no write, so every read is right or an error, and in the end all is served.
 // Moves are slow, so that restores, cuts, drains and disks that are put back fall in the middle of them. It runs a third of -seeds.
 func TestNoWrongAnswerWhileTheNumberOfCopiesChanges(t *testing.T) {
-	if testing.Short() {
-		t.Skip("-short leaves out the random schedules")
-	}
 	t.Parallel()
 	shapes := []sim.Shape{sim.FourRacks, sim.Shapes[0], sim.Shapes[1], sim.Shapes[3]}
 	volume := admin.NewVolume{Size: hoardChunks * sim.MiB, UnitSize: hoardUnit, Shared: true}

@@ -11,9 +11,6 @@ import (
 // TestSeedsWithThreeCopies runs TestSeeds' schedules on volumes of both kinds. It runs half of -seeds.
 func TestSeedsWithThreeCopies(t *testing.T) {
 	t.Parallel()
-	if testing.Short() {
-		t.Skip("-short leaves out the random schedules")
-	}
 	shapes := []sim.Shape{sim.Shapes[0], sim.Shapes[1], sim.Shapes[3], sim.FourRacks}
 	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+*sim.Seeds/2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
