@@ -106,6 +106,7 @@ func newRoot(a *app) *cobra.Command {
 	}
 	a.completeNames(root)
 	explainMisuse(root)
+	addDetails(root)
 	return root
 }
 

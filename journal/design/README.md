@@ -94,6 +94,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Sealing a detour](sealing.md)
 - [Separate machines: what the lab could not show](separate-machines.md)
 - [Shortages, full disks and missing disks](short-of-resources.md)
+- [A shorter manual, and the cases that left it](shorter-manual.md)
 - [Showing 48,000 links so that one cable stands out](showing-the-matrix.md)
 - [Finding out a process that was put back with its memory](signed-counts.md)
 - [Simulating the real nodes](simulation.md)

@@ -1,15 +1,3 @@
-// Package store keeps a server's units on one file system: thin, checksummed
-// and safe through power loss. docs/disk-format.md describes its files.
-//
-// Each present chunk has a slot in the data files, and an index in RAM says
-// which. Ops are committed in batches, by one synchronous write to a journal.
-// A whole chunk is first written to a free slot, and the journal takes only
-// its place. A large write onto holes goes straight into its slot in the same
-// way, and a large overwrite into a second slot.
-// Other writes go into the journal and then, unsynced, into their
-// slot, small ones after a while in RAM. A checkpoint syncs the slots and saves
-// what changed in the index, in the background, after which the journal's room
-// is reused.
 package store
 
 import (
