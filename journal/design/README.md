@@ -118,6 +118,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Three copies in the managers](three-copies-control.md)
 - [Three copies on real processes](three-copies-timed.md)
 - [Three copies](three-copies.md)
+- [Three questions for many machines](three-questions-for-many-machines.md)
 - [The cipher and the block checksum in vector instructions](vector-cipher.md)
 - [Video from disk](video.md)
 - [Waiting is not failing](waiting-is-not-failing.md)
