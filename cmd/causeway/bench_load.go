@@ -73,6 +73,7 @@ func benchLoadCommand(a *app) *cobra.Command {
 	sizeFlag(cmd, &c.Size, "size", "each volume's size")
 	sizeFlag(cmd, &c.UnitSize, "unit-size", "the size of their units (default: by the volume's size)")
 	newStripeFlags(cmd, &c.Striping)
+	copiesFlag(cmd, &c.Copies)
 	flags.BoolVar(&c.Keep, "keep", false, "do not delete the volumes")
 	flags.StringVar(&f.mix, "mix", "small", "small (4 KiB), editing (small requests and video) or hostile (overlapping requests of every kind)")
 	flags.Float64Var(&f.reads, "reads", 0.7, "the small mix's share of reads")
@@ -124,6 +125,7 @@ func (f loadFlags) apply(c *bench.LoadConfig) (err error) {
 			return err
 		}
 		c.TLS = credentials.ClientTLS(cluster.Identity{Role: cluster.Gateway})
+		c.Writers = []string{credentials.Identity().Name}
 	}
 	return nil
 }

@@ -36,8 +36,10 @@ type LoadConfig struct {
 	Prefix         string
 	Size, UnitSize int64
 	Striping       admin.Striping
-	Private        int // volumes with one client each
-	Shared         int // volumes with Sharers clients each, on different gateways
+	Copies         int      // 0 takes the cluster's setting
+	Writers        []string // with none, the volumes are open
+	Private        int      // volumes with one client each
+	Shared         int      // volumes with Sharers clients each, on different gateways
 	Sharers        int
 	Keep           bool // do not delete the volumes
 
@@ -95,6 +97,9 @@ type Period struct {
 	P99         float64   `json:"p99_ms"`
 	P999        float64   `json:"p999_ms"`
 	Longest     float64   `json:"longest_ms"`
+	// These count successes. LongestRead leaves out reads that overlap a write which their client has in flight.
+	LongestRead  float64 `json:"longest_read_ms"`
+	LongestWrite float64 `json:"longest_write_ms"`
 	// A request waits Unsent behind its client's depth or for a connection, and then Sent.
 	Unsent Wait `json:"before_sending"`
 	Sent   Wait `json:"after_sending"`
@@ -123,6 +128,7 @@ func period(run *load.Run, from, to time.Time) Period {
 		Start: from.UTC(), Seconds: s.Duration.Seconds(), Reads: s.Reads, Writes: s.Writes, IOPS: s.IOPS(), MiBps: s.MiBps(),
 		Errors: s.Errors, Dropped: s.Dropped, Hangs: s.Hangs, FailedDials: s.FailedDials, Unsent: waitOf(s.Unsent), Sent: waitOf(s.Sent),
 		P50: milliseconds(s.P50), P99: milliseconds(s.P99), P999: milliseconds(s.P999), Longest: milliseconds(s.LongestStall), Latencies: make(map[int64]int64),
+		LongestRead: milliseconds(s.Kinds[load.Reads].Longest), LongestWrite: milliseconds(s.Kinds[load.Writes].Longest),
 	}
 	if s.LastError != nil {
 		p.LastError = s.LastError.Error()
@@ -228,7 +234,10 @@ func Load(ctx context.Context, c LoadConfig) (result LoadResult, err error) {
 // plan deals the clients out to the gateways in turn.
 func (c LoadConfig) plan(h *history.History) (specs []admin.NewVolume, clients []load.Client) {
 	for i := range c.Private + c.Shared {
-		spec := admin.NewVolume{Name: fmt.Sprintf("%s-%d", c.Prefix, i+1), Size: c.Size, UnitSize: c.UnitSize, Striping: c.Striping, Shared: i >= c.Private}
+		spec := admin.NewVolume{
+			Name: fmt.Sprintf("%s-%d", c.Prefix, i+1), Size: c.Size, UnitSize: c.UnitSize, Striping: c.Striping,
+			Shared: i >= c.Private, Copies: c.Copies, Writers: c.Writers, Open: len(c.Writers) == 0,
+		}
 		specs = append(specs, spec)
 		volume, n := h.Volume(spec.Name, spec.Shared), 1
 		if spec.Shared {
@@ -288,7 +297,7 @@ func (c LoadConfig) runStep(ctx context.Context, clients []load.Client, step Loa
 	}
 	// Starting on the clock's second makes the timelines of several hosts line up.
 	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
-	run, err := load.Start(context.WithoutCancel(ctx), load.Config{Clients: clients, Seed: seed, Resolution: time.Second})
+	run, err := load.Start(context.WithoutCancel(ctx), load.Config{Clients: clients, Seed: seed, Resolution: time.Second, Apart: true})
 	if err != nil {
 		return result, err
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/cluster/config"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/bench"
 	"causeway/internal/testbed/history"
@@ -121,5 +122,38 @@ func TestLoadRefusesBadSettingsBeforeCreatingAnything(t *testing.T) {
 		if _, err := bench.Load(t.Context(), config); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+// Outside a lab, managers refuse a volume that does not say who may use it.
+func TestLoadSaysWhoMayUseItsVolumes(t *testing.T) {
+	t.Setenv(config.OpenVolumesVariable, "0")
+	c, err := bench.Start(t.Context(), lab.Options{Dir: t.TempDir(), Binary: build(t)}, history.Light)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() {
+		if err := c.Close(); err != nil {
+			t.Error(err)
+		}
+	}()
+	small := smallLoad(t, c.Gateway(0).NBD)
+	small.Admin, small.Steps, small.Copies, small.Keep = c.Admin, small.Steps[1:], 3, true
+	result, err := bench.Load(t.Context(), small)
+	if err != nil || !result.Verified {
+		t.Fatalf("got %+v, %v", result, err)
+	}
+	total := result.Steps[0].Total
+	if min(total.LongestRead, total.LongestWrite) <= 0 || max(total.LongestRead, total.LongestWrite) > total.Longest {
+		t.Errorf("the longest read took %v ms, write %v and request %v", total.LongestRead, total.LongestWrite, total.Longest)
+	}
+	if volumes, err := c.Admin.Volumes(t.Context()); err != nil || volumes[0].Copies != 3 {
+		t.Errorf("want three copies, got %+v, %v", volumes, err)
+	}
+
+	small.Prefix, small.Writers = "listed", []string{"edit1"}
+	_, err = bench.Load(t.Context(), small)
+	if _, refused := errors.AsType[*nbdclient.RefusedError](err); !refused {
+		t.Errorf("a client that is not among the writers got %v", err)
 	}
 }
