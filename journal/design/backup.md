@@ -40,7 +40,7 @@ against the cluster, volume and snapshot that the managers named. The price is t
 ## Restore
 
 A flag on the volume would have needed a place in the log, the catalogs, the gateways and the restore of the managers. Instead the volume is filled under another name, with one writer on its
-list, and is then [renamed](rename.md).
+list, and is then [renamed](rename.md). The rename also sets its final lists. When that was a step of its own, a second restore to the same name could close the volume again in between.
 
 Nothing records a restore's progress. A second run reads what the volume has, and fetches a pack unless that matches its checksum. So it also undoes whatever was written in between.
 A pack that is partly overwritten cannot be checked so, and is fetched again.
@@ -100,4 +100,3 @@ unfinished backup that has lost a pack. Each now has a test. Seven lines of Pyth
 - A volume with one unreadable block cannot be backed up, and the unfinished backup then holds up all later ones. Passing over it would leave a snapshot each night, and deleting its snapshot
   unasked may destroy what `use-aside` could bring back. The format needs a way to say that a range is lost.
 - A unit whose empty or half-filled copy was accepted calls all its blocks changed for good, so each incremental copies it whole.
-- Of two restores to one name at once, the loser may close the volume to all but its client just before the winner renames it. The winner prints those lists. A rename that sets them would mend that.

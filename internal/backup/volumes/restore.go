@@ -109,15 +109,13 @@ func (c *Cluster) fill(ctx context.Context, v admin.Volume, from *backup.Archive
 	return from.Restore(ctx, b, to)
 }
 
+// publish sets the name and the lists in one step, so that no other restore can close the volume in between.
 func (c *Cluster) publish(ctx context.Context, v admin.Volume, t Target) (admin.Volume, error) {
-	_, err := c.admin.SetAccess(ctx, admin.Access{Name: v.Name, Readers: t.Readers, Writers: t.Writers, Open: t.Open, Force: true})
-	if logged(err) != nil {
-		return v, err
-	}
 	// If the goodbye was lost, this client would stay the owner.
 	if _, err := c.takeOver(ctx, v.Name); err != nil {
 		return v, err
 	}
 	// Forced, so that a dead gateway holds up no restore.
-	return c.admin.RenameVolume(ctx, admin.Renaming{Name: v.Name, ID: v.ID, To: t.Name, Force: true})
+	return c.admin.RenameVolume(ctx, admin.Renaming{Name: v.Name, ID: v.ID, To: t.Name, Force: true,
+		Readers: t.Readers, Writers: t.Writers, Open: t.Open})
 }

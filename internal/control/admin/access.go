@@ -48,10 +48,7 @@ func (c *Client) EditAccess(ctx context.Context, e AccessEdit) (AccessChange, er
 
 func (s *Service) handleAccess() {
 	handle(s, opSetAccess, func(ctx context.Context, c Call, a Access) (AccessChange, error) {
-		if empty := len(a.Readers)+len(a.Writers) == 0; empty != a.Open {
-			return AccessChange{}, errorf(Invalid, `%s needs either some readers or writers, or "open": true to let every admitted client write`, c.Op)
-		}
-		if err := checkNetworks(a.Readers, a.Writers); err != nil {
+		if err := checkLists(c, a.Readers, a.Writers, a.Open); err != nil {
 			return AccessChange{}, err
 		}
 		return s.changeAccess(ctx, c, placement.SetAccess{Name: a.Name, Readers: a.Readers, Writers: a.Writers, Careful: !a.Force})
@@ -63,6 +60,14 @@ func (s *Service) handleAccess() {
 		edit := &placement.AccessEdit{AddReaders: e.AddReaders, AddWriters: e.AddWriters, Remove: e.Remove, Closes: true}
 		return s.changeAccess(ctx, c, placement.SetAccess{Name: e.Name, Edit: edit, Careful: !e.Force})
 	})
+}
+
+func checkLists(c Call, readers, writers []string, open bool) error {
+	empty := len(readers)+len(writers) == 0
+	if empty != open {
+		return errorf(Invalid, `%s needs either some readers or writers, or "open": true to let every admitted client write`, c.Op)
+	}
+	return checkNetworks(readers, writers)
 }
 
 // checkNetworks refuses an IPv4 network that is written as IPv6. It would match nobody, since clients' addresses never are.

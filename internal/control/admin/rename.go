@@ -18,6 +18,10 @@ type Renaming struct {
 	ID cluster.VolumeID `json:"id"`
 	// Force does not ask the gateways who has the volume open. Such a client can no longer write. An owner or a connected writer still refuses it.
 	Force bool `json:"force"`
+	// Readers, Writers or Open, if given, replace the access lists in the same step, as in Access.
+	Readers []string `json:"readers,omitempty"`
+	Writers []string `json:"writers,omitempty"`
+	Open    bool     `json:"open,omitempty"`
 }
 
 // RenameVolume renames a volume that is not open, and returns once every reachable gateway knows.
@@ -26,6 +30,13 @@ func (c *Client) RenameVolume(ctx context.Context, r Renaming) (Volume, error) {
 }
 
 func (s *Service) renameVolume(ctx context.Context, c Call, r Renaming) (Volume, error) {
+	var lists *cluster.GivenLists
+	if r.Open || len(r.Readers)+len(r.Writers) > 0 {
+		lists = &cluster.GivenLists{Readers: r.Readers, Writers: r.Writers}
+		if err := checkLists(c, r.Readers, r.Writers, r.Open); err != nil {
+			return Volume{}, err
+		}
+	}
 	s.manager.View(func(state *placement.State) {
 		v := state.VolumeNamed(r.Name)
 		if v == nil {
@@ -36,5 +47,6 @@ func (s *Service) renameVolume(ctx context.Context, c Call, r Renaming) (Volume,
 			c.closed = closed{volumes: []cluster.Volume{*v}, forceable: len(state.Users(v.ID)) == 0}
 		}
 	})
-	return s.commitVolume(ctx, c, placement.Command{RenameVolume: &placement.RenameVolume{Name: r.Name, To: r.To, ID: r.ID}})
+	rename := &placement.RenameVolume{Name: r.Name, To: r.To, ID: r.ID, Lists: lists}
+	return s.commitVolume(ctx, c, placement.Command{RenameVolume: rename})
 }

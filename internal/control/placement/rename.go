@@ -23,6 +23,8 @@ const maxFormerNames = 256
 type RenameVolume struct {
 	Name, To string
 	ID       cluster.VolumeID
+	// Lists, if set, replaces the access lists in the same step.
+	Lists *cluster.GivenLists `cbor:",omitempty"`
 }
 
 func (t *txn) renameVolume(c *RenameVolume) error {
@@ -41,6 +43,12 @@ func (t *txn) renameVolume(c *RenameVolume) error {
 	}
 	if err := t.roomToPassOn(v, c.To); err != nil {
 		return err
+	}
+	if c.Lists != nil { // the last step that can be refused
+		err := t.setAccess(&SetAccess{Name: c.Name, Readers: c.Lists.Readers, Writers: c.Lists.Writers})
+		if err != nil {
+			return err
+		}
 	}
 	t.passClientsOn(v, c.To)
 	t.withdraw(v)

@@ -319,3 +319,29 @@ func TestARestoreGoesOnAfterTwoInterruptions(t *testing.T) {
 		r.do("volume delete back --now --force --yes")
 	}
 }
+
+// A second restore to the same name begins by closing the unfinished volume to all but its client. Here that happens at every moment.
+func TestARestoreThatLosesARaceLeavesTheWinnersAccessLists(t *testing.T) {
+	r := newRigWith(t, lab.Options{Managers: 1, Servers: 3, Gateways: 1})
+	v := vault{rig: r, address: t.TempDir()}
+	r.do("volume create masters --size 1MiB --writers edit1 --readers client")
+	backupAnswer[any](v, "create masters")
+	ended := make(chan error, 1)
+	go func() {
+		_, err := v.try(t.Context(), "restore masters --as back")
+		ended <- err
+	}()
+	for len(ended) == 0 {
+		all, err := r.Admin.Volumes(t.Context())
+		r.must(err)
+		if strings.Contains(all[0].Name, ".restoring-") {
+			_, _ = r.Admin.SetAccess(t.Context(), admin.Access{Name: all[0].Name, Writers: []string{"client"}, Force: true})
+		}
+	}
+	r.must(<-ended)
+	got, err := r.Admin.Volume(t.Context(), "back")
+	r.must(err)
+	if !slices.Equal(got.Writers, []string{"edit1"}) || !slices.Equal(got.Readers, []string{"client"}) {
+		t.Fatalf("the writers are %v, and the readers %v", got.Writers, got.Readers)
+	}
+}
