@@ -38,6 +38,9 @@ The first version read the manifest apart from `Open`. A read error there had to
 
 With b302a5a5's own program as the old release, a server that was killed and started on this one left every byte of its folder as it was. A manager rewrites its log at each start, with the same records in the same format, and the old program reads that.
 
+**A restore takes the highest level in the backup or any catalog.** At first it took the backup's, so one from before `upgrade finish` lowered the level under stores that were raised, and invited the old release back.
+The stores' formats would not do, since a level need not change those. Managers whose release lacks that level refuse to finish.
+
 **Signed bytes travel beside the records.** A server's delta has each record twice: decoded, and as it was signed. Sending it once would have changed every reader of a delta, to save about 100 bytes a record.
 The message that is signed is byte for byte what b302a5a5 signed, so the records in its catalogs still verify.
 
@@ -62,6 +65,5 @@ Both of QEMU's drivers wait for their one gateway until it is undrained. With a 
 - A manager that skips a release can still link to those in between. If it then leads, it raises the level as a stop of the whole cluster would. The manual says to skip none.
 - The check that a server makes before it converts is of the level alone. A folder that is pointed at another cluster's managers is converted, and then refused.
 - Primaries return to a server after its maintenance only once the cluster has been calm for the `cooldown`.
-- A restore takes its level from the backup. One from before `upgrade finish` lowers the level under stores that were raised, until that is run again. All data read back with the later build, but a real later level must first get into the catalogs.
 - Nothing knows the rack of a gateway on a machine of its own, or which gateways a workstation lists.
 - A roll's planned stops show in `incidents` as racks that could not be reached.

@@ -49,6 +49,8 @@ type Catalog struct {
 	Groups      cluster.AccessGroups `cbor:",omitzero" json:",omitzero"`
 	// Gaps are those of the log that Epoch is of.
 	Gaps []cluster.Gap `cbor:",omitempty"`
+	// Level is zero in a catalog before version 4.
+	Level cluster.Level `cbor:",omitempty" json:",omitempty"`
 }
 
 // Save asks a server to save its catalog now, with an operator's request in it. It is answered once that is on disk.

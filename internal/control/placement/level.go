@@ -40,6 +40,21 @@ func (t *txn) raiseLevel(to cluster.Level) error {
 	return nil
 }
 
+// levelAfterRestore returns the highest level that the backup or any disk has known, since that disk may be in its format.
+func (s *State) levelAfterRestore(disks []Inventory) (cluster.Level, error) {
+	level := s.Level()
+	for _, in := range s.ownDisks(disks) {
+		if in.Catalog != nil {
+			level = max(level, in.Catalog.Level)
+		}
+		if level > cluster.NewestLevel {
+			return 0, fmt.Errorf("%s has been at level %d, which the managers' release lacks: "+
+				"install the release that the servers run on them too", in.From.Name, level)
+		}
+	}
+	return level, nil
+}
+
 // checkLevel refuses a node that cannot run at the level of its Join. Those from before levels name no release.
 func (t *txn) checkLevel(j *Join) error {
 	if j.Release == (cluster.Release{}) {

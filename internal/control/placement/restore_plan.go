@@ -64,6 +64,11 @@ func PlanRestore(snapshot []byte, q RestoreRequest) (*Restored, error) {
 	if !t.p.Restoring {
 		return nil, errNotRestoring
 	}
+	level, err := t.levelAfterRestore(slices.Concat(q.Servers, q.Left))
+	if err != nil {
+		return nil, err
+	}
+	t.cmd.format = byte(level)
 	t.upgrade()
 	t.close()
 	t.result.Decisions = nil // the log makes the same ones as it upgrades
