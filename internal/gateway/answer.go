@@ -127,7 +127,7 @@ func (g *Gateway) askForAttach(ctx context.Context, from cluster.Caller, v *clus
 	case q.Register != nil:
 		q.Register.Name = v.Name
 		vouch(&q.Register.Writer)
-		a.Registered, err = g.register(ctx, *q.Register, false)
+		a.Registered, err = g.register(ctx, *q.Register)
 		a.Registered.Earlier = nil // they are settled
 	case q.Own != nil:
 		vouch(&q.Own.Writer)

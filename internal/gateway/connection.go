@@ -75,13 +75,12 @@ func (g *Gateway) hangUpRevoked(view *member.View) {
 // direct is the registry as a gateway's own clients reach it.
 type direct struct {
 	*member.Member
-	g          *Gateway
-	reinstates bool // see ExportName
+	g *Gateway
 }
 
 // Register implements Registry.
 func (d direct) Register(ctx context.Context, q wire.Register) (wire.Registered, error) {
-	return d.g.register(ctx, q, d.reinstates)
+	return d.g.register(ctx, q)
 }
 
 // openWriter makes a connection's writer. It returns nil for a client that may only read.
@@ -89,7 +88,7 @@ func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, 
 	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce(), Caller: who.Caller}, Plain: true}
 	name.Describe(&q)
 	return g.pipeline.pacer.open(ctx, pacedClient{volume: v.ID, identity: q.Writer.Identity}, func() (*Writer, error) {
-		w := g.pipeline.newWriter(v, q, direct{g.member, g, name.reinstates}, s)
+		w := g.pipeline.newWriter(v, q, direct{g.member, g}, s)
 		g.connections.change(func() { g.connections.writers[q.Writer.Token] = w })
 		w.Forget = func() { g.connections.change(func() { delete(g.connections.writers, q.Writer.Token) }) }
 		return w.Open(ctx, s, name.Own)
@@ -134,7 +133,7 @@ func (w *Writer) Open(ctx context.Context, s frontend.Session, own bool) (*Write
 
 // Unsettled is the error of a handshake that could not learn whether its client may write.
 func Unsettled(volume string) error {
-	return fmt.Errorf("%w to volume %s: the managers have no leader in reach, or its last writer is still ending; try again", frontend.ErrUnsettled, volume)
+	return fmt.Errorf("%w to volume %s: the managers have no leader in reach, or an earlier writer is still ending or has yet to be fenced on every unit; try again", frontend.ErrUnsettled, volume)
 }
 
 // refusalOr returns the error of a registration, or else its refusal, if it has either.

@@ -23,32 +23,21 @@ const (
 )
 
 // register asks the log to let a client write, and settles the earlier writers that the log names.
-// One that reinstates a session also settles its siblings.
-func (g *Gateway) register(ctx context.Context, q wire.Register, reinstates bool) (wire.Registered, error) {
+func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registered, error) {
+	if q.EndsSiblings() && q.Writer.Untagged {
+		return wire.Registered{Refusal: wire.Nameless}, nil
+	}
 	granted, err := g.member.Register(ctx, q)
 	if err != nil {
 		return granted, err
 	}
 	granted, err = g.settleEarlier(ctx, q, granted)
-	if err == nil && q.Since == 0 && reinstates {
-		granted, err = g.settleSiblings(ctx, q, granted)
+	if err == nil && q.EndsSiblings() {
+		granted, err = g.reinstate(ctx, q, granted)
 	}
 	if err == nil && q.Since == 0 {
 		granted.Beside = g.mayStillWrite(ctx, q.Volume, granted.Beside)
 	}
-	return granted, err
-}
-
-// settleSiblings fences those that show no life. Their host takes its login for the end of their writes, and may then
-// let another host have the blocks without writing itself. They stay siblings, since a unit may lack the fence.
-func (g *Gateway) settleSiblings(ctx context.Context, q wire.Register, granted wire.Registered) (wire.Registered, error) {
-	last := granted
-	last.Earlier = nil
-	for _, s := range granted.Beside {
-		last.Earlier = append(last.Earlier, s.Writer)
-	}
-	last, err := g.settleEarlier(ctx, q, last)
-	granted.Generation, granted.Refusal, granted.Fence = last.Generation, last.Refusal, last.Fence
 	return granted, err
 }
 
@@ -58,7 +47,7 @@ func (g *Gateway) settleSiblings(ctx context.Context, q wire.Register, granted w
 func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.Registered) (wire.Registered, error) {
 	settled := map[cluster.Generation]bool{}
 	for {
-		earlier := slices.DeleteFunc(slices.Clone(last.Earlier), func(w cluster.Writer) bool { return settled[w.Generation] })
+		earlier := slices.DeleteFunc(toSettle(q, last), func(w cluster.Writer) bool { return settled[w.Generation] })
 		questions := make([]wire.AskLife, len(earlier))
 		for i, w := range earlier {
 			questions[i] = wire.AskLife{Volume: q.Volume, Writer: w, Prove: w.MayReturnAs(q.Writer) && last.Refusal != wire.Interrupted}

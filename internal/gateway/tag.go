@@ -84,7 +84,7 @@ func ExportFor(export string, client frontend.ClientInfo) (ExportName, error) {
 
 // Describe adds to a plain client's registration what its export's name says of it.
 func (name ExportName) Describe(q *wire.Register) {
-	q.Guest, q.Writer.Untagged = name.Own, name.Tag == ""
+	q.Guest, q.Reinstates, q.Writer.Untagged = name.Own, name.reinstates, name.Tag == ""
 	if name.Tag != "" {
 		q.Boot = 0 // a tag's cache may be saved, and outlast a restart of its host
 	}

@@ -43,9 +43,9 @@ A session that was given up needs no table for reinstatement: the next login has
 On a shared volume that was at first untrue: only the new session's first write fenced the old. The test passed 19 times in 20, because a gateway mostly resets a connection that holds a cancelled write.
 Otherwise the aborted write landed on a colleague's. A login now fences its initiator's sessions that show no life.
 QEMU's was at first left out, since the silent one may be a migration's source. But that left the same wrong answer, and the target's first write would fence the source anyway. A source that is silent for 2 s may now get an error.
-An initiator with only QEMU's bare name has no tag, so its return cannot be told from another program's arrival. Its unanswered write still lands in that test, as any other client's may.
+That still left [three ways](../bugs/owners/a-write-outlived-its-initiators-next-login.md) for the write to land.
 
-A write that got `BUSY`, or whose session was lost, is like any failed one: it can still land on *another* client's write to a shared volume, until its unit has the fence.
+A write that got `BUSY` is like any failed one: it can still land on *another* client's write to a shared volume. So can one whose session was lost, until its initiator has logged in again.
 Random histories of logins, aborts, paused relays, cuts and restarts (`sim/initiators`) check the rest.
 
 ## Memory

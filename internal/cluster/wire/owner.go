@@ -20,6 +20,8 @@ type Register struct {
 	Boot  cluster.Nonce `cbor:",omitempty"`
 	// Guest means that it opened with /own, as a virtual machine does. It may be saved or frozen with its cache.
 	Guest bool `cbor:",omitempty"`
+	// Reinstates means that its client takes the handshake for the end of the connections that it has given up, as in iSCSI.
+	Reinstates bool `cbor:",omitempty"`
 	// Since is the generation that the writer had under this Token, before a fence or a restart of its attach.
 	Since cluster.Generation `cbor:",omitempty"`
 	// Rival is the Token of a client of the same attach that has written, and is still there. While that is the owner, this one is refused.
@@ -28,6 +30,9 @@ type Register struct {
 	Fence []cluster.Generation `cbor:",omitempty"`
 	Register5
 }
+
+// EndsSiblings reports whether this is a handshake after which no write that its client gave up may land on another sharer's.
+func (q *Register) EndsSiblings() bool { return q.Reinstates && q.Shared && q.Since == 0 }
 
 // Registered answers Register.
 type Registered struct {
@@ -51,7 +56,7 @@ type Registered struct {
 	// This one's first write may be one that its client has given up for one of those. A gateway takes out those that have ended.
 	Beside []Sibling `cbor:",omitempty"`
 	// BesideFenced means that the log has fenced another such connection, and has not heard of its end.
-	// Unfenced then lists, in order, the units that may still serve that one.
+	// Unfenced then lists, in order, the units that may still serve that one. With EndsSiblings it does so for those that have ended too.
 	BesideFenced bool             `cbor:",omitempty"`
 	Unfenced     []cluster.UnitID `cbor:",omitempty"`
 }
@@ -93,6 +98,8 @@ const (
 	Untagged
 	// Rewound: the writer has used a number twice, so it was put back to an earlier state. It finds that itself.
 	Rewound
+	// Nameless: the initiator's name is that of many, so its next login to a shared volume could not end this session.
+	Nameless
 )
 
 func (r Refusal) Error() string {
@@ -115,6 +122,8 @@ func (r Refusal) Error() string {
 		return "this client has no tag, so it cannot be told from another that owns the volume, or is barred or outdated: open VOLUME/TAG from now on, and see `causeway volume show`"
 	case Rewound:
 		return "the volume has later writes of this very writer, so its machine was put back to a snapshot or cloned: unmount the volume, and connect afresh"
+	case Nameless:
+		return "every QEMU has this initiator's name, so it may only read a shared volume: give it one of its own with initiator-name"
 	case Replaced:
 		return "a later connection of the same identity has written to this shared volume: give each connection a tag of its own, as VOLUME/TAG"
 	}

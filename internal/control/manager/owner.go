@@ -19,7 +19,8 @@ func (l *leader) register(ctx context.Context, from cluster.Identity, q wire.Reg
 			writes = a.Generation
 		}
 		a.Pass = l.pass(q.Volume, q.Writer, writes)
-		if a.BesideFenced && q.Since == 0 {
+		followsFenced := q.EndsSiblings() && a.Follows && a.Fence != 0
+		if a.BesideFenced && q.Since == 0 || followsFenced {
 			a.Unfenced = l.unfencedUnits(ctx, q.Volume, a.Fence)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"causeway/internal/base/wait"
@@ -85,6 +86,9 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name gat
 	if q.Plain && client.Local && name.Tag == "" {
 		return a.readOnly(client, errUnknownProcess)
 	}
+	if q.EndsSiblings() {
+		q.Fence = a.givenUp(ctx, q)
+	}
 	for {
 		other, same := a.inTheWay(v.ID, p.process, q.Plain)
 		if other == nil {
@@ -121,6 +125,22 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name gat
 	}
 	a.addProgram(v, client.Session, p, q)
 	return p.Open(ctx, client.Session, name.Own)
+}
+
+// givenUp returns the generations of a sharer's earlier connections that answer nothing. A gateway cannot find that out.
+func (a *Attachment) givenUp(ctx context.Context, q wire.Register) []cluster.Generation {
+	programs := a.allPrograms()
+	silent := make([]cluster.Generation, len(programs))
+	var asking sync.WaitGroup
+	for i, p := range programs {
+		asking.Go(func() {
+			if p.Request().Volume == q.Volume && p.givenUpBy(ctx, q.Writer) {
+				silent[i] = p.Identity().Generation
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(silent, func(g cluster.Generation) bool { return g == 0 })
 }
 
 // givenUpBy reports whether a program may be a new connection's client, and answers nothing. A relay can

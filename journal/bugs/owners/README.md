@@ -18,6 +18,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A goodbye failed requests that were being served](a-goodbye-failed-requests-that-were-being-served.md)
 - [A look made the log forget a tag's open connection](a-look-cleared-the-mark-of-an-open-connection.md)
 - [A volume that took a new name forgot who was outdated](a-new-name-forgot-who-was-outdated.md)
+- [A write outlived its initiator's next login](a-write-outlived-its-initiators-next-login.md)
 - [An aborted write kept a volume locked for an hour](aborted-write-locked-the-volume.md)
 - [An unforced `volume access` cut off an owner whose credential was renewed](access-cut-off-an-owner-after-a-renewal.md)
 - [After a restore, `volume show` advised a command that was refused](advice-to-readmit-an-address-was-refused.md)

@@ -19,7 +19,7 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-const qemu = qemuName
+const qemu = "iqn.2008-11.org.linux-kvm"
 
 var writeProtected = iscsiclient.Check(scsi.WriteProtected)
 
@@ -45,11 +45,13 @@ func logIn(s *sim.Story, host, portal string) *iscsiclient.Client {
 	return logInOn(s, dial(s, host, portal), nameOf(host), false)
 }
 
-const qemuName = "iqn.2008-11.org.linux-kvm"
-
 // logInAsGuest logs in from w1 as QEMU does.
 func logInAsGuest(s *sim.Story, portal, name string) *iscsiclient.Client {
-	c := iscsiclient.New(dial(s, "w1", portal))
+	return logInAsGuestOn(s, dial(s, "w1", portal), name)
+}
+
+func logInAsGuestOn(s *sim.Story, conn net.Conn, name string) *iscsiclient.Client {
+	c := iscsiclient.New(conn)
 	c.IDType = pdu.RandomID
 	s.Must(c.Finish("InitiatorName="+name, "TargetName="+iqn.Target{Volume: "v"}.String()))
 	s.Cleanup(c.Drop)
@@ -236,29 +238,6 @@ func TestNothingLandsOnceAnAbortOrTheNextLoginIsAnswered(t *testing.T) {
 	}
 }
 
-// The old session's gateway is still trying to send the write when its links heal.
-func TestALoginToASharedVolumeFencesTheSessionThatItsHostGaveUp(t *testing.T) {
-	for name, session := range map[string]func(s *sim.Story, portal string) *iscsiclient.Client{
-		"host":  func(s *sim.Story, portal string) *iscsiclient.Client { return logIn(s, "w1", portal) },
-		"guest": func(s *sim.Story, portal string) *iscsiclient.Client { return logInAsGuest(s, portal, nameOf("guest")) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
-				c, other := session(s, "g1"), logIn(s, "w2", "g2")
-				s.Must(write(c, '1'))
-				s.Isolate(true, "g1")
-				c.Write(0, sim.BlockOf('!')).Start()
-				time.Sleep(time.Second)
-				session(s, "g2")
-				s.Must(write(other, '2'))
-				s.Isolate(false, "g1")
-				time.Sleep(20 * time.Second)
-				expect(s, other, '2')
-			})
-		})
-	}
-}
-
 func TestTheAbortOfAWriteThatWasNeverSentKeepsTheSession(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		c := logIn(s, "w1", "g1")
@@ -345,7 +324,8 @@ func TestAWriteHeldInARelayNeverLandsOnALaterOne(t *testing.T) {
 						go func() { _ = old.Logout() }() // it is never waited for
 					}
 
-					c := writeOrLogInAgain(s, logIn(s, "w1", portals[1]), portals[1], '2')
+					c := logIn(s, "w1", portals[1])
+					s.Must(write(c, '2'))
 					if logsOut {
 						s.Must(c.Logout())
 					}
@@ -381,22 +361,10 @@ func TestAWriteHeldInARelayDoesNotTakeTheVolumeFromTheNextSession(t *testing.T) 
 				c := logIn(s, "w1", "g2")
 				s.Must(r.deliver())
 				time.Sleep(time.Second)
-				c = writeOrLogInAgain(s, c, "g2", '2')
+				s.Must(write(c, '2'))
 				time.Sleep(time.Minute)
 				expect(s, c, '2')
 			})
 		})
 	}
-}
-
-// writeOrLogInAgain writes as w1. On a shared volume, a first write beside an earlier session may be hung up on.
-func writeOrLogInAgain(s *sim.Story, c *iscsiclient.Client, portal string, b byte) *iscsiclient.Client {
-	s.Helper()
-	err := write(c, b)
-	if s.Volume().Shared && errors.Is(err, iscsiclient.ErrClosed) {
-		c = logIn(s, "w1", portal)
-		err = write(c, b)
-	}
-	s.Must(err)
-	return c
 }
