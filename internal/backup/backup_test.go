@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
 )
 
 func TestRandomHistoriesRestoreExactly(t *testing.T) {
@@ -384,23 +383,54 @@ func TestAnInterruptedPruneGoesOn(t *testing.T) {
 	}
 }
 
-// unreadable is a volume one of whose snapshots has lost data.
+// unreadable is a volume some of whose snapshots have lost data.
 type unreadable struct {
 	*volume
-	lost cluster.SnapshotID
+	lost func(cluster.SnapshotID) bool
 }
 
 func (u unreadable) Open(ctx context.Context, s Snapshot) (Device, error) {
-	if s.ID == u.lost {
-		return nil, errStaged
+	if u.lost(s.ID) {
+		return nil, ErrUnreadable
 	}
 	return u.volume.Open(ctx, s)
 }
 
 func TestAnUnreadableSnapshotHoldsUpNoLaterBackup(t *testing.T) {
-	r, v := newRig(t), unreadable{newVolume("a", 1).write(0, 1), 1}
+	r, v := newRig(t), unreadable{newVolume("a", 1).write(0, 8), func(id cluster.SnapshotID) bool { return id == 2 }}
+	r.create(v.volume)
+	v.write(1, 1)
 	_, err := r.Create(t.Context(), v, Options{})
-	r.refused(err, "backup delete "+r.all()[0].Ref())
-	_, err = r.Create(t.Context(), v, Options{})
-	known.Bug(t, known.Always, err != nil, "the next backup fails on the same snapshot")
+	r.refused(err, "backup delete "+r.all()[1].Ref())
+	v.write(2, 1)
+	b, err := r.Create(t.Context(), v, Options{})
+	r.must(err)
+	r.restores(b, v.live)
+
+	v.blocksRead.Store(0)
+	r.create(v.volume) // the data is back
+	r.restores(r.all()[1], v.history[1])
+	if len(v.snapshots) != 1 || v.blocksRead.Load() != 1 {
+		t.Fatalf("it read %d blocks, and left the snapshots %v", v.blocksRead.Load(), v.snapshots)
+	}
+}
+
+func TestBackupsOfAnUnreadableVolumeDoNotPileUp(t *testing.T) {
+	r, v := newRig(t), unreadable{newVolume("a", 1).write(0, 1), func(id cluster.SnapshotID) bool { return id <= 5 }}
+	for range 5 {
+		_, err := r.Create(t.Context(), v, Options{})
+		r.refused(err, "unreadable")
+		if len(v.snapshots) > 2 || len(r.all()) > 2 || v.snapshots[0].ID != 1 {
+			t.Fatalf("there are %d backups, and the snapshots %v", len(r.all()), v.snapshots)
+		}
+	}
+	for range 2 {
+		b, err := r.Create(t.Context(), v, Options{})
+		r.must(err)
+		r.must(r.prune(1))
+		r.has(b)
+	}
+	if len(v.snapshots) != 1 {
+		t.Fatalf("the snapshots %v are left", v.snapshots)
+	}
 }

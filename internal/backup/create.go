@@ -33,6 +33,9 @@ type Device interface {
 	Close()
 }
 
+// ErrUnreadable is a Device's error if the call would only fail again.
+var ErrUnreadable = errors.New("it is unreadable, or has been deleted")
+
 // Piece is the bytes at an offset of a Device.
 type Piece struct {
 	Offset int64
@@ -67,6 +70,10 @@ func (a *Archive) Create(ctx context.Context, source Source, o Options) (Backup,
 		}
 		a.Notef("Going on with the unfinished backup %s.", b.Ref())
 		done, err := c.finish(ctx, b.record, o)
+		if errors.Is(err, ErrUnreadable) && o.Snapshot == "" {
+			c.passOver(ctx, b, err)
+			continue
+		}
 		if err != nil {
 			return Backup{}, err
 		}
@@ -90,6 +97,31 @@ type creation struct {
 	// What the place and the cluster had at the last look:
 	backups   []Backup
 	snapshots []Snapshot
+	// unreadable is the ID of the first unfinished backup whose snapshot has lost data.
+	unreadable string
+}
+
+// passOver lets a new backup follow one whose snapshot cannot be read. The first such stays, since its data may come back.
+// The others are deleted with their snapshots, or else every night would add one.
+func (c *creation) passOver(ctx context.Context, b Backup, cause error) {
+	c.unreadable = cmp.Or(c.unreadable, b.ID)
+	if b.ID == c.unreadable || !c.took(b.Snapshot) {
+		c.Notef("Passing over it for now, since %v.", cause)
+		return
+	}
+	c.Notef("Giving it up, since its snapshot cannot be read either.")
+	c.drop(ctx, b.Snapshot)
+	defer c.Done.Store(c.Done.Load()) // what is freed is no progress
+	if _, err := c.Delete(ctx, []Backup{b}); err != nil {
+		c.Notef("Some of it stays: %v.", err)
+	}
+}
+
+// took reports whether a snapshot was taken for this place.
+func (c *creation) took(s Snapshot) bool {
+	return slices.ContainsFunc(c.backups, func(b Backup) bool {
+		return b.Origin == c.origin && strings.HasPrefix(s.Name, snapshotPrefix(b.record.Series))
+	})
 }
 
 func (c *creation) look(ctx context.Context) error {
@@ -220,14 +252,12 @@ func (c *creation) copyAndCommit(ctx context.Context, begun record) (Backup, err
 // dropSuperseded deletes the snapshots that were taken for this place before a backup's.
 func (c *creation) dropSuperseded(ctx context.Context, done Backup) {
 	for _, s := range c.snapshots {
-		ours := slices.ContainsFunc(c.backups, func(b Backup) bool {
-			return b.Origin == c.origin && strings.HasPrefix(s.Name, snapshotPrefix(b.record.Series))
+		needed := slices.ContainsFunc(c.usable(Unfinished), func(other Backup) bool {
+			isBase := func(b Backup) bool { return b.ID == other.Base && b.Snapshot.is(s) }
+			goesOn := other.Snapshot.ID > done.Snapshot.ID || other.ID == c.unreadable
+			return goesOn && (other.Snapshot.is(s) || slices.ContainsFunc(c.backups, isBase))
 		})
-		baseOfLater := slices.ContainsFunc(c.usable(Unfinished), func(later Backup) bool {
-			isBase := func(b Backup) bool { return b.ID == later.Base && b.Snapshot.is(s) }
-			return later.Snapshot.ID > done.Snapshot.ID && slices.ContainsFunc(c.backups, isBase)
-		})
-		if ours && s.ID < done.Snapshot.ID && !baseOfLater {
+		if c.took(s) && s.ID < done.Snapshot.ID && !needed {
 			c.drop(ctx, s)
 		}
 	}

@@ -29,6 +29,8 @@ Locks in a bucket need conditional writes, which not every server has, and a clo
 - Backups are ordered by a counter, [their history](../bugs/restore/new-backups-passed-for-the-oldest.md) and snapshots' IDs, never by time. An origin is a cluster and a volume's ID. A base must have the same origin, and its snapshot must still exist with the same ID and time.
 - A second `create` joins the first's unfinished backup, since it cannot tell a running one from a dead one. Objects are named by content, so both store the same.
   Then it makes its own: finishing Monday's backup on Tuesday must not pass for Tuesday's.
+- An unfinished backup whose snapshot gives `EIO` used to hold up all later ones. It is now passed over. The first such stays until it is pruned, since `use-aside` may bring its data back.
+  Later ones are deleted, so there are at most two. Any other failure still ends the run: a place that is out of order must not cause a second full copy.
 - A record that cannot be read stops every sweep, and a bad index stops its segment's. `prune` deletes nothing if the latest backup lacks an object.
 
 ## The way to the data
@@ -97,6 +99,5 @@ unfinished backup that has lost a pack. Each now has a test. Seven lines of Pyth
 - Nothing tells `status` or an alert that backups have stopped. If a place is given up, its last `backup-…` snapshot stays until an operator deletes it.
 - An incremental trusts a shared pack that has the right size. `verify` finds rot, but only `--full` mends it.
 - A folder keeps its empty segments' folders. Only SeaweedFS was tried, over HTTP and behind a proxy for HTTPS.
-- A volume with one unreadable block cannot be backed up, and the unfinished backup then holds up all later ones. Passing over it would leave a snapshot each night, and deleting its snapshot
-  unasked may destroy what `use-aside` could bring back. The format needs a way to say that a range is lost.
+- A volume with one unreadable block cannot be backed up until that is written again. The format needs a way to say that a range is lost.
 - A unit whose empty or half-filled copy was accepted calls all its blocks changed for good, so each incremental copies it whole.

@@ -1,7 +1,9 @@
 package volumes
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -109,11 +111,13 @@ func transfers(op frontend.Op, pieces []backup.Piece) (calls []*call) {
 	return calls
 }
 
-var failures = map[frontend.Result]string{
-	frontend.Denied:  "access was denied",
-	frontend.NoSpace: "a server's disk is full",
-	frontend.IOError: "it is unreadable, or has been deleted",
+var failures = map[frontend.Result]error{
+	frontend.Denied:  errors.New("access was denied"),
+	frontend.NoSpace: errors.New("a server's disk is full"),
+	frontend.IOError: backup.ErrUnreadable,
 }
+
+var errUnavailable = errors.New("the cluster could not serve it in time, as `causeway status` explains")
 
 // run makes some calls at once. The export never sees their memory, so it may return while some are in flight.
 func (d *device) run(ctx context.Context, calls []*call) error {
@@ -154,11 +158,7 @@ func (d *device) run(ctx context.Context, calls []*call) error {
 }
 
 func (d *device) failure(c *call) error {
-	cause, lasting := failures[c.result]
-	if !lasting {
-		cause = "the cluster could not serve it in time, as `causeway status` explains"
-	}
-	return fmt.Errorf("%s failed at byte %d (%s)", d.name, c.request.Offset, cause)
+	return fmt.Errorf("%s failed at byte %d (%w)", d.name, c.request.Offset, cmp.Or(failures[c.result], errUnavailable))
 }
 
 // call is a request, and the frontend.Reply that keeps its answer.
