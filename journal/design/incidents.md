@@ -46,6 +46,9 @@ and rests 500 times as long as a count took, up to 10 s. With 400 servers down a
 - A gateway was cut off for 25 s. As it returned it told of a stuck request, which opened a second incident, an outage of "0.0 ms", and that took its client's error.
   A cause's end counted as a turn only from the next look. It now counts in the same one.
 - At first a leader timed that gap by itself. One that had just restarted called 49 s without a leader 743 ms, in 1 run of 30.
+- Two floods within a minute were one incident, which named only the faster one's client. Harm now resumes an incident only if that one's busiest client is busy again.
+- Errors from while every manager was stopped had "no new fault", since the stop was dated from the restart. Serious harm that no leader had read by then now goes to the stop.
+- Servers that failed by turns read as if they had failed together. The summary now gives the most at one time.
 - A story compared the copies as soon as the new leader showed no degraded unit, and failed 3 times in 30. The primary alone had a write that had failed, and had yet to meet its restarted partner.
   A read at that moment waited 313 ms for the decision, and the copies were equal after 349 ms. The story now writes first.
 

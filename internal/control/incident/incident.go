@@ -72,6 +72,8 @@ type Cause struct {
 	Last   Time
 	Lasted time.Duration
 	Holds  bool `cbor:",omitempty"`
+	// AtOnce is the most of its Nodes that it held for at one time.
+	AtOnce int `cbor:",omitempty"`
 }
 
 // Reaction is the sum of an incident's decisions with one action.

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"causeway/internal/cluster/wire"
-	"causeway/internal/testbed/known"
 )
 
 func second(n int) Time { return Time(1e18).Add(time.Duration(n) * time.Second) }
@@ -73,9 +72,25 @@ func TestASecondFloodIsNotBlamedOnTheFirstOnesClient(t *testing.T) {
 		b.Step(Observation{Now: now, Harms: []Harm{harm(now, "g1", "view1", time.Second, 0)}, Busiest: []Busy{busy}})
 	}
 	summary := b.Incidents[len(b.Incidents)-1].Summary()
-	known.Bug(t, known.Always, !strings.Contains(summary, "farm2"), "while farm2 floods, the summary is: "+summary)
+	if !strings.Contains(summary, "farm2") {
+		t.Error("while farm2 floods, the summary is: " + summary)
+	}
 }
 
+func TestErrorsWhileTheManagersWereStoppedAreOfThatStop(t *testing.T) {
+	var b Book
+	stop := Fault{Condition: Condition{Kind: NoLeader, Restarted: true, Since: second(300)}, Over: true, Until: second(301)}
+	b.Step(Observation{Now: second(301), Faults: []Fault{stop}})
+	b.Step(Observation{Now: second(305)})
+	b.Step(Observation{Now: second(306), Harms: []Harm{harm(second(100), "g1", "edit1", 15*time.Second, 2)}})
+	if in := b.Incidents[0]; len(b.Incidents) != 1 || !in.Harmful() || in.Errors != 2 {
+		t.Errorf("the first of %d incidents is: %s", len(b.Incidents), in.Summary())
+	}
+	b.Step(Observation{Now: second(400), Harms: []Harm{harm(second(400), "g1", "edit1", time.Second, 1)}})
+	if len(b.Incidents) != 2 {
+		t.Error("a later error was put down to the stop")
+	}
+}
 // randomStep returns the errors that it has told of.
 func randomStep(b *Book, random *rand.Rand, now Time) (errors int64) {
 	o := Observation{Now: now}

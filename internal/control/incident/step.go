@@ -150,7 +150,7 @@ func (b *Book) takeFaults(o Observation) {
 		in   *Incident
 		kind Kind
 	}
-	units := map[causeOf]int{} // of those that hold
+	units, nodes := map[causeOf]int{}, map[causeOf]int{} // of those that hold
 	for _, f := range o.Faults {
 		if !f.Over {
 			f.Until = o.Now
@@ -163,6 +163,7 @@ func (b *Book) takeFaults(o Observation) {
 		in.suffer(&f)
 		if !f.Over {
 			units[causeOf{in, f.Kind}] += f.Units
+			nodes[causeOf{in, f.Kind}] += len(f.Nodes)
 		}
 	}
 	for _, in := range b.Incidents {
@@ -172,7 +173,7 @@ func (b *Book) takeFaults(o Observation) {
 			if c.Holds && !holds {
 				in.Turned = o.Now
 			}
-			c.Holds, c.Units = holds, max(c.Units, count)
+			c.Holds, c.Units, c.AtOnce = holds, max(c.Units, count), max(c.AtOnce, nodes[causeOf{in, c.Kind}])
 		}
 	}
 }
@@ -210,19 +211,27 @@ func (in *Incident) suffer(f *Fault) {
 }
 
 // blamed returns the incident that explains some harm, or nil. A fault that merely stands does not, once the cluster has gone round it.
-func (b *Book) blamed(h *Harm) *Incident {
+func (b *Book) blamed(h *Harm, busiest []Busy) *Incident {
 	during := func(slack time.Duration, kinds ...Kind) func(*Incident) bool {
 		explains := func(c *Cause) bool {
 			return h.began().Sub(c.Last) <= slack && c.Since.Sub(h.At) <= together && slices.Contains(kinds, c.Kind)
 		}
 		return func(in *Incident) bool { return in.has(explains) }
 	}
+	// Nobody knows when the managers stopped. But they had read all serious harm until then.
+	whileStopped := func(c *Cause) bool { return c.Restarted && h.At <= c.Last }
+	sameFlood := func(in *Incident) bool {
+		stillBusy := len(in.Busiest) == 0 || len(busiest) == 0 ||
+			slices.ContainsFunc(busiest, func(b Busy) bool { return b.Use == in.Busiest[0].Use })
+		return len(in.Causes) == 1 && during(recurs, Clients)(in) && stillBusy
+	}
 	return b.newest(
 		during(0, Outage),
 		func(in *Incident) bool { return in.turnedNear(h.began()) },
 		func(in *Incident) bool { return h.Errors > 0 && during(blur, Full, Disk, Ambiguous)(in) },
 		during(blur, NoLeader, Clients),
-		func(in *Incident) bool { return h.Serious && len(in.Causes) == 1 && during(recurs, Clients)(in) })
+		func(in *Incident) bool { return h.Serious && in.has(whileStopped) },
+		func(in *Incident) bool { return h.Serious && sameFlood(in) })
 }
 
 func (b *Book) takeHarms(o Observation) {
@@ -230,7 +239,7 @@ func (b *Book) takeHarms(o Observation) {
 	b.unclaimed = nil
 	atOnce := map[*Incident]map[string]int{} // the most clients of each gateway
 	for _, h := range harms {
-		in := b.blamed(&h)
+		in := b.blamed(&h, o.Busiest)
 		if in == nil && !h.Serious {
 			if o.Now.Sub(h.At) < together {
 				b.unclaimed = append(b.unclaimed, h)

@@ -78,6 +78,10 @@ func (in *Incident) Clause(c *Cause) string {
 	case c.Kind == Down && len(c.Racks) > 0:
 		clause = "All of " + clause
 	}
+	ofEachNode := slices.Contains([]Kind{Down, Server, Gateway, Slow, Disk, Full}, c.Kind)
+	if ofEachNode && 0 < c.AtOnce && c.AtOnce < len(c.Nodes) {
+		clause += fmt.Sprintf(" (at most %s at a time)", words.Count(c.AtOnce, "node"))
+	}
 	return strings.NewReplacer("NODES", nodes, "UNITS", words.Count(c.Units, "unit"), "TIME", words.Span(c.Lasted)).Replace(clause)
 }
 

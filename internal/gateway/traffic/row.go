@@ -133,7 +133,10 @@ func (r *row) count(test func(*sample) bool) (n int) {
 // they are late as a rule. A fault looks different: it stops the answers, or delays a few among quick ones.
 func (r *row) backlogged() bool {
 	queues := func(s *sample) bool { return s.Unfinished >= deep && s.Time > 0 }
-	unlike := func(s *sample) bool { return s.Stalled > 0 || s.Time > 0 && s.mean() < frame }
+	unlike := func(s *sample) bool {
+		unanswered := s.Stalled > 0 && s.Time == 0 // on every connection, since a flood's take turns
+		return unanswered || s.Time > 0 && s.mean() < frame
+	}
 	return r.count(queues) > 0 && r.count(unlike) == 0
 }
 

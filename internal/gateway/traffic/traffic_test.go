@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"causeway/internal/cluster/wire"
-	"causeway/internal/testbed/known"
 )
 
 type client struct {
@@ -144,7 +143,22 @@ func TestAFloodWhoseConnectionsTakeTurnsIsNoVictim(t *testing.T) {
 		conns[second%len(conns)].reads(5, 10*time.Second)
 		r.pass(1)
 	}
-	known.Bug(t, known.Always, r.Summary().Slowed > 0, "a flood that gets answers every second counts as slowed")
+	if r.Summary().Slowed > 0 || len(r.Harms(r.now, 0)) > 0 {
+		t.Error("a flood that gets answers every second counts as slowed")
+	}
+}
+
+func TestAStalledConnectionIsNotHiddenByAQuickOne(t *testing.T) {
+	r := newRig()
+	stalled, quick := r.connect("a"), r.connect("a")
+	stalled.waits, stalled.behind = true, deep
+	for range 4 {
+		quick.reads(5, time.Millisecond)
+		r.pass(1)
+	}
+	if r.Summary().Slowed != 1 {
+		t.Errorf("got %+v", r.Summary())
+	}
 }
 
 func TestAClientThatLeftIsForgottenOnceItsRequestsAndErrorsAreOld(t *testing.T) {
