@@ -37,6 +37,9 @@ func (a *app) printCapacity(c admin.Capacity) {
 	a.printf("promised   %s (%s) to %s\n", formatSize(c.Promised), percentOf(c.Promised, c.Capacity), words.Count(c.Volumes, "volume"))
 	a.printf("snapshots  %s in %s\n", formatSize(c.Reclaimable.Snapshots), words.Count(c.Snapshots, "snapshot"))
 	a.printf("trash      %s in %s\n", formatSize(c.Reclaimable.Trash), words.Count(c.Trashed, "volume"))
+	if c.Reclaimable.Partial {
+		a.printf("           snapshots and the trash may hold more, on servers that did not answer\n")
+	}
 	if len(c.Unheard) > 0 {
 		a.printf("unknown    the use of %s, for want of a report\n", words.Ranges(c.Unheard))
 	}

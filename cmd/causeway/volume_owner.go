@@ -241,6 +241,8 @@ func describeOwner(v admin.Volume) string {
 		return "-"
 	case v.Owner.Connected:
 		return v.Owner.Identity
+	case v.Owner.GatewayDown:
+		return v.Owner.Identity + " (its gateway is down)"
 	}
 	return v.Owner.Identity + " (not connected)"
 }
@@ -250,6 +252,12 @@ func (a *app) printOwnership(v admin.Volume) {
 	if v.OwnerSince != nil {
 		since = " since " + v.OwnerSince.Local().Format(time.DateTime)
 	}
+	var absence string
+	if v.Owner != nil && v.Owner.GatewayDown {
+		absence = fmt.Sprintf("which may still be connected, if %s is only cut off", v.Owner.Gateway)
+	} else if v.Owner != nil {
+		absence = fmt.Sprintf("not connected%s (last through %s)", since, v.Owner.Gateway)
+	}
 	switch {
 	case v.Shared:
 		a.printf("Shared, so it has no owner. Writers: %s.\n", orNone(some(writersOf(v))))
@@ -258,12 +266,12 @@ func (a *app) printOwnership(v admin.Volume) {
 	case v.Owner.Connected:
 		a.printf("Owner: %s, connected through %s%s.\n", v.Owner.Identity, v.Owner.Gateway, since)
 	case v.OwnerUntagged:
-		a.printf("Owner: %s, not connected%s (last through %s). It has no tag, so it cannot be told from another client, and even its own return can only read. "+
-			"Once it has unmounted the volume or ended, run `causeway volume release %s --no-bar`, and have it open %[4]s/TAG from then on.\n", v.Owner.Identity, since, v.Owner.Gateway, v.Name)
+		a.printf("Owner: %s, %s. It has no tag, so it cannot be told from another client, and even its own return can only read. "+
+			"Once it has unmounted the volume or ended, run `causeway volume release %s --no-bar`, and have it open %[3]s/TAG from then on.\n", v.Owner.Identity, absence, v.Name)
 	default:
-		a.printf("Owner: %s, not connected%s (last through %s). Others can only read, until it disconnects in order or you run `causeway volume release %s`. "+
+		a.printf("Owner: %s, %s. Others can only read, until it disconnects in order or you run `causeway volume release %s`. "+
 			"That bars it: add --no-bar if it has ended and is to start afresh, as a crashed guest is.\n",
-			v.Owner.Identity, since, v.Owner.Gateway, v.Name)
+			v.Owner.Identity, absence, v.Name)
 	}
 	away := slices.DeleteFunc(slices.Clone(v.Away), func(identity string) bool { return v.Owner != nil && identity == v.Owner.Identity })
 	if len(away) > 0 && v.Shared {

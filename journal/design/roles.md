@@ -22,4 +22,5 @@ A question is a viewer's, and a command an admin's, unless `admin/roles.go` says
 
 ## What was found
 
-An independent tester (a model) gave about 75 commands in each role, and none changed anything beyond it. A help desk can take all of a volume's 64 snapshots, which stops the schedule. That is not fixed.
+An independent tester (a model) gave about 75 commands in each role, and none changed anything beyond it. But a help desk could take all of a volume's 64 snapshots, which stopped the schedule.
+Its requests now leave room for all that the schedule may keep, and four more, for its turnover and for backups.

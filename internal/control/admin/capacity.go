@@ -80,6 +80,8 @@ type RackRoom struct {
 type Reclaimable struct {
 	Snapshots int64 `json:"snapshot_bytes"`
 	Trash     int64 `json:"trash_bytes"`
+	// Partial means that some did not, so there may be more.
+	Partial bool `json:"partial"`
 }
 
 // Capacity returns the room that is used and promised, and whether the loss of a rack would fit.
@@ -93,13 +95,22 @@ func (s *Service) capacity(ctx context.Context, _ Call, o CapacityOptions) (Capa
 		return c, nil
 	}
 	var trash []cluster.VolumeID
+	silentCopies := 0
 	s.manager.View(func(state *placement.State) {
-		trash = each(state.Trash(), func(t placement.Trashed) cluster.VolumeID { return t.ID })
+		for _, v := range state.Trash() {
+			trash = append(trash, v.ID)
+			for _, u := range state.UnitsOf(v.ID) {
+				silentCopies += len(u.Holders())
+			}
+		}
 	})
-	c.Reclaimable = &Reclaimable{Snapshots: s.manager.AllSnapshotsRoom(ctx)}
+	r := new(Reclaimable)
+	r.Snapshots, r.Partial = s.manager.AllSnapshotsRoom(ctx)
 	for _, usage := range s.manager.Usage(ctx, trash...) {
-		c.Reclaimable.Trash += usage.Held
+		r.Trash += usage.Held
+		silentCopies -= usage.Copies
 	}
+	c.Reclaimable, r.Partial = r, r.Partial || silentCopies > 0
 	return c, nil
 }
 

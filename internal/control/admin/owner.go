@@ -16,6 +16,8 @@ type Writer struct {
 	// Gateway is the one that it last used, as far as the log knows.
 	Gateway   string `json:"gateway"`
 	Connected bool   `json:"connected"`
+	// GatewayDown means that it may be connected all the same, to a gateway that is only cut off.
+	GatewayDown bool `json:"gateway_down,omitempty"`
 }
 
 // Ownership is who writes to a volume, and who may not.
@@ -94,10 +96,17 @@ func (s *Service) handleOwners() {
 	handle(s, opReadmit, s.readmit)
 }
 
+// gatewayDown reports whether a writer's last gateway is silent, but not known to have ended.
+func gatewayDown(state *placement.State, w cluster.Writer) bool {
+	n := state.Node(w.Gateway)
+	return n != nil && n.Down && !n.Removed && (w.Attach || n.Joined == w.Joined)
+}
+
 func describeOwnership(state *placement.State, id cluster.VolumeID, service policy.Service) Ownership {
 	o, visitors := state.Ownership(id), state.Visitors(id)
 	describe := func(w cluster.Writer) Writer {
-		return Writer{w.Identity, state.Name(w.Gateway), state.Connected(w) && service.Absent(id, w) == 0}
+		connected := state.Connected(w) && service.Absent(id, w) == 0
+		return Writer{w.Identity, state.Name(w.Gateway), connected, !connected && gatewayDown(state, w)}
 	}
 	described := Ownership{Sharers: []Writer{}, Barred: list(o.Barred), Released: list(o.Released), Away: list(visitors.Away), Outdated: list(visitors.Outdated)}
 	vouched, restricted := state.Vouched(id)

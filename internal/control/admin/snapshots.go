@@ -120,7 +120,7 @@ func (s *Service) createSnapshot(ctx context.Context, c Call, n NewSnapshot) (Sn
 		if err != nil {
 			return Snapshot{}, err
 		}
-		q := snapshots.Request{Name: n.Name, Lock: lockOf(n.LockSeconds)}
+		q := snapshots.Request{Name: n.Name, Lock: lockOf(n.LockSeconds), OnlySpare: c.Credential.Role == cluster.HelpDesk}
 		err = s.manager.TakeSnapshot(ctx, v.volume.ID, q, placement.Command{Operator: c.Operator, Request: c.ID, RequestKey: c.Key})
 		if err != nil {
 			return Snapshot{}, err

@@ -9,7 +9,8 @@ import (
 )
 
 // AllSnapshotsRoom returns the bytes that only snapshots hold. It asks the primaries, and takes the other copies to hold the same.
-func (m *Manager) AllSnapshotsRoom(ctx context.Context) (bytes int64) {
+// partial means that some did not answer.
+func (m *Manager) AllSnapshotsRoom(ctx context.Context) (bytes int64, partial bool) {
 	byCopies := map[int][]cluster.VolumeID{}
 	m.View(func(s *placement.State) {
 		for id := range s.SnapshotSets() {
@@ -19,12 +20,13 @@ func (m *Manager) AllSnapshotsRoom(ctx context.Context) (bytes int64) {
 		}
 	})
 	for copies, volumes := range byCopies {
-		rooms, _ := m.SnapshotRoom(ctx, volumes...)
+		rooms, silent := m.SnapshotRoom(ctx, volumes...)
+		partial = partial || silent > 0
 		var sum wire.SnapshotRoom
 		for _, room := range rooms {
 			sum = sum.Plus(room)
 		}
 		bytes += int64(copies) * sum.Held
 	}
-	return bytes
+	return bytes, partial
 }

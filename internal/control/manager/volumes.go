@@ -44,6 +44,8 @@ func askEachWithin[Q, A any](ctx context.Context, m *Manager, limit time.Duratio
 type Usage struct {
 	// Data counts each unit's fullest copy, and Held all of its copies.
 	Data, Held int64
+	// Copies counts those whose servers answered.
+	Copies int
 	// Units has the fullest copy's bytes, by unit.
 	Units map[cluster.UnitID]int64
 }
@@ -68,7 +70,7 @@ func (m *Manager) Usage(ctx context.Context, volumes ...cluster.VolumeID) map[cl
 		for i, unit := range units[:min(len(units), len(stored))] {
 			sum, more := usage[unit.Volume()], max(0, stored[i]-fullest[unit])
 			fullest[unit] += more
-			usage[unit.Volume()] = Usage{Data: sum.Data + more, Held: sum.Held + stored[i], Units: fullest}
+			usage[unit.Volume()] = Usage{Data: sum.Data + more, Held: sum.Held + stored[i], Copies: sum.Copies + 1, Units: fullest}
 		}
 	}
 	return usage

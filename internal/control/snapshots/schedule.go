@@ -24,19 +24,37 @@ func start(p cluster.Period, wall int64) time.Time { return time.Unix(0, wall).T
 // Scheduled reports whether the volume has a schedule.
 func (s Set) Scheduled() bool { return s.Schedule.Retention != cluster.Retention{} }
 
-func checkRetention(r cluster.Retention) error {
-	if err := checkLock(r.Lock); err != nil {
-		return err
-	}
-	most := 0
+// mostKept returns how many snapshots a schedule may come to have.
+func mostKept(r cluster.Retention) (most int) {
 	for p, keep := range r.Keep {
-		if keep < 0 || keep > MaxScheduled {
-			return fmt.Errorf("a schedule cannot keep %d snapshots: give a number from 0 to %d", keep, MaxScheduled)
-		}
 		if keep > 0 {
 			most += max(keep, int((r.Lock+lengths[p]-1)/lengths[p]))
 		}
 	}
+	return most
+}
+
+// hasSpare reports whether one more snapshot would leave room for all of the schedule's, and the slack.
+func (s Set) hasSpare() bool {
+	unscheduled := 0
+	for _, p := range s.List {
+		if p.State == cluster.SnapshotReady && len(p.Periods) == 0 {
+			unscheduled++
+		}
+	}
+	return max(len(s.IDs(cluster.SnapshotReady)), unscheduled+mostKept(s.Schedule.Retention)) < MaxScheduled
+}
+
+func checkRetention(r cluster.Retention) error {
+	if err := checkLock(r.Lock); err != nil {
+		return err
+	}
+	for _, keep := range r.Keep {
+		if keep < 0 || keep > MaxScheduled {
+			return fmt.Errorf("a schedule cannot keep %d snapshots: give a number from 0 to %d", keep, MaxScheduled)
+		}
+	}
+	most := mostKept(r)
 	switch {
 	case most == 0 && r.Lock > 0:
 		return errors.New("that schedule would take no snapshots to lock: give --hourly, --daily or --weekly, or else --off")

@@ -37,6 +37,8 @@ type Request struct {
 	Periods []cluster.Period `cbor:",omitempty"`
 	// Due is the time of day for which the schedule asked, in Unix nanoseconds.
 	Due int64 `cbor:",omitempty"`
+	// OnlySpare keeps it out of the room that the schedule and backups need. It is for those who may not delete one.
+	OnlySpare bool `cbor:",omitempty"`
 }
 
 // Ready grants a Request.
@@ -113,6 +115,9 @@ func (s Set) Check(q *Request, volume string) error {
 		return fmt.Errorf("snapshot %s@%s already exists: choose another name, or delete it first", volume, q.Name)
 	case len(s.IDs(cluster.SnapshotReady)) >= cluster.MaxSnapshots:
 		return fmt.Errorf("volume %s has the %d snapshots that it may: see `causeway snapshot list %[1]s`, and delete one",
+			volume, cluster.MaxSnapshots)
+	case q.OnlySpare && !s.hasSpare():
+		return fmt.Errorf("the rest of volume %s's %d snapshots are kept for its schedule and backups: ask an admin to delete one",
 			volume, cluster.MaxSnapshots)
 	case len(s.List) >= cluster.MaxLayers:
 		return fmt.Errorf("too many of volume %s's snapshots are still being deleted: `causeway status` says what they wait for",

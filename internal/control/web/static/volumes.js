@@ -11,7 +11,7 @@ function health(v) {
 
 function owner(v) {
   if (!v.owner) return el("span.dim", v.shared ? "shared" : "none");
-  return [v.owner.identity, !v.owner.connected && el("span.warn", " (not connected)")];
+  return [v.owner.identity, !v.owner.connected && el("span.warn", v.owner.gateway_down ? " (its gateway is down)" : " (not connected)")];
 }
 
 export const volumes = {
