@@ -91,6 +91,7 @@ func TestErrorsWhileTheManagersWereStoppedAreOfThatStop(t *testing.T) {
 		t.Error("a later error was put down to the stop")
 	}
 }
+
 // randomStep returns the errors that it has told of.
 func randomStep(b *Book, random *rand.Rand, now Time) (errors int64) {
 	o := Observation{Now: now}
