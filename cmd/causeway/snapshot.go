@@ -78,6 +78,11 @@ func (a *app) printSnapshots(volume string, list []admin.Snapshot) {
 		}
 	})
 	a.printf("They hold %s in each copy, beyond the volume's own data. Deleting one alone frees its OWN.\n", formatSize(held))
+	for _, s := range list {
+		if len(s.Clones) > 0 {
+			a.printf("%s is kept for its %s: %s.\n", s.Name, words.Count(len(s.Clones), "clone"), some(s.Clones))
+		}
+	}
 	if silent := list[0].SilentUnits; silent > 0 {
 		a.printf("That leaves out %s whose servers did not answer.\n", words.Count(silent, "unit"))
 	}
@@ -103,15 +108,11 @@ func (a *app) snapshotDelete() *cobra.Command {
 	var yes bool
 	return yesFlag(a.operate("delete VOLUME NAME", "Destroy a snapshot, and free its room in the background", cobra.ExactArgs(2),
 		func(ctx context.Context, c *admin.Client, args []string) error {
-			list, err := c.Snapshots(ctx, args[0])
+			list, err := readySnapshotsFrom(ctx, c, args[0], args[1])
 			if err != nil {
 				return err
 			}
-			at := slices.IndexFunc(list, func(s admin.Snapshot) bool { return s.Name == args[1] && s.State == admin.SnapshotReady })
-			if at < 0 {
-				return admin.NoSnapshot(args[0], args[1])
-			}
-			s := list[at]
+			s := list[0]
 			loss := fmt.Sprintf("this destroys snapshot %s for good, and any client that has it open gets I/O errors", s.Export)
 			if err := a.confirm(ctx, yes, loss); err != nil {
 				return err

@@ -16,9 +16,10 @@ import (
 
 func init() {
 	register(func(a *app) *cobra.Command {
-		return commandGroup("volume", "Create, list, resize and delete volumes, and say who may use them",
+		return commandGroup("volume", "Create, list, resize, clone and delete volumes, and say who may use them",
 			a.volumeCreate(), a.volumeList(), a.volumeShow(), a.volumeResize(), a.volumeSet(), a.volumeAccess(), a.volumeRecover(), a.volumeRelease(), a.volumeReadmit(),
-			a.volumeLimit(), a.volumeRename(), a.volumeDelete(), a.volumeUndelete(), a.volumeEmptyTrash())
+			a.volumeLimit(), a.volumeRename(), a.volumeDelete(), a.volumeUndelete(), a.volumeEmptyTrash(),
+			a.volumeClone(), a.volumeFlatten(), a.volumeRollback())
 	})
 }
 
@@ -136,6 +137,9 @@ func (a *app) volumeShow() *cobra.Command {
 			return a.emit(shown, func() {
 				a.printVolumes(v)
 				a.printf("\nUsed: %s.\nCopies: %d.\nLayout: %s.\niSCSI target: %s\n", formatSize(usage.Used), v.Copies, describeLayout(v), v.IQN)
+				if v.Parent != "" {
+					a.printf("Parent: %s, from which it reads whatever it has not written.\n", v.Parent)
+				}
 				if v.Snapshots > 0 {
 					a.printf("Snapshots: %d, whose room counts as used.\n", v.Snapshots)
 				}

@@ -1,6 +1,9 @@
 package cluster
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// MaxSnapshots bounds a volume's snapshots.
@@ -15,6 +18,9 @@ const (
 
 // SnapshotID is the epoch of the entry that began a snapshot. Zero stands for the unit as it is now.
 type SnapshotID Epoch
+
+// Bottom stands for layer 0 alone, as if it were a snapshot.
+const Bottom SnapshotID = math.MaxUint64
 
 // LayerNumber names a window of MaxUnitSize in a copy's offsets. Layer 0 is at the bottom of every unit.
 // The other numbers are reused, and say nothing of the order.
@@ -64,8 +70,11 @@ func (ls Layers) Merging() SnapshotID {
 
 // Of returns the layers that, with layer 0, make up a snapshot. One that is being deleted is not found.
 func (ls Layers) Of(s SnapshotID) (_ Layers, found bool) {
-	if s == 0 {
+	switch s {
+	case 0:
 		return ls, true
+	case Bottom:
+		return nil, true
 	}
 	i := ls.Index(s)
 	if i < 0 || ls[i].Merging {
@@ -80,6 +89,10 @@ type LayerTable struct {
 	// Newest is the highest snapshot that the unit has begun or deleted. It begins none up
 	// to that, so the late calls of a deposed leader leave no layer that the log has forgotten.
 	Newest SnapshotID `cbor:",omitempty"`
+	// Inherited is the record's. The copy keeps it too, so that a clone which has lost its description gives errors, and not zeros.
+	Inherited int64 `cbor:",omitempty"`
+	// RolledBack is the epoch of the last Rollback that the copy has carried out.
+	RolledBack Epoch `cbor:",omitempty"`
 }
 
 // Valid reports whether the table is within its limit, has its snapshots in order, and names no layer twice.
@@ -92,13 +105,16 @@ func (t LayerTable) Valid() bool {
 		}
 		taken[l.Number], last = true, l.Snapshot
 	}
-	return len(t.Layers) <= MaxLayers && last <= t.Newest
+	return len(t.Layers) <= MaxLayers && last <= t.Newest && t.Inherited >= 0 && t.Inherited <= MaxUnitSize
 }
 
 // Equal reports whether two tables say the same.
 func (t LayerTable) Equal(o LayerTable) bool {
-	return t.Newest == o.Newest && slices.Equal(t.Layers, o.Layers)
+	return t.Newest == o.Newest && t.Inherited == o.Inherited && t.RolledBack == o.RolledBack && slices.Equal(t.Layers, o.Layers)
 }
+
+// IsZero reports whether the unit has never been more than its layer 0.
+func (t LayerTable) IsZero() bool { return t.Equal(LayerTable{}) }
 
 // Begin returns the table with a new layer on top, unless it is full or the snapshot is not new.
 // The layer gets none of the occupied numbers.
@@ -109,7 +125,8 @@ func (t LayerTable) Begin(s SnapshotID, occupied ...LayerNumber) (_ LayerTable, 
 	for free := LayerNumber(1); free != 0; free++ {
 		listed := slices.ContainsFunc(t.Layers, func(l Layer) bool { return l.Number == free })
 		if !listed && !slices.Contains(occupied, free) {
-			return LayerTable{slices.Concat(t.Layers, Layers{{Number: free, Snapshot: s}}), s}, true
+			t.Layers, t.Newest = slices.Concat(t.Layers, Layers{{Number: free, Snapshot: s}}), s
+			return t, true
 		}
 	}
 	return t, false
@@ -117,7 +134,7 @@ func (t LayerTable) Begin(s SnapshotID, occupied ...LayerNumber) (_ LayerTable, 
 
 // Deleting returns the table in which a snapshot can no longer begin, and its layer, if it has one, is merging.
 func (t LayerTable) Deleting(s SnapshotID) LayerTable {
-	t = LayerTable{slices.Clone(t.Layers), max(t.Newest, s)}
+	t.Layers, t.Newest = slices.Clone(t.Layers), max(t.Newest, s)
 	if i := t.Layers.Index(s); i >= 0 {
 		t.Layers[i].Merging = true
 	}

@@ -49,6 +49,8 @@ type Snapshot struct {
 	LockedUntil time.Duration `cbor:",omitempty"`
 	// Periods are those for which the schedule took it.
 	Periods []Period `cbor:",omitempty"`
+	// Cloned is set while it is some volume's Parent.
+	Cloned bool `cbor:",omitempty"`
 }
 
 // Period is how often a schedule takes one kind of snapshot.

@@ -51,6 +51,10 @@ type Unit struct {
 	// Swapped is the last of those that shut the volume's clients out. It is here, and not only on
 	// the volume, so that a gateway which has the record from a server routes no earlier connection to that copy.
 	Swapped Epoch `cbor:",omitempty"`
+	// Inherited is how far into a clone's unit its parent reaches, in whole blocks. It never changes.
+	Inherited int64 `cbor:",omitempty" json:",omitempty"`
+	// Rollback is the volume's last. It sets Swapped too.
+	Rollback Rollback `cbor:",omitzero" json:",omitzero"`
 	// Incomplete is set once an operator has accepted a copy that was empty or
 	// partly filled. A chunk that the unit does not have is then an error, not zeros.
 	Incomplete bool `cbor:",omitempty"`

@@ -21,12 +21,17 @@ type Volume struct {
 	// SizesUnknown is set on a volume that a restore found on disks which do not
 	// describe it. It stays closed until an operator has stated Size and UnitSize.
 	SizesUnknown bool `cbor:",omitempty"`
-	// Swapped is the last epoch in which an operator replaced some of its data, by accepting a copy.
+	// Swapped is the last epoch in which an operator replaced some of its data, by accepting a copy or rolling back.
 	Swapped Epoch `cbor:",omitempty"`
 	// Copies is how many each unit should have, or zero for MinCopies. The units follow a change of it one by one.
 	Copies int `cbor:",omitempty" json:",omitempty"`
 	// Limits are sorted by client, so the whole volume's is first.
 	Limits []Limit `cbor:",omitempty" json:",omitempty"`
+	// Parent is set in a clone until it is flattened. Inherited is the size that it began with, and never changes.
+	Parent    Parent `cbor:",omitzero" json:",omitzero"`
+	Inherited int64  `cbor:",omitempty" json:",omitempty"`
+	// Rollback is its last.
+	Rollback Rollback `cbor:",omitzero" json:",omitzero"`
 }
 
 // CopyCount returns how many copies each unit should have.

@@ -83,6 +83,9 @@ func (g *Gateway) admitForward(from cluster.Caller, origin wire.Origin, io *wire
 	if from.Credential.Role != cluster.Client {
 		return wire.OK
 	}
+	if io.Op == wire.Fill || io.Snapshot == cluster.Bottom {
+		return wire.Invalid
+	}
 	read, write := g.may(from, v)
 	switch allowed := write || read && !io.Op.Writes(); {
 	case !allowed && applied > origin.Granted && g.member.HearsLeader():

@@ -25,6 +25,8 @@ type piece struct {
 	again               bool // see wire.Origin
 	// seeksRoute is set for a read whose data nobody wants. A bad block is as good an answer to it as any.
 	seeksRoute bool
+	// withoutParent is set if a clone's own answer is all that is wanted. See inherit.
+	withoutParent bool
 	// standsAside is set for a write that ends with Busy if it must await a copy. See numbering.standAside.
 	standsAside bool
 	// readsFirst is set for a write that will stand aside before it is sent. See sequence.stillBad and suspect.

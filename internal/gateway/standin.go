@@ -57,5 +57,5 @@ func (p *piece) useStandIn() {
 
 func (p *piece) firstByte() wire.IO {
 	return wire.IO{Op: wire.Read, Unit: p.io.Unit, Epoch: p.io.Epoch, Offset: p.io.Offset, Length: min(p.io.Length, 1),
-		Snapshot: p.io.Snapshot, Joined: p.io.Joined, Seen: p.io.Seen}
+		Snapshot: p.io.Snapshot, Joined: p.io.Joined, Swapped: p.io.Swapped, Seen: p.io.Seen}
 }

@@ -36,6 +36,9 @@ const (
 	// Confirm is a Read of nothing. It stands in for a late secondary's KindVouch, if its Receipt has the same Since as the
 	// ReadParallel's: the primary then led without a break until after that began. To read again could mean waiting for a later write.
 	Confirm
+	// Fill gives a clone those of some whole blocks that its layer 0 still inherits: its body, within one chunk, or with none, zeros.
+	// It has no writer, and only a gateway may ask for one.
+	Fill
 )
 
 // ParallelLimit is the longest read that the gateway confirms from the start. A longer
@@ -43,10 +46,10 @@ const (
 const ParallelLimit = 64 << 10
 
 // Writes reports whether the operation changes the unit.
-func (op IOOp) Writes() bool { return op == Write || op == Zero }
+func (op IOOp) Writes() bool { return op == Write || op == Zero || op == Fill }
 
 // IOSize is the length of an encoded IO.
-const IOSize = 83 + demandSize + stampSize + 1 + ReceiptSize
+const IOSize = 91 + demandSize + stampSize + 1 + ReceiptSize
 
 // IO is the header of KindIO, and begins that of KindForward. A Stale reply's header is a Signed with the newer record.
 // A gateway's has none, and asks for the piece again.
@@ -59,6 +62,8 @@ type IO struct {
 	Snapshot cluster.SnapshotID
 	// Joined names the primary's process. An earlier one in the same name refuses.
 	Joined cluster.Epoch
+	// Swapped is that of the gateway's record. A copy whose own is older refuses.
+	Swapped cluster.Epoch
 	// Fence is Registered.Fence, or zero for a client that may only read. Once
 	// the unit has answered, no write that this fence shuts out lands there.
 	Fence  cluster.Generation
@@ -92,6 +97,7 @@ func (m *IO) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(m.Snapshot))
 	b = appendDemand(appendBool(appendBool(b, m.Trims), m.Scheduled), m.Demand)
 	b = le.AppendUint64(b, uint64(m.Waited))
+	b = le.AppendUint64(b, uint64(m.Swapped))
 	return m.Seen.Append(appendBool(appendStamp(b, m.Writer), m.Doubted))
 }
 
@@ -111,7 +117,8 @@ func (m *IO) Parse(b []byte) Code {
 		Judged:   Judged{cluster.Epoch(le.Uint64(b[49:])), le.Uint64(b[57:])},
 		Snapshot: cluster.SnapshotID(le.Uint64(b[65:])),
 		Trims:    b[73] != 0,
-		Writer:   parseStamp(b[83+demandSize:]),
+		Writer:   parseStamp(b[91+demandSize:]),
+		Swapped:  cluster.Epoch(le.Uint64(b[83+demandSize:])),
 		Doubted:  b[IOSize-ReceiptSize-1] != 0,
 		Seen:     ParseReceipt(b),
 	}
@@ -126,7 +133,7 @@ func (m *IO) Valid(body int, size int64) bool {
 	if m.Offset < 0 || m.Length < 0 || m.Length > size-m.Offset || m.Fence >= writers.MaxGeneration {
 		return false
 	}
-	if m.Op.Writes() && (!m.Writer.Valid() || m.Snapshot != 0) {
+	if m.Op.Writes() && (m.Op != Fill && !m.Writer.Valid() || m.Snapshot != 0) {
 		return false
 	}
 	oneChunk := m.Offset%cluster.ChunkSize+m.Length <= cluster.ChunkSize
@@ -139,6 +146,9 @@ func (m *IO) Valid(body int, size int64) bool {
 		return oneChunk && int64(body) == m.Length
 	case Zero:
 		return m.Length > 0 && (oneChunk && m.Aligned(cluster.BlockSize) || m.Aligned(cluster.ChunkSize))
+	case Fill:
+		fits := body == 0 && m.Length <= MaxFill || oneChunk && int64(body) == m.Length
+		return fits && m.Length > 0 && m.Aligned(cluster.BlockSize)
 	case Map:
 		return m.Length > 0
 	default:
@@ -155,6 +165,19 @@ type Extent struct {
 	Hole   bool
 	// Dirty is explained at AppendSince.
 	Dirty bool `cbor:",omitempty"`
+	// Inherited means that only a clone's parent can say whether it is a hole.
+	Inherited bool `cbor:"I,omitempty"`
+}
+
+// AppendExtent joins an extent to the last, if they are alike.
+func AppendExtent(extents []Extent, e Extent) []Extent {
+	if n := len(extents); n > 0 {
+		if last := &extents[n-1]; last.Hole == e.Hole && last.Dirty == e.Dirty && last.Inherited == e.Inherited {
+			last.Length += e.Length
+			return extents
+		}
+	}
+	return append(extents, e)
 }
 
 const stampSize = 29

@@ -34,7 +34,9 @@ type Snapshot struct {
 type SnapshotUnit struct {
 	_ struct{} `cbor:",toarray"`
 
-	Unit     cluster.UnitID
+	Unit cluster.UnitID
+	// Swapped is as in an IO.
+	Swapped  cluster.Epoch
 	Position Position
 	Code     Code `cbor:",omitempty"`
 }

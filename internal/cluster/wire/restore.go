@@ -118,6 +118,8 @@ type Holding struct {
 	Chunks, End int64 `cbor:",omitempty"`
 	// Snapshot is the newest that the copy has begun or deleted.
 	Snapshot cluster.SnapshotID `cbor:",omitempty"`
+	// RolledBack is its layer table's.
+	RolledBack cluster.Epoch `cbor:",omitempty" json:",omitempty"`
 	// Incomplete is set unless the server knows that the unit was not, when a record last covered this copy. An Inventory lacks it.
 	Incomplete bool `cbor:",omitempty"`
 	// Standing is set only in an Inventory, and only if the disk has it.

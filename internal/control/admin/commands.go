@@ -58,20 +58,24 @@ func (s *Service) set(ctx context.Context, c Call, values settingValues) (Done, 
 	return Done{result.Epoch}, err
 }
 
-func (s *Service) createVolume(ctx context.Context, c Call, v NewVolume) (Volume, error) {
-	listed := len(v.Readers)+len(v.Writers) > 0
-	listsGiven := v.Readers != nil || v.Writers != nil
-	open := v.Open || s.options.OpenVolumes
+// checkNewLists refuses a new volume unless it is clear who may use it.
+func (s *Service) checkNewLists(c Call, readers, writers []string, open bool) error {
+	listed := len(readers)+len(writers) > 0
+	listsGiven := readers != nil || writers != nil
 	switch {
-	case listed && v.Open:
-		return Volume{}, errorf(Invalid, "a volume that is open has no readers or writers: give either the lists or --open")
-	case listsGiven && !listed && !v.Open: // as by a script's unset variable
-		return Volume{}, errorf(Invalid, "the readers and writers that were given are empty: name at least one, or give --open instead")
-	case !listed && !open && !s.repeated(c): // an earlier release may have taken it
-		return Volume{}, errorf(Invalid, `say who may use the volume: name some --writers or --readers, `+
+	case listed && open:
+		return errorf(Invalid, "a volume that is open has no readers or writers: give either the lists or --open")
+	case listsGiven && !listed && !open: // as by a script's unset variable
+		return errorf(Invalid, "the readers and writers that were given are empty: name at least one, or give --open instead")
+	case !listed && !open && !s.options.OpenVolumes && !s.repeated(c): // an earlier release may have taken it
+		return errorf(Invalid, `say who may use the volume: name some --writers or --readers, `+
 			`or add --open ("open": true) to let every admitted client write`)
 	}
-	if err := checkNetworks(v.Readers, v.Writers); err != nil {
+	return checkNetworks(readers, writers)
+}
+
+func (s *Service) createVolume(ctx context.Context, c Call, v NewVolume) (Volume, error) {
+	if err := s.checkNewLists(c, v.Readers, v.Writers, v.Open); err != nil {
 		return Volume{}, err
 	}
 	layout, err := s.chooseLayout(v.Size, v.UnitSize, v.Striping)

@@ -35,6 +35,9 @@ func (s *Service) handleSnapshots() {
 			return snapshots.Command{Lock: &snapshots.Lock{ID: id, For: lockOf(l.LockSeconds)}}
 		})
 	})
+	handle(s, opCloneVolume, s.cloneVolume)
+	handle(s, opFlattenVolume, s.flattenVolume)
+	handle(s, opRollBackVolume, s.rollBackVolume)
 	handle(s, opSnapshotSchedule, func(_ context.Context, _ Call, v ofVolume) (Schedule, error) { return s.describeSchedule(v.Volume) })
 	handle(s, opScheduleSnapshots, s.scheduleSnapshots)
 }
@@ -99,13 +102,15 @@ func (s *Service) listSnapshots(ctx context.Context, _ Call, of ofVolume) ([]Sna
 	}
 	rooms, silent := s.manager.SnapshotRoom(ctx, v.volume.ID)
 	later, _ := s.snapshotsOf(of.Volume)
+	var clones map[cluster.SnapshotID][]string
+	s.manager.View(func(state *placement.State) { clones = state.Clones(v.volume.ID) })
 	for _, p := range v.List {
 		if p.State == cluster.SnapshotPending {
 			continue
 		}
 		d, then := v.describe(p), v.volume
 		d.Held, d.Own, d.SilentUnits = rooms[p.ID].Held, rooms[p.ID].Own, silent
-		then.Size = p.Size
+		then.Size, d.Clones = p.Size, clones[p.ID]
 		if still, _ := later.Named(p.Name); still.ID == p.ID { // or its deletion would look like a loss
 			d.LostUnits = max(then.Units()-rooms[p.ID].Units-silent, 0)
 		}
@@ -140,18 +145,23 @@ func (s *Service) changeSnapshot(ctx context.Context, c Call, ref SnapshotRef, w
 	if first, found := s.answered(c); found {
 		return Done{first.Epoch}, first.Err
 	}
-	v, err := s.snapshotsOf(ref.Volume)
+	v, p, err := s.findSnapshot(ref)
 	if err != nil {
 		return Done{}, err
-	}
-	p, found := v.Named(ref.Name)
-	if !found || cmp.Or(ref.ID, p.ID) != p.ID {
-		return Done{}, NoSnapshot(ref.Volume, ref.Name)
 	}
 	cmd := word(p.ID)
 	cmd.Volume = v.volume.ID
 	result, err := s.commit(ctx, c, placement.Command{Snapshots: &cmd})
 	return Done{result.Epoch}, err
+}
+
+func (s *Service) findSnapshot(ref SnapshotRef) (volumeSnapshots, cluster.Snapshot, error) {
+	v, err := s.snapshotsOf(ref.Volume)
+	p, found := v.Named(ref.Name)
+	if err == nil && (!found || cmp.Or(ref.ID, p.ID) != p.ID) {
+		err = NoSnapshot(ref.Volume, ref.Name)
+	}
+	return v, p, err
 }
 
 // NoSnapshot is the error for a name that a volume's snapshots lack.

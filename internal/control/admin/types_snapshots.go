@@ -45,6 +45,8 @@ type Snapshot struct {
 	// SilentUnits counts those. LostUnits counts the others that give errors for it, as after an accepted loss.
 	SilentUnits int `json:"silent_units"`
 	LostUnits   int `json:"lost_units"`
+	// Clones names the volumes that read from it, in the trash too. It cannot be deleted while there are any.
+	Clones []string `json:"clones,omitempty"`
 }
 
 // NewSnapshot describes a snapshot to take.

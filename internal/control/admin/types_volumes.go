@@ -48,7 +48,9 @@ type Volume struct {
 	Limits []Limit `json:"limits,omitempty"`
 	// Snapshots counts those that are ready.
 	Snapshots int `json:"snapshots"`
-	// Warning is set only in the answer to create-volume or resize-volume, if the volume is too large for the cluster.
+	// Parent is the VOLUME@SNAPSHOT that a clone reads from, until it is flattened.
+	Parent string `json:"parent,omitempty"`
+	// Warning is set only in the answer to create-volume, clone-volume or resize-volume, if the volume is too large for the cluster.
 	Warning string `json:"warning,omitempty"`
 	Ownership
 }

@@ -153,6 +153,10 @@ const (
 const (
 	SnapshotTaken      Kind = "snapshot-taken"
 	SnapshotDeleted    Kind = "snapshot-deleted"
+	Cloned             Kind = "cloned"
+	Flattened          Kind = "flattened"
+	RolledBack         Kind = "rolled-back"
+	HalfRolledBack     Kind = "half-rolled-back"
 	SnapshotLocked     Kind = "snapshot-locked"
 	SnapshotsMissed    Kind = "snapshots-missed"
 	SnapshotsRecovered Kind = "snapshots-recovered"

@@ -112,7 +112,7 @@ func (t *taker) primaries() map[string][]wire.SnapshotUnit {
 	units := map[string][]wire.SnapshotUnit{}
 	t.View(func(s *placement.State) {
 		for _, u := range s.UnitsOf(t.volume) {
-			units[s.Name(u.Primary)] = append(units[s.Name(u.Primary)], wire.SnapshotUnit{Unit: u.ID})
+			units[s.Name(u.Primary)] = append(units[s.Name(u.Primary)], wire.SnapshotUnit{Unit: u.ID, Swapped: u.Swapped})
 		}
 	})
 	return units

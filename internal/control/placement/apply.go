@@ -169,6 +169,10 @@ func (t *txn) run() error {
 		return t.deleteVolume(c.DeleteVolume)
 	case c.Snapshots != nil:
 		return t.changeSnapshots(c.Snapshots)
+	case c.Flattened != nil:
+		return t.flattened(c.Flattened)
+	case c.RollBack != nil:
+		return t.rollBack(c.RollBack)
 	case c.Level != 0:
 		return t.raiseLevel(c.Level)
 	case c.Drain != nil:

@@ -91,6 +91,8 @@ type Command struct {
 	KeepGateway *KeepGateway `cbor:",omitempty"`
 	// Snapshots is an operator's, or the leader's own.
 	Snapshots *snapshots.Command `cbor:",omitempty"`
+	Flattened *Flattened         `cbor:",omitempty"`
+	RollBack  *RollBack          `cbor:",omitempty"`
 	// Level raises the cluster's level.
 	Level cluster.Level `cbor:",omitempty"`
 	// Set changes settings by name: see cluster.Settings.Set.
@@ -240,6 +242,8 @@ type CreateVolume struct {
 	Readers, Writers []string
 	// Copies, if zero, is as the settings say.
 	Copies int `cbor:",omitempty"`
+	// Parent makes it a clone.
+	Parent cluster.Parent `cbor:",omitzero" json:",omitzero"`
 }
 
 // ResizeVolume grows a volume.

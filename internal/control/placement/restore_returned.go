@@ -82,6 +82,9 @@ func (r *restoration) catchUp(d wire.Described) {
 	r.catchUpSize(v, d)
 	v.Snapshots = v.Snapshots.With(r.describedSnapshots(&d.Description))
 	v.Series, v.FormerNames = cmp.Or(v.Series, d.Series), distinct(slices.Concat(v.FormerNames, d.FormerNames))
+	if d.Inherited > v.Inherited { // it was recovered without knowing that it is a clone
+		v.Parent, v.Inherited = d.Parent, d.Inherited
+	}
 	v.Swapped, v.SharedAt = max(v.Swapped, d.Swapped), max(v.SharedAt, d.SharedAt)
 	if max(v.Dates.Defined, v.Dates.Listed, v.Dates.Handed) <= unseen.After {
 		r.takeMissed(v, d, *unseen)

@@ -72,6 +72,8 @@ func (r *restoration) restoreVolumes() {
 	}
 	r.p.Volumes = slices.SortedFunc(maps.Values(r.volumes), func(a, b *volume) int { return cmp.Compare(a.ID, b.ID) })
 	r.settleDestroyed()
+	r.restoreClones()
+	r.closeHalfRolledBack()
 	r.separateNames()
 }
 
@@ -182,7 +184,7 @@ func (r *restoration) extend(v *volume, size int64) {
 		v.Records = append(v.Records, &Unit{Unit: cluster.Unit{ID: cluster.UnitOf(v.ID, len(v.Records)), Born: r.p.Epoch}})
 	}
 	for _, u := range v.Records {
-		u.Size, u.Shared = v.UnitSize, v.Shared
+		v.stamp(u)
 	}
 	if !v.SizesUnknown {
 		v.Written = nil

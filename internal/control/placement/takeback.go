@@ -1,6 +1,11 @@
 package placement
 
-import "causeway/internal/cluster"
+import (
+	"fmt"
+	"slices"
+
+	"causeway/internal/cluster"
+)
 
 // Why no client goes on from writes that were taken back.
 //
@@ -27,6 +32,14 @@ func (s *State) checkClosed(volumes []*volume) error {
 		if users := s.Users(v.ID); len(users) > 0 {
 			return OpenForChange(v.Name, users)
 		}
+	}
+	return nil
+}
+
+// checkUnreplaced refuses a command that rests on what a volume's units said after an epoch, if other copies may serve by now.
+func (s *State) checkUnreplaced(v *volume, since cluster.Epoch) error {
+	if s.p.Restored > since || slices.ContainsFunc(v.Records, func(u *Unit) bool { return u.Accepted > since }) {
+		return fmt.Errorf("some of volume %s's data has just been replaced: run the command again", v.Name)
 	}
 	return nil
 }

@@ -76,13 +76,21 @@ func (t *txn) createVolume(c *CreateVolume) error {
 		return err
 	}
 	v.Copies, v.Series = copies, t.series()
+	created := fact.Fact{Kind: fact.Created}
+	if c.Parent != (cluster.Parent{}) {
+		if err := t.inherit(v, c.Parent, c.Size); err != nil {
+			return err
+		}
+		created = fact.Fact{Kind: fact.Cloned, Other: t.ParentName(c.Parent)}
+	}
 	if err := t.grow(v, c.Size); err != nil {
 		return err
 	}
 	t.p.LastVolume = v.ID
 	t.p.Volumes = append(t.p.Volumes, v)
 	t.enter(v)
-	t.decideVolume(v, ActionCreate, fact.Fact{Kind: fact.Created})
+	t.noteClones(v.Parent.Volume)
+	t.decideVolume(v, ActionCreate, created)
 	return nil
 }
 
@@ -121,7 +129,8 @@ func (t *txn) grow(v *volume, size int64) error {
 		}
 		t.epoch()
 		for range added {
-			u := &Unit{Unit: cluster.Unit{ID: cluster.UnitOf(v.ID, len(v.Records)), Size: v.UnitSize, Shared: v.Shared, Born: t.p.Epoch}}
+			u := &Unit{Unit: cluster.Unit{ID: cluster.UnitOf(v.ID, len(v.Records)), Born: t.p.Epoch}}
+			v.stamp(u)
 			u.SetCopies(servers.forNewUnit(), nil)
 			v.Records = append(v.Records, u)
 			t.place(u, nil)
@@ -130,6 +139,12 @@ func (t *txn) grow(v *volume, size int64) error {
 	v.Size = roundUp(size, sector)
 	t.index.promise(v)
 	return nil
+}
+
+// stamp gives a unit's record what follows from its volume's.
+func (v *volume) stamp(u *Unit) {
+	u.Size, u.Shared = v.UnitSize, v.Shared
+	u.Inherited, u.Rollback = v.InheritedBy(u.ID.Index()), v.Rollback.Of(u.ID.Index())
 }
 
 // decideVolume decides a fact, and fills in the volume's name and sizes.
@@ -193,6 +208,7 @@ func (t *txn) destroy(v *volume, why fact.Kind) {
 	t.p.Volumes = slices.Delete(t.p.Volumes, i, i+1)
 	t.withdraw(v)
 	t.noteDestroyed(v)
+	t.noteClones(v.Parent.Volume)
 	t.epoch().noteHolders(v.Records)
 	t.decideVolume(v, ActionDelete, fact.Fact{Kind: why})
 }

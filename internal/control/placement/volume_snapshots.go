@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -90,6 +91,9 @@ func (t *txn) changeSnapshots(c *snapshots.Command) error {
 	if v == nil || v.Trash != nil && (c.Begin != nil || c.Ready != nil || c.Lock != nil) {
 		return ErrVolumeGone
 	}
+	if err := t.guardClones(v, func(id cluster.SnapshotID) bool { return id == c.Delete }); err != nil {
+		return err
+	}
 	outcome, err := v.Snapshots.Apply(c, snapshots.Entry{
 		Moment: snapshots.Moment{Now: t.p.Clock.Now, Wall: t.cmd.Stamp.Wall},
 		Epoch:  t.p.Epoch + 1 + t.p.Skip,
@@ -100,6 +104,9 @@ func (t *txn) changeSnapshots(c *snapshots.Command) error {
 		return err
 	}
 	t.setSnapshots(v, outcome.Set)
+	if outcome.Fact.Kind == fact.SnapshotsRecovered {
+		t.noteClones(v.ID)
+	}
 	t.result.Volume = v.Volume
 	if outcome.Fact.Kind == "" {
 		t.close()
@@ -122,9 +129,13 @@ func (t *txn) setSnapshots(v *volume, set snapshots.Set) {
 // Nor can a unit be made to do without it, unless its servers are really gone.
 // Accepting a loss stays possible, since it only sets copies aside, and a unit may serve nothing without it.
 
-// guardVolume refuses to delete a volume that has a locked snapshot.
+// guardVolume refuses to delete a volume that has a locked or cloned snapshot.
 func (s *State) guardVolume(v *volume) error {
-	return v.Snapshots.Guard(v.Name, s.p.Clock.Now, func(cluster.SnapshotID) bool { return true })
+	return s.guardSnapshots(v, func(cluster.SnapshotID) bool { return true })
+}
+
+func (s *State) guardSnapshots(v *volume, harms func(cluster.SnapshotID) bool) error {
+	return cmp.Or(v.Snapshots.Guard(v.Name, s.p.Clock.Now, harms), s.guardClones(v, harms))
 }
 
 // guardAside refuses to discard what may be the last copy of a locked snapshot.

@@ -39,7 +39,7 @@ func checkLock(d time.Duration) error {
 func (s *Set) lock(l *Lock, e Entry) (fact.Fact, error) {
 	p := s.find(l.ID)
 	if p == nil || p.State != cluster.SnapshotReady {
-		return fact.Fact{}, errGone
+		return fact.Fact{}, ErrGone
 	}
 	if err := checkLock(l.For); err != nil {
 		return fact.Fact{}, err

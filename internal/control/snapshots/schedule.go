@@ -128,7 +128,7 @@ func (s *Set) scheduled(q *Request, e Entry) fact.Fact {
 // expired reports whether the schedule is done with the snapshot at a place in the list.
 func (s Set) expired(at int, now time.Duration) bool {
 	old := &s.List[at]
-	if !s.Scheduled() || old.State != cluster.SnapshotReady || len(old.Periods) == 0 || old.LockedUntil > now {
+	if !s.Scheduled() || old.State != cluster.SnapshotReady || len(old.Periods) == 0 || old.LockedUntil > now || old.Cloned {
 		return false
 	}
 	for _, p := range old.Periods {

@@ -151,13 +151,14 @@ func (s *Set) ready(r *Ready, e Entry) (fact.Fact, error) {
 	return fact.Fact{Kind: fact.SnapshotTaken, Name: e.Volume.Name, Other: r.Name, Duration: r.Lock}, nil
 }
 
-var errGone = errors.New("that snapshot has just been deleted, so nothing was done: see `causeway snapshot list`")
+// ErrGone refuses a command for a snapshot that was deleted after it was looked up.
+var ErrGone = errors.New("that snapshot has just been deleted, so nothing was done: see `causeway snapshot list`")
 
 func (s *Set) delete(id cluster.SnapshotID, e Entry) (fact.Fact, error) {
 	p := s.find(id)
 	switch {
 	case p == nil || p.State != cluster.SnapshotReady:
-		return fact.Fact{}, errGone
+		return fact.Fact{}, ErrGone
 	case p.LockedUntil > e.Now:
 		return fact.Fact{}, errLocked(e.Volume.Name, p, e.Now)
 	}
@@ -204,6 +205,38 @@ func (s Set) Named(name string) (_ cluster.Snapshot, found bool) {
 		}
 	}
 	return cluster.Snapshot{}, false
+}
+
+// Ready returns a snapshot, if it is ready.
+func (s Set) Ready(id cluster.SnapshotID) (_ cluster.Snapshot, found bool) {
+	if p := s.find(id); p != nil && p.State == cluster.SnapshotReady {
+		return *p, true
+	}
+	return cluster.Snapshot{}, false
+}
+
+// WithClones returns the set in which just the snapshots with clones are Cloned.
+func (s Set) WithClones(clones map[cluster.SnapshotID][]string) Set {
+	s.List = slices.Clone(s.List)
+	for i, p := range s.List {
+		s.List[i].Cloned = len(clones[p.ID]) > 0
+	}
+	return s
+}
+
+// RolledBack returns the set in which all snapshots after one are deleted, and the names of those that were ready.
+func (s Set) RolledBack(to cluster.SnapshotID) (_ Set, destroyed []string) {
+	s.List = slices.Clone(s.List)
+	for i, p := range s.List {
+		if p.ID <= to {
+			continue
+		}
+		if p.State == cluster.SnapshotReady {
+			destroyed = append(destroyed, p.Name)
+		}
+		s.List[i].State = cluster.SnapshotDeleting
+	}
+	return s, destroyed
 }
 
 // Before returns the ready snapshots that are older than one.

@@ -19,6 +19,7 @@ type clients struct {
 
 	ranges ranges
 	layering
+	conforming
 	// parked requests wait for the primary to serve, and have done so for parkedFor. Writes that it had already taken count too.
 	parked    []*Request
 	parkedFor time.Duration
@@ -86,7 +87,7 @@ func (c *clients) admit(q *Request) bool {
 		c.answer(q, wire.Rejudge)
 	case !c.primary.serving() && (q.IO.Op.Writes() || !c.primary.reading()):
 		c.park(q)
-	case q.IO.Op.Writes() && c.parksWrites():
+	case q.IO.Op.Writes() && c.parksWrites(), !c.conformed():
 		c.park(q)
 	default:
 		return true
@@ -100,6 +101,8 @@ func (c *clients) admitSender(q *Request) bool {
 		c.answer(q, wire.Busy) // until the managers tell this server
 	case q.IO.Joined > c.Joined:
 		c.answer(q, wire.Busy) // it is meant for a later process in this server's name
+	case q.IO.Swapped > c.rec.Epoch:
+		c.answer(q, wire.Busy) // this copy has yet to hear that its data is replaced
 	case gateway.Fenced != 0 || gateway.Removed:
 		c.answer(q, wire.Fenced)
 	default:
@@ -114,7 +117,7 @@ func (c *clients) park(q *Request) {
 }
 
 func (c *clients) unpark() {
-	if len(c.parked) == 0 || !c.primary.serving() || c.parksWrites() {
+	if len(c.parked) == 0 || !c.primary.serving() || c.parksWrites() || !c.conformed() {
 		return
 	}
 	parked := c.parked
@@ -129,6 +132,8 @@ func (c *clients) resume() bool {
 	switch h := c.ranges.grant(); {
 	case h == nil:
 		return c.unthrottle()
+	case h == c.whole:
+		c.conform()
 	case h.request == nil:
 		c.out.push(Wake{h.waiter})
 	case h.kind == reading:
@@ -157,13 +162,14 @@ func (c *clients) finish() {
 	}
 	c.answerWrites()
 	c.answerCommits(committed)
+	c.settleConforming(committed)
 	for c.reads.Len() > 0 && c.reads.Peek().number <= confirmed {
 		c.finishRead(c.popRead())
 	}
 }
 
 func (c *clients) inFlight() bool {
-	return c.writes.Len() > 0 || c.reads.Len() > 0 || c.commits.Len() > 0
+	return c.writes.Len() > 0 || c.reads.Len() > 0 || c.commits.Len() > 0 || c.whole != nil
 }
 
 func (c *clients) writeIsUnanswered() bool {
@@ -232,5 +238,6 @@ func (c *clients) stopLeading() {
 		c.ranges.release(&c.writes.Pop().hold)
 	}
 	c.endLayering()
+	c.endConforming()
 	c.primary.end()
 }

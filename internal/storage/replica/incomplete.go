@@ -46,7 +46,7 @@ func (l *local) absent(offset int64) bool {
 // No write to an absent chunk can have been acknowledged, so it waits for none.
 func (c *clients) answerLost(q *Request) bool {
 	switch {
-	case !c.rec.Incomplete:
+	case !c.rec.Incomplete, q.IO.Op == wire.Map && q.IO.Snapshot == cluster.Bottom: // that one only says where to Fill
 		return false
 	case q.IO.Op == wire.Map: // a hole would promise zeros
 		q.Extents = []wire.Extent{{Length: q.IO.Length, Dirty: true}}
@@ -64,12 +64,7 @@ func (c *clients) inHigherLayers(q *Request) bool {
 	from, to := q.Range()
 	needed := blocksOf(from, to)
 	if q.IO.Op.Writes() {
-		needed = store.Mask{}
-		for _, edge := range []int64{q.IO.Offset, q.IO.Offset + q.IO.Length} {
-			if edge%cluster.BlockSize != 0 {
-				needed.Set(store.BlockIn(edge))
-			}
-		}
+		needed = q.edges()
 	}
 	covered, _, err := c.Store.Written(c.rec.ID, 0, q.IO.Snapshot, from/cluster.ChunkSize)
 	return err == nil && needed.Without(covered).Empty()

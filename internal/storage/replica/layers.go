@@ -61,7 +61,7 @@ func (r *Replica) ServesWhole() bool { return r.primary.serving() && !r.local.mi
 
 // HoldWrites parks writes until the next Cut or for a while, and returns the unit's position. With no while, it ends a hold.
 func (r *Replica) HoldWrites(now time.Time, d time.Duration) (wire.Position, wire.Code) {
-	if !r.primary.serving() {
+	if !r.clients.mayChangeLayers() {
 		return wire.Position{}, wire.Busy
 	}
 	if d == 0 {
@@ -88,7 +88,7 @@ func (r *Replica) Cut(id cluster.SnapshotID, at wire.Position, waiter any) wire.
 	}
 	with, mayBegin := table.Begin(id, occupied...)
 	switch {
-	case !p.serving():
+	case !r.clients.mayChangeLayers():
 		return wire.Busy
 	case begun:
 		return r.orderAll(waiter)
@@ -110,7 +110,7 @@ func (l *local) tooLateFor(id cluster.SnapshotID) bool {
 
 // Prune is Delete for whichever of some snapshots has its turn. If none has, it only waits until the table is committed.
 func (r *Replica) Prune(ids []cluster.SnapshotID, waiter any) wire.Code {
-	if !r.primary.serving() {
+	if !r.clients.mayChangeLayers() {
 		return wire.Busy
 	}
 	table := r.local.layers
@@ -128,7 +128,7 @@ func (r *Replica) Prune(ids []cluster.SnapshotID, waiter any) wire.Code {
 func (r *Replica) Delete(id cluster.SnapshotID, waiter any) wire.Code {
 	c, was := &r.clients, r.local.layers
 	merging := was.Layers.Merging()
-	if !r.primary.serving() || merging != 0 && merging != id {
+	if !c.mayChangeLayers() || merging != 0 && merging != id {
 		return wire.Busy
 	}
 	now := was.Deleting(id)
@@ -172,12 +172,17 @@ func (r *Replica) MergeChunk(epoch cluster.Epoch, ops []store.Op, waiter any) wi
 	return r.orderAll(waiter, ops...)
 }
 
-// orderAll orders ops up to the first that is refused, and answers the waiter once all that has been ordered is committed.
-func (r *Replica) orderAll(waiter any, ops ...store.Op) wire.Code {
-	code := wire.OK
+// orderEach orders ops up to the first that is refused.
+func (p *primary) orderEach(ops []store.Op) (code wire.Code) {
 	for i := 0; i < len(ops) && code == wire.OK; i++ {
-		code = r.primary.order(&ops[i])
+		code = p.order(&ops[i])
 	}
+	return code
+}
+
+// orderAll is orderEach, and answers the waiter once all that has been ordered is committed.
+func (r *Replica) orderAll(waiter any, ops ...store.Op) wire.Code {
+	code := r.primary.orderEach(ops)
 	r.clients.commits.Push(awaitedCommit{r.primary.lastOrdered, Committed{waiter, code}})
 	r.env.wantTick()
 	r.clients.finish()
@@ -258,10 +263,10 @@ func (c *clients) orderInLayer(op *store.Op) wire.Code {
 	if trimsChunks {
 		layer = c.local.layers.Layers.Top()
 	}
-	op.Offset = layer.At(op.Offset)
-	if op.Kind == store.Zero && layer != 0 {
+	if op.Kind == store.Zero && (layer != 0 || op.Offset < c.local.layers.Inherited) {
 		op.Leaves = store.Zeroed
 	}
+	op.Offset = layer.At(op.Offset)
 	var code wire.Code
 	if trimsChunks && c.rec.Incomplete {
 		code = c.primary.zeroByHalves(op)
@@ -299,7 +304,7 @@ func readLayers(msg *wire.Apply, op *store.Op) wire.Code {
 
 // sendLayers gives a learner the table before any chunk, so that a half-filled copy says what its chunks are.
 func (l *Learner) sendLayers() {
-	if table := l.p.local.layers; table.Newest != 0 {
+	if table := l.p.local.layers; !table.IsZero() {
 		msg := wire.Apply{Op: wire.ApplyWrite}
 		describeLayers(&msg, &store.Op{Layers: &table})
 		l.f.send(&msg, buf.Buf{}, l.p.local.submitted, nil)

@@ -47,6 +47,9 @@ func (r *Replica) ReadDone(q *Request, code wire.Code) {
 		return
 	}
 	c.ranges.release(&q.hold)
+	if _, found := r.local.layers.Layers.Of(q.IO.Snapshot); !found { // so a clone can no longer say which blocks are its own
+		code = wire.Busy
+	}
 	switch code {
 	case wire.OK:
 		q.unread = false

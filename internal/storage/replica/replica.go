@@ -133,6 +133,7 @@ func (r *Replica) advance() {
 	}
 	r.clients.finish()
 	if r.env.isPrimary() {
+		r.clients.beginConforming()
 		r.clients.unpark()
 	} else {
 		r.yield()

@@ -6,6 +6,7 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
 )
 
 // Request is a gateway's read or write. It gets exactly one Answer.
@@ -75,3 +76,13 @@ func (q *Request) Forgotten() bool { return q.answered && q.hold.state == releas
 
 // partial reports whether the request covers only part of some block.
 func (q *Request) partial() bool { return !q.IO.Aligned(cluster.BlockSize) }
+
+// edges returns the blocks that it covers in part.
+func (q *Request) edges() (blocks store.Mask) {
+	for _, edge := range []int64{q.IO.Offset, q.IO.Offset + q.IO.Length} {
+		if edge%cluster.BlockSize != 0 {
+			blocks.Set(store.BlockIn(edge))
+		}
+	}
+	return blocks
+}

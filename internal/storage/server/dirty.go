@@ -33,13 +33,8 @@ func (u *unit) markDirty(extents []wire.Extent, at int64, since, until cluster.S
 					to += cluster.BlockSize
 				}
 			}
-			length := min(to, end) - at
-			if last := len(marked) - 1; last >= 0 && marked[last].Hole == e.Hole && marked[last].Dirty == dirty {
-				marked[last].Length += length
-			} else {
-				marked = append(marked, wire.Extent{Length: length, Hole: e.Hole, Dirty: dirty})
-			}
-			at += length
+			e.Length, e.Dirty = min(to, end)-at, dirty
+			marked, at = wire.AppendExtent(marked, e), at+e.Length
 		}
 	}
 	return marked, nil

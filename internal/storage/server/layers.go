@@ -57,17 +57,13 @@ func (u *unit) readLayers(snapshot cluster.SnapshotID, from int64, size int) (bu
 	return blocks, nil
 }
 
-// storedIn returns the blocks of a snapshot's chunk that are neither holes nor zeroed, and the next chunk that may have any.
-func (u *unit) storedIn(snapshot cluster.SnapshotID, chunk int64) (stored store.Mask, next int64, err error) {
-	covered, next, err := u.s.store.Written(u.id, 0, snapshot, chunk)
-	if err != nil || covered.Empty() {
-		return stored, next, err
-	}
+// storedIn returns the blocks of a snapshot's chunk that are neither holes nor zeroed.
+func (u *unit) storedIn(snapshot cluster.SnapshotID, chunk int64) (stored store.Mask, _ error) {
 	runs, err := u.s.store.Locate(nil, u.id, snapshot, chunk*cluster.ChunkSize, cluster.ChunkSize)
 	for i := 0; i < len(runs) && err == nil; i++ {
 		var blocks store.Mask
 		_, blocks, err = u.s.store.Chunk(u.id, runs[i].Offset/cluster.ChunkSize)
 		stored = stored.Or(blocks.And(store.Span(store.BlockIn(runs[i].Offset), runs[i].Size/cluster.BlockSize)))
 	}
-	return stored, next, err
+	return stored, err
 }

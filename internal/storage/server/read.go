@@ -140,6 +140,11 @@ func (u *unit) haveBlocks(q *request, blocks buf.Buf) {
 	} else {
 		blocks.Release()
 	}
+	if inherited := u.replica.Inherited(&q.Request); q.call != nil && !inherited.Empty() {
+		overlay := wire.OverlayOf(&q.IO, q.read.B, func(offset int64) bool { return inherited.Has(store.BlockIn(offset)) })
+		q.read.Release()
+		q.read = buf.Buf{B: overlay}
+	}
 	u.replica.ReadDone(&q.Request, wire.OK)
 }
 
@@ -155,28 +160,35 @@ func readCode(err error) wire.Code {
 // extents maps a prefix of a range.
 func (u *unit) extents(snapshot cluster.SnapshotID, from, to int64) ([]wire.Extent, error) {
 	var extents []wire.Extent
-	add := func(end int64, hole bool) {
-		end = min(end, to)
-		if n := len(extents); n > 0 && extents[n-1].Hole == hole {
-			extents[n-1].Length += end - from
-		} else {
-			extents = append(extents, wire.Extent{Length: end - from, Hole: hole})
-		}
-		from = end
+	add := func(end int64, e wire.Extent) {
+		e.Length = min(end, to) - from
+		extents, from = wire.AppendExtent(extents, e), from+e.Length
 	}
+	parentEnd := u.s.store.Layers(u.id).Inherited
 	for looked := 0; from < to && looked < mapChunks; {
 		chunk := from / cluster.ChunkSize
-		stored, next, err := u.storedIn(snapshot, chunk)
-		if err != nil {
+		covered, next, err := u.s.store.Written(u.id, 0, snapshot, chunk)
+		var stored store.Mask
+		if err == nil && !covered.Empty() {
+			stored, err = u.storedIn(snapshot, chunk)
+		}
+		switch inherited := store.Inherited(parentEnd, chunk, covered); {
+		case err != nil:
 			return nil, err
-		}
-		if stored.Empty() {
-			add(next*cluster.ChunkSize, true)
-			continue
-		}
-		looked++
-		for from < min((chunk+1)*cluster.ChunkSize, to) {
-			add(from-from%cluster.BlockSize+cluster.BlockSize, !stored.Has(store.BlockIn(from)))
+		case stored.Empty() && from >= parentEnd:
+			add(next*cluster.ChunkSize, wire.Extent{Hole: true})
+		case stored.Empty() && inherited.Empty():
+			add((chunk+1)*cluster.ChunkSize, wire.Extent{Hole: true})
+		case covered.Empty():
+			looked++
+			add(min(next*cluster.ChunkSize, parentEnd), wire.Extent{Inherited: true})
+		default:
+			looked++
+			for from < min((chunk+1)*cluster.ChunkSize, to) {
+				block := store.BlockIn(from)
+				e := wire.Extent{Hole: !stored.Has(block) && !inherited.Has(block), Inherited: inherited.Has(block)}
+				add(from-from%cluster.BlockSize+cluster.BlockSize, e)
+			}
 		}
 	}
 	return extents, nil

@@ -20,7 +20,7 @@ func (s *Server) answerSnapshot(ctx context.Context, _ cluster.Identity, q wire.
 	for i := range q.Units {
 		part := &q.Units[i]
 		part.Code, units[i], commits[i] = wire.Busy, s.unit(part.Unit), newCommit()
-		if units[i] == nil {
+		if units[i] == nil || units[i].record().Epoch < part.Swapped {
 			continue
 		}
 		units[i].do(func(r *replica.Replica) {

@@ -134,7 +134,7 @@ func appendNominees(b []byte, n cluster.Nominees) []byte {
 }
 
 func appendLayers(b []byte, t cluster.LayerTable) []byte {
-	b = appendNumbers(b, uint64(t.Newest), uint64(len(t.Layers)))
+	b = appendNumbers(b, uint64(t.Newest), uint64(t.Inherited), uint64(t.RolledBack), uint64(len(t.Layers)))
 	for _, l := range t.Layers {
 		b = appendNumbers(b, uint64(l.Number), uint64(l.Snapshot), bit(l.Merging))
 	}
@@ -217,6 +217,7 @@ func (d *decoder) nominees() cluster.Nominees {
 
 func (d *decoder) layers() cluster.LayerTable {
 	t := cluster.LayerTable{Newest: cluster.SnapshotID(d.number())}
+	t.Inherited, t.RolledBack = int64(d.number()), cluster.Epoch(d.number())
 	for range d.atMost(cluster.MaxLayers) {
 		number := cluster.LayerNumber(d.atMost(cluster.LayerNumbers - 1))
 		t.Layers = append(t.Layers, cluster.Layer{Number: number, Snapshot: cluster.SnapshotID(d.number()), Merging: d.bit()})

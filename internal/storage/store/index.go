@@ -158,9 +158,10 @@ func (x *index) changeChunk(r *record, free func(slot)) effect {
 		return effect{}
 	}
 	// A repair must change no read, and in a layer it would if it filled a hole with zeros.
-	layered := r.chunk() >= layerChunks || !c.zeroed.Empty() || !c.hasSlot()
-	if r.Kind == Repair && layered && !r.Blocks.Without(c.blocks).Empty() {
-		return effect{}
+	if r.Kind == Repair && !r.Blocks.Without(c.blocks).Empty() {
+		if r.chunk() >= layerChunks || !c.zeroed.Empty() || !c.hasSlot() || x.units[r.Unit].overParent(r.chunk()) {
+			return effect{}
+		}
 	}
 	u := x.touch(r.Unit)
 	if r.Kind != Repair {

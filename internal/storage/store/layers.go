@@ -140,10 +140,13 @@ func (x *index) zeroChunks(u *unit, r *record, free func(slot)) {
 	first, end := r.chunk(), r.chunk()+r.Length/chunkSize
 	x.remove(u, first, end, free)
 	layer := layerOf(first)
+	zeroed := chunk{version: r.Version, place: place{slot: noSlot}, zeroed: fullMask}
+	for number := first; number < end && u.overParent(number); number++ {
+		x.replace(u, number, zeroed, free)
+	}
 	if u.stack == nil || u.stack.height[layer] == 0 {
 		return
 	}
-	zeroed := chunk{version: r.Version, place: place{slot: noSlot}, zeroed: fullMask}
 	for _, below := range slices.Concat(cluster.Layers{{}}, u.layers()[:u.stack.height[layer]-1]) {
 		for base := first - first%RegionChunks; base < end; base += RegionChunks {
 			region := u.regions[inLayer(below.Number, base)/RegionChunks]

@@ -25,6 +25,8 @@ type Merge struct {
 	lost Mask
 	// blank means that the upper chunk zeroes all of the lower one, and that nothing is below that.
 	blank bool
+	// overParent means that something is below layer 0.
+	overParent bool
 }
 
 // mergeWay is what a merge copies, if it goes one way.
@@ -54,9 +56,9 @@ func (s *Store) PlanMerge(id cluster.UnitID, number, lostEnd int64) (Merge, erro
 
 func planMerge(id cluster.UnitID, u *unit, above, below, lostEnd int64) Merge {
 	upper, lower := u.get(above), u.get(below)
-	m := Merge{unit: id, upper: above * chunkSize, lower: below * chunkSize}
+	m := Merge{unit: id, upper: above * chunkSize, lower: below * chunkSize, overParent: u.overParent(below)}
 	showing := lower.blocks.Without(upper.covered())
-	m.blank = layerOf(below) == 0 && showing.Empty() && upper.blocks.Empty() && lostEnd == 0
+	m.blank = layerOf(below) == 0 && !m.overParent && showing.Empty() && upper.blocks.Empty() && lostEnd == 0
 	if lower.version == 0 && m.lower < lostEnd {
 		m.lost = Span(0, int(min(lostEnd-m.lower, chunkSize)/blockSize)).Without(upper.covered())
 	}
@@ -93,7 +95,7 @@ func (m *Merge) Ops(data buf.Buf, lost Mask) (ops []Op) {
 			ops = append(ops, Op{Kind: Zero, Unit: m.unit, Offset: to + int64(first)*blockSize, Length: int64(n) * blockSize, Leaves: leaves})
 		}
 	}
-	if to < cluster.MaxUnitSize { // nothing is below layer 0
+	if to < cluster.MaxUnitSize && !m.overParent { // nothing is below
 		zero(m.zeroed, Holes)
 	} else {
 		zero(m.zeroed, Zeroed)

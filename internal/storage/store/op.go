@@ -133,7 +133,7 @@ const (
 	// Holes show what the layers below have, or else zeros.
 	Holes Remains = iota
 	// Zeroed blocks read as zeros, whatever is below. Their chunks take Version. But a whole chunk
-	// that no layer below has, by the table, becomes absent. So a trim of empty space costs nothing.
+	// that no layer below has, nor a parent, by the table, becomes absent. So a trim of empty space costs nothing.
 	Zeroed
 	// Lost blocks are unreadable, and no copy has them. The range lies within one chunk.
 	Lost

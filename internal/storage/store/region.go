@@ -74,6 +74,8 @@ func (r *region) expand(e entry) chunk {
 	c := chunk{version: e.version, place: place{e.slot, e.salt}, blocks: fullMask, split: r.splits[e.index]}
 	if blocks, sparse := r.sparse[e.index]; sparse {
 		c.blocks, c.zeroed = blocks, r.zeroed[e.index]
+	} else if e.slot == noSlot {
+		c.blocks, c.zeroed = Mask{}, fullMask
 	}
 	return c
 }
@@ -107,8 +109,9 @@ func (r *region) set(number int64, c chunk) (old chunk) {
 		r.entries = slices.Delete(r.entries, at, at+1)
 	}
 
-	r.sparse = listing(r.sparse, index, c.blocks, c.version != 0 && c.blocks != fullMask)
-	r.zeroed = listing(r.zeroed, index, c.zeroed, !c.zeroed.Empty())
+	blank := c.slot == noSlot && c.zeroed == fullMask // it needs no masks, so a trimmed clone takes no more RAM than a full one
+	r.sparse = listing(r.sparse, index, c.blocks, c.version != 0 && c.blocks != fullMask && !blank)
+	r.zeroed = listing(r.zeroed, index, c.zeroed, !c.zeroed.Empty() && !blank)
 	r.splits = listing(r.splits, index, c.split, c.split != nil)
 	return old
 }

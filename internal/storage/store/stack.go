@@ -94,7 +94,7 @@ func (u *unit) restack(number int64, had, has Mask) {
 // setLayers replaces the table. A layer is empty when it begins and when it ends, so as a rule no owner changes.
 // They do on a stale copy that is given its primary's table.
 func (u *unit) setLayers(table cluster.LayerTable) {
-	if u.stack == nil && table.Newest == 0 {
+	if u.stack == nil && table.IsZero() {
 		return
 	}
 	var occupied [cluster.LayerNumbers]bool

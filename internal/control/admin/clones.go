@@ -1,0 +1,88 @@
+package admin
+
+import (
+	"context"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+var (
+	opCloneVolume   = op[NewClone, Volume]{"clone-volume", command}
+	opFlattenVolume = op[named, Flattening]{"flatten-volume", command}
+)
+
+// NewClone describes a volume that begins as a snapshot of another, with that one's layout and number of copies.
+type NewClone struct {
+	Volume   string `json:"volume"`
+	Snapshot string `json:"snapshot"`
+	Name     string `json:"name"`
+	Shared   bool   `json:"shared"`
+	// With no Readers, Writers or Open, it gets the other's access lists.
+	Readers []string `json:"readers"`
+	Writers []string `json:"writers"`
+	Open    bool     `json:"open,omitempty"`
+}
+
+// Flattening is how far a clone is from needing no parent.
+type Flattening struct {
+	// Flat is false until the call has been repeated often enough. Each works for a few seconds.
+	Flat bool `json:"flat"`
+	// Done counts up to Total, the size that the volume had as it was cloned.
+	Done  int64 `json:"done_bytes"`
+	Total int64 `json:"total_bytes"`
+}
+
+// CloneVolume copies nothing, and returns once every reachable gateway serves the clone.
+func (c *Client) CloneVolume(ctx context.Context, n NewClone) (Volume, error) {
+	return do(ctx, c, opCloneVolume, n)
+}
+
+// FlattenVolume copies all that a clone reads from its parent, while clients use it, and then frees it from that parent.
+func (c *Client) FlattenVolume(ctx context.Context, name string, progress func(Flattening)) (Flattening, error) {
+	for {
+		f, err := do(ctx, c, opFlattenVolume, named{name})
+		if err != nil || f.Flat {
+			return f, err
+		}
+		progress(f)
+	}
+}
+
+func (s *Service) cloneVolume(ctx context.Context, c Call, n NewClone) (Volume, error) {
+	create := &placement.CreateVolume{Name: n.Name, Shared: n.Shared, Readers: n.Readers, Writers: n.Writers}
+	if s.repeated(c) {
+		return s.commitSize(ctx, c, placement.Command{CreateVolume: create})
+	}
+	v, snapshot, err := s.findSnapshot(SnapshotRef{Volume: n.Volume, Name: n.Snapshot})
+	if err != nil {
+		return Volume{}, err
+	}
+	parent := v.volume
+	if n.Readers == nil && n.Writers == nil && !n.Open {
+		create.Readers, create.Writers = parent.GivenLists().Readers, parent.GivenLists().Writers
+	} else if err := s.checkNewLists(c, n.Readers, n.Writers, n.Open); err != nil {
+		return Volume{}, err
+	}
+	create.Parent = cluster.Parent{Volume: parent.ID, Snapshot: snapshot.ID}
+	create.Size, create.UnitSize, create.Stripe, create.Copies = snapshot.Size, parent.UnitSize, parent.Stripe, parent.CopyCount()
+	return s.commitSize(ctx, c, placement.Command{CreateVolume: create})
+}
+
+func (s *Service) flattenVolume(ctx context.Context, c Call, n named) (_ Flattening, err error) {
+	flat := func(v cluster.Volume) Flattening { return Flattening{true, v.Inherited, v.Inherited} }
+	if first, found := s.answered(c); found {
+		return flat(first.Volume), first.Err
+	}
+	var v cluster.Volume
+	s.manager.View(func(state *placement.State) { v, err = findVolume(state, n.Name) })
+	if err != nil || v.Parent == (cluster.Parent{}) {
+		return flat(v), err
+	}
+	left, done, err := s.manager.Flatten(ctx, v.ID)
+	if err != nil || done == nil {
+		return Flattening{Done: max(v.Inherited-left, 0), Total: v.Inherited}, err
+	}
+	_, err = s.commit(ctx, c, placement.Command{Flattened: done})
+	return flat(v), err
+}

@@ -1,0 +1,97 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/fact"
+	"causeway/internal/control/snapshots"
+)
+
+// ActionRollBack returns a volume to a snapshot. storage/replica/conform.go says why one entry is enough.
+const ActionRollBack Action = "rollback-volume"
+
+// RollBack destroys the writes and snapshots that came after a snapshot, in a volume that is not open.
+type RollBack struct {
+	Volume   cluster.VolumeID
+	Snapshot cluster.SnapshotID
+	// Newest is the last snapshot that the operator has agreed to destroy.
+	Newest cluster.SnapshotID
+	// Since is an epoch after which every unit was found to have the snapshot.
+	Since cluster.Epoch
+}
+
+func (s *State) checkRollBack(c *RollBack) error {
+	v := s.volumes[c.Volume]
+	if v == nil || v.Trash != nil {
+		return ErrVolumeGone
+	}
+	snapshot, found := v.Snapshots.Ready(c.Snapshot)
+	if !found {
+		return snapshots.ErrGone
+	}
+	later := func(id cluster.SnapshotID) bool { return id > c.Snapshot }
+	if err := cmp.Or(v.needsSizes(), s.guardSnapshots(v, later)); err != nil {
+		return err
+	}
+	if slices.Max(v.Snapshots.IDs(cluster.SnapshotReady)) > c.Newest {
+		return fmt.Errorf("volume %s has a new snapshot that this would destroy too, so nothing was done: run the command again", v.Name)
+	}
+	if err := s.checkUnreplaced(v, c.Since); err != nil {
+		return err
+	}
+	units := v.Layout().Units(snapshot.Size)
+	for i, u := range v.Records {
+		if u.LostSnapshot(c.Snapshot) || u.Incomplete && i >= units {
+			return SnapshotNotWhole(v.Name, snapshot.Name)
+		}
+	}
+	return nil
+}
+
+// SnapshotNotWhole refuses a rollback to a snapshot that some unit has lost.
+func SnapshotNotWhole(volume, snapshot string) error {
+	return fmt.Errorf("part of snapshot %s@%s was lost, so nothing was done: `causeway volume clone` gives what is left of it", volume, snapshot)
+}
+
+func (t *txn) rollBack(c *RollBack) error {
+	if err := t.checkRollBack(c); err != nil {
+		return err
+	}
+	v := t.volumes[c.Volume]
+	if err := t.checkClosed([]*volume{v}); err != nil {
+		return err
+	}
+	snapshot, _ := v.Snapshots.Ready(c.Snapshot)
+	set, destroyed := v.Snapshots.RolledBack(c.Snapshot)
+	t.takeBack(v)
+	t.setSnapshots(v, set)
+	v.Rollback = cluster.Rollback{Epoch: t.p.Epoch, Snapshot: c.Snapshot, Units: v.Layout().Units(snapshot.Size)}
+	for _, u := range v.Records {
+		t.edit(u, func() {
+			u.Swapped = t.p.Epoch
+			v.stamp(u)
+		})
+	}
+	t.touched = nil // no copy has changed its part
+	t.decideVolume(v, ActionRollBack, fact.Fact{Kind: fact.RolledBack, Other: snapshot.Name, Names: destroyed})
+	return nil
+}
+
+// closeHalfRolledBack closes each volume that has a copy which took part in a rollback that no description knows.
+// Its other units may not have. To finish that rollback could destroy what was written in another history.
+func (r *restoration) closeHalfRolledBack() {
+	for _, v := range r.p.Volumes {
+		ahead := func(u *Unit) bool {
+			return slices.ContainsFunc(r.copies[u.ID], func(c found) bool { return c.RolledBack > v.Rollback.Epoch })
+		}
+		if slices.ContainsFunc(v.Records, ahead) {
+			v.Readers, v.Writers, v.Given, v.Dates.Listed = []string{cluster.Nobody}, nil, nil, r.p.Restored
+			r.disown(wire.Described{Description: cluster.Description{Volume: v.Volume}})
+			r.note(fact.Fact{Kind: fact.HalfRolledBack, Name: v.Name})
+		}
+	}
+}

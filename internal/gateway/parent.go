@@ -1,0 +1,222 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// A clone's unit says which blocks it leaves to its parent, and the gateway that routes the piece fetches those.
+// An attach never does, so a client of a clone needs no access to the parent. storage/replica/clones.go says why this is safe.
+// A call to the parent is a piece like any other, so that may be a clone too.
+
+// heir makes the further calls that one piece of a clone needs. Each blocks.
+type heir struct {
+	d      *dispatcher
+	p      *piece
+	parent cluster.Parent
+}
+
+// reply is a piece's outcome. Its body must be released.
+type reply struct {
+	code   wire.Code
+	header []byte
+	body   buf.Buf
+}
+
+func (d *dispatcher) setParent(id cluster.VolumeID, parent cluster.Parent) {
+	if parent == (cluster.Parent{}) {
+		delete(d.parents, id)
+	} else {
+		d.parents[id] = parent
+	}
+}
+
+// inherit runs as a piece is submitted. If that is a clone's, its outcome will have the parent's part too.
+func (d *dispatcher) inherit(p *piece) {
+	parent, isClone := d.parents[p.io.Unit.Volume()]
+	if !isClone || p.withoutParent {
+		return
+	}
+	h, done := heir{d, p, parent}, p.done
+	p.passedOn, p.reusable = false, nil // the answer is opened here, and the piece outlasts it
+	p.done = func(code wire.Code, header []byte, body buf.Buf) {
+		own := reply{code, header, body}
+		if p.seeksRoute || !own.needsParent(&p.io) {
+			done(code, header, body)
+			return
+		}
+		own.header, own.body = slices.Clone(header), body.Retain()
+		go func() {
+			whole := h.complete(own)
+			own.body.Release()
+			done(whole.code, whole.header, whole.body)
+			whole.body.Release()
+		}()
+	}
+}
+
+func (r reply) needsParent(io *wire.IO) bool {
+	switch {
+	case r.code != wire.OK:
+		return r.code == wire.NeedsParent
+	case io.Op == wire.Map:
+		return slices.ContainsFunc(r.extents(), func(e wire.Extent) bool { return e.Inherited })
+	}
+	return io.Op == wire.Read && int64(len(r.body.B)) != io.Length
+}
+
+// extents returns none if the reply is not a good Map's.
+func (r reply) extents() (extents []wire.Extent) {
+	if r.code != wire.OK || wire.Unmarshal(r.header, &extents) != nil {
+		return nil
+	}
+	return extents
+}
+
+func (h heir) complete(own reply) (whole reply) {
+	switch h.p.io.Op {
+	case wire.Read:
+		whole = h.completeRead(own)
+	case wire.Map:
+		whole = h.completeMap(own)
+	default:
+		whole = h.completeWrite()
+	}
+	if whole.code == wire.NotFound { // the clone may have been flattened meanwhile, and its parent deleted
+		again := h.repeat()
+		again.withoutParent = true
+		return h.call(again)
+	}
+	return whole
+}
+
+func (h heir) completeRead(own reply) reply {
+	io, overlay := &h.p.io, wire.Overlay(own.body.B)
+	below := h.readParent(io.Offset, io.Length)
+	if below.code != wire.OK {
+		return below
+	}
+	if overlay.Empty(io) {
+		return reply{wire.OK, own.header, below.body}
+	}
+	data := buf.Get(int(io.Length))
+	copy(data.B, below.body.B)
+	below.body.Release()
+	return reply{overlay.LayOn(io, data.B), own.header, data}
+}
+
+func (h heir) completeMap(own reply) reply {
+	extents, code := h.mapParent(h.p.io.Offset, own.extents())
+	if code != wire.OK {
+		return reply{code: code}
+	}
+	for i := range extents {
+		extents[i].Inherited = false
+	}
+	return reply{header: wire.Marshal(extents)}
+}
+
+// mapParent returns a prefix of some extents, in which the inherited ones say whether they are holes.
+func (h heir) mapParent(offset int64, own []wire.Extent) (whole []wire.Extent, _ wire.Code) {
+	for len(own) > 0 && !own[0].Inherited {
+		whole, offset, own = append(whole, own[0]), offset+own[0].Length, own[1:]
+	}
+	var length int64
+	for _, e := range own {
+		length += e.Length
+	}
+	if length == 0 {
+		return whole, wire.OK
+	}
+	answer := h.call(h.toParent(wire.Map, offset, length))
+	for below := answer.extents(); len(below) > 0 && len(own) > 0 && len(whole) < maxExtents; {
+		e := own[0]
+		e.Length, e.Hole = min(e.Length, below[0].Length), e.Hole || e.Inherited && below[0].Hole
+		whole, own, below = wire.AppendExtent(whole, e), skip(own, e.Length), skip(below, e.Length)
+	}
+	return whole, answer.code
+}
+
+// skip takes some bytes off the first extent.
+func skip(extents []wire.Extent, n int64) []wire.Extent {
+	extents[0].Length -= n
+	if extents[0].Length == 0 {
+		return extents[1:]
+	}
+	return extents
+}
+
+// completeWrite gives the clone the blocks that a write covers in part, and repeats the write under the same number.
+func (h heir) completeWrite() reply {
+	for _, edge := range edges(&h.p.io) {
+		if code := h.copyUp(edge-edge%cluster.BlockSize, cluster.BlockSize); code != wire.OK {
+			return reply{code: code}
+		}
+	}
+	return h.call(h.repeat())
+}
+
+// copyUp fills some blocks of one chunk with the parent's data.
+func (h heir) copyUp(offset, length int64) wire.Code {
+	below := h.readParent(offset, length)
+	if below.code != wire.OK {
+		return below.code
+	}
+	defer below.body.Release()
+	return h.fill(offset, length, below.body)
+}
+
+func (h heir) fill(offset, length int64, data buf.Buf) wire.Code {
+	p := h.piece(wire.IO{Op: wire.Fill, Unit: h.p.io.Unit, Offset: offset, Length: length})
+	p.body = data
+	return h.call(p).code
+}
+
+// readParent returns all the data, or only a code.
+func (h heir) readParent(offset, length int64) reply {
+	below := h.call(h.toParent(wire.Read, offset, length))
+	if below.code == wire.OK && int64(len(below.body.B)) != length { // it is a clone whose own parent is not known
+		below.code = wire.NeedsParent
+	}
+	if below.code != wire.OK {
+		below.body.Release()
+		return reply{code: below.code}
+	}
+	return below
+}
+
+func (h heir) toParent(op wire.IOOp, offset, length int64) *piece {
+	unit := cluster.UnitOf(h.parent.Volume, h.p.io.Unit.Index())
+	return h.piece(wire.IO{Op: op, Unit: unit, Offset: offset, Length: length, Snapshot: h.parent.Snapshot})
+}
+
+// repeat returns the first piece again.
+func (h heir) repeat() *piece {
+	p := h.piece(h.p.io)
+	p.body, p.opened, p.client, p.standsAside = h.p.body, h.p.opened, h.p.client, h.p.standsAside
+	return p
+}
+
+// piece returns one that goes in the first one's turn.
+func (h heir) piece(io wire.IO) *piece {
+	first, now := h.p, time.Now()
+	io.Epoch, io.Scheduled, io.Demand, io.Waited = 0, first.io.Scheduled, first.io.Demand, first.io.Waited
+	return &piece{io: io, began: now, deadline: now.Add(first.timeout()), givenUp: first.givenUp,
+		forwarded: first.forwarded, insisted: first.insisted, again: first.again}
+}
+
+// call has the first piece's scheduler hear from the last server that was asked, since the data has come from there.
+func (h heir) call(p *piece) reply {
+	replied, sentAt := make(chan reply, 1), h.d.admission.now()
+	p.done = func(code wire.Code, header []byte, body buf.Buf) {
+		replied <- reply{code, slices.Clone(header), body.Retain()}
+	}
+	h.d.submit(p)
+	r := <-replied
+	h.p.timed, h.p.sentAt, h.p.awaitsCopy = p.timed, sentAt, p.awaitsCopy
+	return r
+}
