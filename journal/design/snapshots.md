@@ -4,7 +4,7 @@ Copies protect against hardware. Nothing protects a master from `rm`, `mkfs` or 
 half a second. A snapshot must be of one instant across a volume's units, copy nothing, stall a writer for under 42 ms, and cost
 nothing where there is none.
 
-Snapshots, locks, schedules and changed blocks are built, and so is [backup](backup.md). Clones and rollback are not: the last section says what they need.
+Snapshots, locks, schedules and changed blocks are built, and so are [backup](backup.md), and [clones and rollback](clones-and-rollback.md).
 
 ## Layers
 
@@ -173,7 +173,6 @@ Of twelve bugs planted in the later work, one was missed at first: a new layer t
 
 ## What is not built
 
-- **Clones** need trims that zero in layer 0 and hide a parent. **Rollback** needs its epoch in the table.
 - Nothing bounds the RAM of partial chunks but `capacity`, nor how many of a server's units merge at once but the copy rate.
 - A read across layers should go straight to the disk, as one within a layer does. Nothing gathers a scattered chunk but a merge.
 - Every server's catalog has the whole list of each of its volumes. Schedules on thousands of volumes were not measured.

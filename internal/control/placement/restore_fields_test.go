@@ -20,6 +20,8 @@ func (f *fixture) changeEverything() cluster.Volume {
 	f.must(Command{SetLimit: &SetLimit{Name: "v", Limit: cluster.Limit{IOPS: 100}}})
 	swap := &txn{State: f.State, cmd: &Command{}}
 	swap.takeBack(f.volumes[before.ID])
+	v := f.volumes[before.ID]
+	v.Parent, v.Inherited, v.Rollback = cluster.Parent{Volume: 9, Snapshot: 1}, before.Size, cluster.Rollback{Epoch: v.Swapped, Snapshot: 2, Units: 1}
 	swap.close()
 	f.must(Command{TrashVolume: &TrashVolume{Name: "v"}})
 	f.must(Command{Undelete: &Undelete{Name: "v", As: "w"}})

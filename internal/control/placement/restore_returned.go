@@ -85,6 +85,7 @@ func (r *restoration) catchUp(d wire.Described) {
 	if d.Inherited > v.Inherited { // it was recovered without knowing that it is a clone
 		v.Parent, v.Inherited = d.Parent, d.Inherited
 	}
+	r.catchUpRollback(v, d, *unseen)
 	v.Swapped, v.SharedAt = max(v.Swapped, d.Swapped), max(v.SharedAt, d.SharedAt)
 	if max(v.Dates.Defined, v.Dates.Listed, v.Dates.Handed) <= unseen.After {
 		r.takeMissed(v, d, *unseen)

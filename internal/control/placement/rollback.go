@@ -81,14 +81,22 @@ func (t *txn) rollBack(c *RollBack) error {
 	return nil
 }
 
+// catchUpRollback takes a rollback that an earlier restore missed, unless it could destroy what has been written since.
+func (r *restoration) catchUpRollback(v *volume, d wire.Described, missed cluster.Unseen) {
+	if missed.Has(d.Rollback.Epoch) && !r.anyCopy(v, func(c found) bool { return c.Head.Epoch >= missed.Before }) {
+		v.Rollback = d.Rollback
+	}
+}
+
+func (r *restoration) anyCopy(v *volume, is func(found) bool) bool {
+	return slices.ContainsFunc(v.Records, func(u *Unit) bool { return slices.ContainsFunc(r.copies[u.ID], is) })
+}
+
 // closeHalfRolledBack closes each volume that has a copy which took part in a rollback that no description knows.
 // Its other units may not have. To finish that rollback could destroy what was written in another history.
 func (r *restoration) closeHalfRolledBack() {
 	for _, v := range r.p.Volumes {
-		ahead := func(u *Unit) bool {
-			return slices.ContainsFunc(r.copies[u.ID], func(c found) bool { return c.RolledBack > v.Rollback.Epoch })
-		}
-		if slices.ContainsFunc(v.Records, ahead) {
+		if r.anyCopy(v, func(c found) bool { return c.RolledBack > v.Rollback.Epoch }) {
 			v.Readers, v.Writers, v.Given, v.Dates.Listed = []string{cluster.Nobody}, nil, nil, r.p.Restored
 			r.disown(wire.Described{Description: cluster.Description{Volume: v.Volume}})
 			r.note(fact.Fact{Kind: fact.HalfRolledBack, Name: v.Name})

@@ -14,7 +14,7 @@ func (s *script) snapshotStep(words []string) {
 	id := cluster.SnapshotID(s.number(words[2]))
 	s.servers[s.node(words[1])].process.do(func(r *replica.Replica) {
 		answer := func(code wire.Code) {
-			s.printf("%s: %s, table %v", strings.Join(words, " "), codeText(code), r.Layers())
+			s.printf("%s: %s, table {%v %v}", strings.Join(words, " "), codeText(code), r.Layers().Layers, r.Layers().Newest)
 		}
 		var code wire.Code
 		switch words[0] {
