@@ -24,6 +24,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Checkpoints without bursts](checkpoint-pace.md)
 - [The classifier](classifier.md)
 - [Clients' segments fit Ethernet](client-segments.md)
+- [Clones and rollback](clones-and-rollback.md)
 - [Confirming reads](confirming-reads.md)
 - [Copies take what clients leave](copies-below-clients.md)
 - [What a search costs on a real network](cost-of-a-search.md)
