@@ -265,9 +265,11 @@ func (w *Writer) Life(ctx context.Context, prove bool) wire.Life {
 
 // probe asks the first of the connections that has not ended, if there is one.
 func (w *Writer) probe(ctx context.Context, prove bool) (_ wire.Life, open bool) {
+	// An attach must answer before a ping has had its time, and the ping's silence would not change the answer.
+	localInitiator := w.request.Writer.Attach && w.request.Reinstates
 	for _, s := range w.Connections() {
 		switch life := s.Probe(ctx, prove); {
-		case life == frontend.Unsure:
+		case life == frontend.Unsure && !localInitiator:
 			return wire.Unsure, true
 		case life == frontend.Alive, life != frontend.Ended && w.request.Writer.Attach: // an attach's clients are local, so it would have seen a close
 			return wire.Alive, true

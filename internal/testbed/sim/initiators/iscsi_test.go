@@ -134,6 +134,23 @@ func TestTheOwnerGoesOnAtAnyGateway(t *testing.T) {
 	})
 }
 
+func TestASecondInitiatorReadsWhileTheOwnerAnswersNoPing(t *testing.T) {
+	for _, portal := range []string{"g1", "w1"} {
+		t.Run(portal, func(t *testing.T) {
+			sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+				_, detach := s.Socket("w1")
+				defer detach()
+				owner := logIn(s, "w1", portal)
+				s.Must(write(owner, '1'))
+				owner.Deaf.Store(true)
+				second := logIn(s, "w2", "g2")
+				expect(s, second, '1')
+				expectProtected(s, second)
+			})
+		})
+	}
+}
+
 func TestAnInitiatorThatWasCutOffWhileAnotherWroteOnlyReads(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		loggedIn := logIn(s, "w3", "g1")
