@@ -82,6 +82,20 @@ so a pack's name gained its offset. The commit before b2ea178c has the first for
 So a restore meets the target, and **a backup misses it**: 59 to 65% of plain `nbdcopy` on one disk, and 78% to RAM. It reaches 80% only without reading back. That check stays on, since
 otherwise only a restore finds a disk that loses writes; `--no-read-back` turns it off.
 
+A third round looked for headroom, with five runs each in turn, on three cores at a load of about 65. It found none. The ranges are in seconds.
+
+| out, to the lab's disk | |
+|---|---|
+| `nbdcopy`, on plain NBD (15 runs) | 0.94 to 1.37, median 1.10 |
+| A backup (15 runs) | 1.40 to 2.11, median 1.71 |
+| With 6 packs at once, or 32, not 12 | 1.57 to 2.03, and 1.59 to 2.00 |
+| With 8 MiB asked for at once, not 32 | 1.69 to 2.14 |
+| Without the two syncs of parent folders for each pack | 1.57 to 2.28 |
+| Eight `dd`s that only write a GiB of zeros, directly (3 runs) | 1.15 to 1.25 |
+| The same, reading each file back | 1.79 to 2.08 |
+
+So a backup takes no longer than `dd` does for the same writing and reading on this disk, and `nbdcopy` does only the writing. Of its 1.3 s of CPU, the comparison is 17%, the copy into packs 12%, the cipher 11% and XXH3 10%.
+
 With SeaweedFS on the same two cores, a backup took 9.9, 9.3 and 9.3 s, and a restore 4.3, 3.8 and 4.3. The server used about 13 s of CPU for each pair. The backup used 3.7, against 1.2 for a folder, presumably for MD5.
 
 After 20,000 random writes of 4 KiB to 1.5 GiB, an incremental stored those 78 MiB and 1.4 MiB of indexes, in 1.7 s. A volume of 16 TiB with 3 MiB of data takes 5 s each way, for a map of each GiB.
@@ -101,3 +115,4 @@ unfinished backup that has lost a pack. Each now has a test. Seven lines of Pyth
 - A folder keeps its empty segments' folders. Only SeaweedFS was tried, over HTTP and behind a proxy for HTTPS.
 - A volume with one unreadable block cannot be backed up until that is written again. The format needs a way to say that a range is lost.
 - A unit whose empty or half-filled copy was accepted calls all its blocks changed for good, so each incremental copies it whole.
+- The loser of two restores to one name says that its volume is missing or closed to it, and not that it has lost. Run again, it says that the name is taken.
