@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
@@ -9,22 +11,16 @@ import (
 // A piece that is sent again through another gateway is done twice, since the first goes on with it. That is
 // cheap after a cut. Under overload it adds to the very queue that made the piece late, and then nothing is served.
 
-// waitsInLine reports whether a queue explains a gateway's lateness, so that its pieces had better stay.
-func (h *handover) waitsInLine(gateway *link.Peer) bool {
-	silent := gateway.Silent()
-	return silent < timing.Retry && gateway.Held() || silent < timing.MaxKeep && h.link.PortIsFull()
-}
-
-// waitsInLine reports whether a forwarded piece is in a long queue, and would do no better through another gateway.
-func (r *routes) waitsInLine(p *piece, unit *route) bool {
-	if r.portIsFull() {
-		return p.queuesAtFullPort()
+// patience is how long a piece bears its gateway's silence. The first time it leaves at once. Then it backs off, as TCP does.
+func (h *handover) patience(p *piece) (patience time.Duration) {
+	if p.timeouts > 0 {
+		patience = max(timing.Queue<<(2*min(p.timeouts-1, 4)), h.queueAllowance())
 	}
-	return r.peer(unit.primary).BehindQueue()
+	if p.to.peer.Held() { // which it repeats only so often
+		patience = max(patience, timing.Retry)
+	}
+	return min(patience, timing.MaxKeep)
 }
-
-// queuesAtFullPort lets a forwarded piece try one other gateway, whose port may be wider. If all are full, any more tries only fill them further.
-func (p *piece) queuesAtFullPort() bool { return !p.forwarded || p.insisted || p.again }
 
 // feedsTheQueue reports whether a write that a server has just refused would do harm if it were sent again now. A long queue at a port keeps a
 // primary from its secondary, so it refuses. If the same data keeps coming, that queue never drains.
@@ -32,9 +28,9 @@ func (p *piece) feedsTheQueue() bool {
 	return p.to.kind == wire.KindIO && len(p.body.B) > 0 && p.lane.BehindQueue()
 }
 
-func (h *handover) portIsFull() bool { return h.link.PortIsFull() }
+func (h *handover) queueAllowance() time.Duration { return h.link.QueueAllowance() }
 
-func (r *routes) portIsFull() bool { return r.link.PortIsFull() }
+func (r *routes) queueAllowance() time.Duration { return r.link.QueueAllowance() }
 
 // besideTheQueue returns the lane for questions and heartbeats to a gateway. One that is short of memory
 // reads pieces only as it has room, and a live owner that answered late would be fenced.

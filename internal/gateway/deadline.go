@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sort"
 	"time"
 
 	"causeway/internal/cluster"
@@ -12,8 +13,11 @@ import (
 // time that a piece's unit was known to be at work. A primary says when that was as it refuses a piece, and shows it by
 // holding or answering pieces for longer than it would if it had stopped.
 //
-// Nor does a piece fail while it is in a queue. But one request can hang on a disk that works. So a piece ends
-// timing.LongestWait after its first deadline, unless others that left about as long ago are still being answered.
+// Queues in the network need no guess at whether they hold this piece. Its deadline, and the silence that it may meet,
+// are longer by the link's allowance for the longest queue anywhere, as TCP's time-outs follow its round trips.
+//
+// But one request can hang on a disk that works. So a piece ends timing.LongestWait after its first deadline,
+// unless others that left about as long ago are still being answered.
 
 // A peer that holds a piece for provingStalls times stallAfter is serving, since one that had stopped would have refused it.
 const provingStalls = cluster.StallsAtMost + 1
@@ -22,16 +26,38 @@ const provingStalls = cluster.StallsAtMost + 1
 type deadlines struct {
 	// stallAfter is the cluster's setting: how long a copy may stand still before its primary refuses requests.
 	stallAfter time.Duration
-	// portIsFull is as of this review.
-	portIsFull bool
+	allowances allowances
 	// lateAnswer is the last piece to be answered after its deadline.
 	lateAnswer struct{ since, at time.Time }
+}
+
+// allowances is the link's allowance for queues at each review, unless a later one's was as great. So they decrease.
+type allowances []allowance
+
+type allowance struct {
+	at    time.Time
+	extra time.Duration
+}
+
+func (as *allowances) note(now time.Time, extra time.Duration) {
+	extra = extra.Truncate(timing.Queue) // which bounds their number
+	greater := sort.Search(len(*as), func(i int) bool { return (*as)[i].extra <= extra })
+	*as = append((*as)[:greater], allowance{now, extra})
+}
+
+// since returns the greatest since a time.
+func (as allowances) since(t time.Time) time.Duration {
+	i := sort.Search(len(as), func(i int) bool { return !as[i].at.Before(t) })
+	if i == len(as) {
+		return 0
+	}
+	return as[i].extra
 }
 
 // watch is what the reviews have seen of a piece that is under way. One that is answered before a review reads no clock.
 type watch struct {
 	since time.Time
-	// heldSince is when its peer was first seen to have this attempt and to be heard from, or zero.
+	// heldSince is since when it has been with peers that are heard from, and none has refused it. Otherwise it is zero.
 	heldSince time.Time
 	// matchedAt is when one that left about as long ago was last answered.
 	matchedAt time.Time
@@ -73,6 +99,7 @@ var usualDeadline = cluster.DefaultSettings().Deadline
 // that the first ended in work. Nor does such a refusal by the primary keep the next attempt from counting as queued.
 func (ds *deadlines) refused(p *piece, byPrimary bool, header []byte, now time.Time) {
 	f := p.flow
+	p.watch.heldSince = time.Time{}
 	standstill, slow := wire.ParseStandstill(header)
 	if !slow || !byPrimary {
 		p.refusedAt = now
@@ -96,11 +123,11 @@ func (ds *deadlines) follow(p *piece, now time.Time) {
 		w.since = now
 	}
 	switch {
-	case p.to.peer == nil || p.to.peer.Silent() >= ds.stallAfter:
+	case p.to.peer == nil || p.to.peer.Silent() >= ds.stallAfter+ds.allowances.since(p.began):
 		w.heldSince = time.Time{}
 	case w.heldSince.IsZero():
 		w.heldSince = now
-	default:
+	case p.to.peer.Silent() < ds.stallAfter:
 		ds.served(p, w.heldSince, now)
 	}
 }
@@ -119,13 +146,14 @@ func (ds *deadlines) leftBehind(p *piece, now time.Time) bool {
 	if ds.lateAnswer.since.Sub(w.since) < usualDeadline {
 		w.matchedAt = ds.lateAnswer.at
 	}
-	return now.Sub(w.since) > p.timeout()+timing.LongestWait && now.Sub(w.matchedAt) > usualDeadline
+	return now.Sub(w.since) > p.timeout()+timing.LongestWait && now.Sub(w.matchedAt) > usualDeadline+ds.allowances.since(p.began)
 }
 
 // waitsItsTurn reports whether a piece is to outlive some deadline. A forwarded one's sender keeps the count for its unit.
 func (ds *deadlines) waitsItsTurn(p *piece, now time.Time, deadline time.Duration) bool {
 	tooSoonToTell := now.Sub(p.watch.stillSince) < (provingStalls+1)*ds.stallAfter
-	return !p.forwarded && (tooSoonToTell || ds.works(p.flow, now, deadline)) || ds.inAQueue(p)
+	deadline += ds.allowances.since(p.began)
+	return now.Sub(p.began) < deadline || ds.held(p) || !p.forwarded && (tooSoonToTell || ds.works(p.flow, now, deadline))
 }
 
 // works reports whether a flow's unit has been at work within a deadline, or within the time that it takes to show that.
@@ -133,18 +161,10 @@ func (ds *deadlines) works(f *flow, now time.Time, deadline time.Duration) bool 
 	return now.Sub(f.workedAt) < max(deadline, (provingStalls+1)*ds.stallAfter)
 }
 
-// inAQueue reports whether a piece waits at its peer, or on the way there. That ends when an outage begins.
-func (ds *deadlines) inAQueue(p *piece) bool {
+// held reports whether a piece waits at its peer. That ends when an outage begins.
+func (ds *deadlines) held(p *piece) bool {
 	learning := p.began.Add(cluster.StallsAtMost * ds.stallAfter)
-	unrefused := !p.watch.heldSince.IsZero() && p.refusedAt.Before(learning) && !p.began.Before(p.flow.failedAt)
-	return unrefused || ds.inTheNetworksQueue(p)
-}
-
-func (ds *deadlines) inTheNetworksQueue(p *piece) bool {
-	if ds.portIsFull {
-		return p.queuesAtFullPort()
-	}
-	return p.lane != nil && p.lane.BehindQueue()
+	return !p.watch.heldSince.IsZero() && p.refusedAt.Before(learning) && !p.began.Before(p.flow.failedAt)
 }
 
 func later(a, b time.Time) time.Time {

@@ -21,7 +21,9 @@ func TestWhenAPieceFails(t *testing.T) {
 		servedFrom, servedUntil, took time.Duration
 		waited                        time.Duration // each of those, since it left
 		ofAnotherFlow                 bool          // at the same peer
-		fails                         time.Duration
+		// The link allows so much for queues, until some time.
+		allowed, allowedUntil time.Duration
+		fails                 time.Duration
 	}{
 		"refused all along":                      {heldUntil: 10 * ms, fails: deadline},
 		"held until the primary's watchdog acts": {heldUntil: 3 * s, fails: deadline},
@@ -41,12 +43,20 @@ func TestWhenAPieceFails(t *testing.T) {
 		"disks that have hung":                   {heldUntil: s, every: s, fails: deadline},
 		"slow disks that then hang":              {heldUntil: s, every: 10 * s, until: 60 * s, fails: 60*s + deadline},
 		"slow disks that never come to it":       {heldUntil: s, every: 10 * s, until: time.Hour, fails: deadline + timing.LongestWait},
+		"a queue that has gone":                  {heldUntil: 10 * ms, allowed: 7 * s, allowedUntil: s, fails: deadline + 7*s},
+		"a queue that stays":                     {heldUntil: 10 * ms, allowed: 7 * s, allowedUntil: time.Hour, fails: deadline + 7*s},
+		"steady service, and a queue":            {heldUntil: 10 * ms, servedUntil: 60 * s, took: 10 * ms, allowed: 7 * s, allowedUntil: s, fails: 67*s + deadline},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ds, began := newDispatcher(nowhere{}).deadlines, time.Now()
 			p := &piece{began: began, deadline: began.Add(deadline), flow: new(flow), to: hop{peer: new(link.Peer), kind: wire.KindIO}}
 			var age time.Duration
 			for ; !ds.overdue(p, time.Now()); age = time.Since(began) {
+				if age < c.allowedUntil {
+					ds.allowances.note(time.Now(), c.allowed)
+				} else {
+					ds.allowances.note(time.Now(), 0)
+				}
 				if age >= c.heldUntil {
 					p.to, p.refusedAt = hop{}, time.Now()
 				}

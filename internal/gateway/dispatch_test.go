@@ -15,7 +15,7 @@ type nowhere struct{}
 func (nowhere) route(*piece) (hop, wire.Code)           { return hop{}, wire.OK }
 func (nowhere) answered(*piece, wire.Code, []byte) bool { return false }
 func (nowhere) waiting([]*piece, time.Time)             {}
-func (nowhere) portIsFull() bool                        { return false }
+func (nowhere) queueAllowance() time.Duration           { return 0 }
 
 func TestDeadlineIsNotSpentByTheGatewaysOwnPause(t *testing.T) {
 	const deadline = 15 * time.Second

@@ -81,8 +81,12 @@ func (h *handover) route(p *piece) (hop, wire.Code) {
 		return hop{}, wire.OK
 	}
 	best, untried := h.best(p)
-	if at := p.to; at.kind == wire.KindForward && (at.peer == best || h.stays(p, untried)) {
+	switch at := p.to; {
+	case at.kind != wire.KindForward:
+	case at.peer == best, h.stays(p, untried):
 		return at, wire.OK
+	case overdue(at.peer):
+		p.timeouts++
 	}
 	return hop{peer: best, kind: wire.KindForward, insist: h.insists && !untried}, wire.OK
 }
@@ -93,7 +97,7 @@ func (h *handover) route(p *piece) (hop, wire.Code) {
 // of it again, so one that needs longer than a turn would never get through. It stays until that gateway gives it back.
 func (h *handover) stays(p *piece, untried bool) bool {
 	at := p.to
-	if (!overdue(at.peer) || h.waitsInLine(at.peer)) && (!at.insist || !untried) {
+	if (!overdue(at.peer) || at.peer.Silent() < h.patience(p)) && (!at.insist || !untried) {
 		return true
 	}
 	return p.refusals > 0 && at.peer.Silent() < timing.MaxKeep && at.peer.BehindQueue()

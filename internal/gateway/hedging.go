@@ -163,7 +163,7 @@ func (h *hedger) hedge(p *piece, unit *route, holder cluster.NodeID, now time.Ti
 	case h.policy.Fit(unit.primary, now):
 		to = h.routes.view.Node(unit.primary)
 	}
-	if to == nil || h.d.deadlines.portIsFull || h.inOwnQueue(p, holder, now) {
+	if to == nil || h.routes.peer(to.ID).BehindQueue() || h.inOwnQueue(p, holder, now) {
 		return
 	}
 	if p.hedging.tries == 0 {

@@ -55,6 +55,7 @@ type piece struct {
 	refusals      int
 	refusedAt     time.Time // the last time that it was refused, and not just sent elsewhere
 	retryAt       time.Time
+	timeouts      int  // how often it has left a gateway that was late
 	probing       bool // a read of its first byte is sent in its place, until one is answered. See feedsTheQueue.
 	awaitsCopy    bool // it has been refused with wire.AwaitsCopy
 	parallel      parallel

@@ -21,7 +21,7 @@ import (
 // hasNoRoute reports whether a piece's unit is refusing requests or its peer is silent, and no queue explains that.
 func (ds *deadlines) hasNoRoute(p *piece) bool {
 	silent := p.to.peer != nil && p.to.peer.Silent() >= ds.stallAfter
-	return (silent || p.flow.refused) && !ds.inTheNetworksQueue(p)
+	return (silent || p.flow.refused) && (p.lane == nil || !p.lane.BehindQueue())
 }
 
 // makeWay replaces a forwarded piece with its stand-in, if it cannot be served and holds its sender's other pieces up.
@@ -39,7 +39,7 @@ func (d *dispatcher) makeWay(p *piece) {
 // wouldPileUp reports whether a large piece that has just come may be in a late peer's queue already. A queue that is
 // new looks like a cut until something comes through it. Meanwhile a piece goes round the gateways, and would leave a copy at each turn.
 func (ds *deadlines) wouldPileUp(p *piece, to *link.Peer) bool {
-	return p.request != nil && p.again && p.attempt == 0 && p.size() > wire.ParallelLimit && overdue(to) && !ds.portIsFull && !to.BehindQueue()
+	return p.request != nil && p.again && p.attempt == 0 && p.size() > wire.ParallelLimit && overdue(to) && !to.BehindQueue()
 }
 
 func (p *piece) useStandIn() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/member"
 	"causeway/internal/transport/link"
@@ -41,7 +42,7 @@ func (j *Judge) watch(ctx context.Context) *wire.Slowness {
 	defer cancel()
 	own := make(chan int, 1)
 	go func() { own <- member.CountPauses(ctx, leastPause) }()
-	calm := j.most(j.panel(), func(server *link.Peer) bool {
+	calm := j.most(j.panel(cluster.Server), func(server *link.Peer) bool {
 		pauses, err := link.Ask[time.Duration, int](ctx, server, wire.KindPauses, timing.Stall)
 		return err == nil && pauses == 0
 	})

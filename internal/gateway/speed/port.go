@@ -2,6 +2,7 @@ package speed
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,8 @@ const (
 	restAfterTrial = timing.Memory
 	// A narrow port is wide again at returnTimes its rate.
 	returnTimes = 4
+	// leastBurst bodies are more than a shaper lets an idle port send at full speed.
+	leastBurst = 16
 )
 
 // body is what an echo carries. Nothing writes to it.
@@ -33,7 +36,7 @@ var body = buf.Buf{B: make([]byte, 64<<10)}
 func (j *Judge) checkPort(ctx context.Context) (_ *wire.Slowness, rest time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timing.MaxKeep)
 	defer cancel()
-	panel := j.panel()
+	panel := j.panel(cluster.Server)
 	rate, late := j.watchPort(ctx)
 	if !late || rate >= wideRate {
 		return nil, 0
@@ -43,6 +46,11 @@ func (j *Judge) checkPort(ctx context.Context) (_ *wire.Slowness, rest time.Dura
 	}
 	// However little this port carried, theirs must be wide.
 	bar := max(rate, wideRate/wire.SlowTimes)
+	// While a queue is still growing, the port seems to carry only half of its rate.
+	enough := min(3*bar, wideRate)
+	if j.othersAreNarrow(ctx, enough) {
+		return nil, restAfterTrial
+	}
 	trial := workAt(bar).Trial(wire.SlowTimes, portWatch)
 	trial.Link, trial.OneWay, trial.Calm = true, true, timing.Stall
 	oneAtATime := make(chan struct{}, 1) // trials that meet at a narrow server's port crowd its clients out
@@ -55,13 +63,33 @@ func (j *Judge) checkPort(ctx context.Context) (_ *wire.Slowness, rest time.Dura
 	if quicker == nil {
 		return nil, restAfterTrial
 	}
-	// While a queue is still growing, the port seems to carry only half of its rate.
-	enough := min(3*bar, wideRate)
 	rate, err := j.fillPort(ctx, panel, enough)
 	if err != nil || rate >= enough {
 		return nil, restAfterTrial
 	}
 	return &wire.Slowness{Link: true, Work: workAt(rate), Quicker: quicker}, 0
+}
+
+// othersAreNarrow reports whether there are other gateways, and none of a few shows that its port carries a rate.
+func (j *Judge) othersAreNarrow(ctx context.Context, rate float64) bool {
+	others := j.panel(cluster.Gateway)
+	return len(others) > 0 && !slices.ContainsFunc(others, func(n *cluster.Node) bool {
+		wide, err := link.Ask[int64, bool](ctx, j.peer(n), wire.KindPortRate, int64(rate))
+		return err == nil && wide
+	})
+}
+
+// answerRate tries whether this port carries so many bytes a second.
+func (j *Judge) answerRate(ctx context.Context, _ cluster.Identity, asked int64) (wide bool, _ wire.Code) {
+	if !j.trying.TryLock() {
+		return false, wire.Busy
+	}
+	defer j.trying.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, timing.Retry)
+	defer cancel()
+	enough := min(float64(asked), wideRate)
+	rate, err := j.fillPort(ctx, j.panel(cluster.Server), enough)
+	return err == nil && rate >= enough, wire.OK
 }
 
 func workAt(rate float64) wire.Work {
@@ -101,7 +129,8 @@ func (j *Judge) fillPort(ctx context.Context, panel []*cluster.Node, enough floa
 	for bodies := 1; err == nil; bodies *= 2 {
 		began, meter := time.Now(), j.meter()
 		err = j.echo(ctx, panel, link.Bulk, bodies, body)
-		if rate := meter(); rate >= enough || time.Since(began) >= timing.Recent {
+		rate := meter()
+		if rate >= enough && bodies >= leastBurst || time.Since(began) >= timing.Recent {
 			return rate, err
 		}
 	}
@@ -125,7 +154,7 @@ func (j *Judge) awaitWidePort(ctx context.Context, found wire.Work) {
 	enough := min(returnTimes*float64(found.Bytes)/found.Took.Seconds(), 2*wideRate)
 	for wait.Sleep(ctx, restAfterTrial/2) {
 		trying, cancel := context.WithTimeout(ctx, timing.MaxKeep)
-		rate, err := j.fillPort(trying, j.panel(), enough)
+		rate, err := j.fillPort(trying, j.panel(cluster.Server), enough)
 		cancel()
 		if err == nil && rate >= enough {
 			return

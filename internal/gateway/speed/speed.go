@@ -1,6 +1,7 @@
 // Package speed lets a gateway find that it is slow: that its process keeps pausing, or that its port is narrow.
 //
 // Either counts only against servers that are shown not to share it, so overload and a lack of processors blame nobody.
+// A port must also be narrower than another gateway's, if there is one.
 // The gateway reports the finding, the leader gives the verdict, and workstations and load balancers then prefer
 // other gateways. Nothing is fenced, and no right answer rests on any of this.
 package speed
@@ -32,6 +33,8 @@ type Judge struct {
 
 	finding atomic.Pointer[wire.Slowness]
 	late    atomic.Bool
+	// trying is held during a trial for another gateway.
+	trying sync.Mutex
 }
 
 // Finding returns nil unless the gateway is slow.
@@ -43,6 +46,7 @@ func (j *Judge) NoteLate() { j.late.Store(true) }
 // Run looks into doubts until ctx ends.
 func (j *Judge) Run(ctx context.Context, links *link.Node, m *member.Member, log *slog.Logger) {
 	j.link, j.member = links, m
+	link.Answer(links, wire.KindPortRate, j.answerRate)
 	var pausesAt, portAt time.Time // the next checks
 	for ctx.Err() == nil {
 		var found *wire.Slowness
@@ -78,12 +82,12 @@ func (j *Judge) report(found *wire.Slowness) {
 	j.member.Report()
 }
 
-// panel draws servers that are on machines of their own.
-func (j *Judge) panel() (chosen []*cluster.Node) {
+// panel draws nodes of a role that are on machines of their own.
+func (j *Judge) panel(role cluster.Role) (chosen []*cluster.Node) {
 	nodes := j.member.View().Nodes()
 	for _, i := range rand.Perm(len(nodes)) {
 		n := nodes[i]
-		fit := n.Role == cluster.Server && !n.Down && !n.Slow && !n.Failed
+		fit := n.Role == role && n.ID != j.member.Joined().ID && !n.Down && !n.Slow && !n.Failed
 		shared := slices.ContainsFunc(chosen, func(other *cluster.Node) bool { return other.Machine() == n.Machine() })
 		if fit && !shared && len(chosen) < panelSize {
 			chosen = append(chosen, n)

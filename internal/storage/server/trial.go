@@ -153,7 +153,7 @@ func (s *Server) answerTrial(ctx context.Context, from cluster.Identity, trial w
 		return false, wire.Invalid
 	case suspect == nil || s.speed.finding.Load() != nil:
 		return false, wire.Busy
-	case trial.Calm > 0 && s.hasPaused(trial):
+	case trial.Calm > 0 && s.hasPaused(trial, suspect.ID):
 		s.log.Info("this server has lately paused, and so cannot bear witness", "for", suspect.Name)
 		return false, wire.OK
 	}
@@ -167,13 +167,15 @@ func (s *Server) answerTrial(ctx context.Context, from cluster.Identity, trial w
 
 // hasPaused reports whether this process, or the part to be tried, has lately been late itself. When an overload
 // of all servers ends, their queues empty one after another, and the first must not testify against the last.
-func (s *Server) hasPaused(trial wire.Trial) bool {
+func (s *Server) hasPaused(trial wire.Trial, suspect cluster.NodeID) bool {
 	w := &s.watchdog
 	switch {
 	case w.late.worst() > trial.Calm:
 		return true
 	case trial.Link:
-		return s.link.PortIsFull()
+		prompt := func(n *cluster.Node) bool { return !s.link.Peer(n.Name, link.Main).BehindQueue() }
+		panel := s.panel(suspect)
+		return len(panel) > 0 && !slices.ContainsFunc(panel, prompt)
 	}
 	return max(w.diskPauses.worst(), w.diskLag().behind) > trial.Calm || w.ownWaits.worst() >= s.settings().StallAfter
 }

@@ -28,7 +28,7 @@ func TestScripts(t *testing.T) {
 		alone  bool // it takes many cores, or gigabytes
 	}{
 		{name: "cloned-machine-with-gateway-diverges", chance: Sometimes},
-		{name: "eio-behind-very-narrow-gateway-ports", chance: Sometimes},
+		{name: "eio-behind-very-narrow-gateway-ports", fixed: true},
 		{name: "eio-behind-one-narrow-gateway-port", fixed: true},
 	} {
 		t.Run(script.name, func(t *testing.T) {

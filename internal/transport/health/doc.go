@@ -39,6 +39,8 @@ type Host interface {
 	CellChanged(was, is cluster.Cell)
 	// SawLoss says that the carrier is losing packets.
 	SawLoss()
+	// SawQueue says that the kernel has timed a round trip of timing.MaxPatience or more.
+	SawQueue(trip time.Duration)
 }
 
 // Link is the health of the way to one peer, on one lane. It is not safe for concurrent use.

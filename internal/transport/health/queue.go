@@ -80,6 +80,7 @@ func (l *Link) LookForQueue(c *Conn) {
 	}
 	if trip >= timing.MaxPatience {
 		q.longUntil = l.nodeNow + timing.Memory
+		l.host.SawQueue(trip)
 	}
 	if q.doubted == nil {
 		q.earlier, w.rechecked = q.path.last.Load(), false
@@ -170,26 +171,3 @@ func (l *Link) sampleResends(c *Conn) {
 func (q *queueRecord) seldomLoses(nodeNow time.Duration) bool {
 	return nodeNow < q.seldomLosesUntil && nodeNow >= q.oftenLosesUntil
 }
-
-// FullPort notices a long queue at this node's own port, which makes every peer look silent. It goes by pongs,
-// so a port that passes nothing is not full, and neither is one through which some peer answers briskly.
-type FullPort struct {
-	slowSince time.Duration // the first of the present run of pongs that a queue has delayed, or zero
-	until     time.Duration
-}
-
-// Pong takes any direct link's pong, and whether that link is Queued.
-func (f *FullPort) Pong(nodeNow, trip time.Duration, queued bool) {
-	switch {
-	case !queued || trip < timing.MaxPatience:
-		f.slowSince = 0
-	case f.slowSince == 0:
-		f.slowSince = nodeNow
-	case nodeNow-f.slowSince >= timing.Retry:
-		// The next pong has the same queue to cross, which may have grown. And TCP takes seconds to recover from one.
-		f.until = max(f.until, nodeNow+2*trip+timing.Memory)
-	}
-}
-
-// Full reports whether every answer has lately had to wait in a long queue in the network.
-func (f *FullPort) Full(nodeNow time.Duration) bool { return nodeNow < f.until }

@@ -64,7 +64,7 @@ type player struct {
 	direct       *Conn
 	kernel       kernel
 	pauses       Pauses
-	port         FullPort
+	queue        time.Duration // the longest since the last ask
 	busy         bool
 	now, nodeNow time.Duration
 
@@ -90,6 +90,7 @@ func (p *player) Lateness() time.Duration         { return p.pauses.Lateness(p.n
 func (p *player) RepeatedLateness() time.Duration { return p.pauses.RepeatedLateness(p.nodeNow) }
 func (p *player) CellChanged(_, is cluster.Cell)  { p.say("the cell is %s", cellNames[is]) }
 func (p *player) SawLoss()                        { p.say("packets are being lost") }
+func (p *player) SawQueue(trip time.Duration)     { p.queue = max(p.queue, trip) }
 
 var cellNames = map[cluster.Cell]string{
 	cluster.Unknown: "unknown", cluster.Up: "up", cluster.Impaired: "impaired", cluster.Cut: "cut",
@@ -134,8 +135,9 @@ func (p *player) do(verb string, args []string) {
 	case "ask":
 		p.say("slack %v, %d strikes; %s", l.Slack(p.direct), l.Strikes(), holding("nothing else", []fact{
 			{"sound", l.Sound(p.nodeNow)}, {"behind a queue", l.BehindQueue()},
-			{"congested", l.Congested()}, {"port full", p.port.Full(p.nodeNow)},
+			{"congested", l.Congested()}, {fmt.Sprint("told of a queue of ", p.queue), p.queue > 0},
 		}))
+		p.queue = 0
 	default:
 		p.Fatalf("unknown step %q", verb)
 	}
@@ -151,11 +153,10 @@ func (p *player) ping() {
 }
 
 func (p *player) pong() {
-	l, trip := &p.link, p.now-p.direct.PingedAt
+	l := &p.link
 	l.Received(p.direct)
 	l.Heard()
 	l.Pong(p.direct)
-	p.port.Pong(p.nodeNow, trip, l.Queued())
 	l.Proven()
 	p.look()
 }

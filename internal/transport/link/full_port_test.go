@@ -24,7 +24,7 @@ func TestASearchBehindAFullPortLeavesThePortToTheCalls(t *testing.T) {
 			call(busy[i%len(busy)])
 		}
 		time.Sleep(15 * time.Second)
-		if !f.nodes["g1"].PortIsFull() {
+		if f.nodes["g1"].QueueAllowance() == 0 {
 			t.Fatal("the port is not full")
 		}
 		toRelays := func() (bytes int64) {

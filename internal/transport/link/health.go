@@ -23,6 +23,10 @@ func (h healthHost) Lateness() time.Duration         { return h.p.node.lateness(
 func (h healthHost) RepeatedLateness() time.Duration { return h.p.node.repeatedLateness() }
 func (h healthHost) SawLoss()                        { h.p.node.rto.shorten() }
 
+func (h healthHost) SawQueue(trip time.Duration) {
+	h.p.node.allowance.extend(h.p.readAt, health.SlackTrips*trip)
+}
+
 func (h healthHost) Leeway() time.Duration {
 	p := h.p
 	leeway := p.steering.soundLeeway()

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,25 +9,6 @@ import (
 )
 
 // This file is the outer half of health/queue.go, the guesses at whether a silence is a queue.
-
-// portRecord is what a node knows of a queue at its own port.
-type portRecord struct {
-	mu   sync.Mutex
-	full health.FullPort
-}
-
-func (r *portRecord) ponged(now, trip time.Duration, queued bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.full.Pong(now, trip, queued)
-}
-
-// PortIsFull reports whether every answer has lately had to wait in a long queue in the network.
-func (n *Node) PortIsFull() bool {
-	n.port.mu.Lock()
-	defer n.port.mu.Unlock()
-	return n.port.full.Full(n.now())
-}
 
 // BehindQueue reports whether this peer's packets have lately waited in a long queue, and the link has not been cut since.
 func (p *Peer) BehindQueue() (yes bool) {

@@ -9,6 +9,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/transport/health"
 	"causeway/internal/transport/route"
+	"causeway/internal/transport/timing"
 )
 
 // router gives the node's route.Router a lock, and keeps its list of nodes up to date.
@@ -31,7 +32,9 @@ func (n *Node) routing(f func(r *route.Router, now time.Duration)) {
 	defer n.router.mu.Unlock()
 	n.router.core.SetFleet(fleet)
 	n.router.core.SetLateness(n.lateness())
-	f(n.router.core, n.now())
+	now := n.now()
+	n.router.core.SetQueue(min(n.allowance.left(now)/health.SlackTrips, timing.MaxKeep))
+	f(n.router.core, now)
 }
 
 // fleet returns the same pointer until a node joins or leaves the directory.

@@ -52,6 +52,7 @@ type Router struct {
 
 	ledAt    time.Duration // see NoteLeader
 	lateness time.Duration
+	queue    time.Duration // see SetQueue
 }
 
 // New returns a Router for a fleet of one. It calls link for the present state of a link.
@@ -61,6 +62,10 @@ func New(self cluster.Identity, link func(name string) Link, random *rand.Rand) 
 
 // SetFleet replaces the list of nodes.
 func (r *Router) SetFleet(f *Fleet) { r.fleet = f }
+
+// SetQueue gives the length of the longest queue that is known of. Probes and queries may be waiting in it, so the
+// pauses between them go on growing until they are that long. The first few come as quickly as ever.
+func (r *Router) SetQueue(length time.Duration) { r.queue = length }
 
 // NoteTrip records a round trip over one link, to any peer.
 func (r *Router) NoteTrip(now, trip time.Duration) { r.trips.note(now, trip) }

@@ -295,14 +295,14 @@ func (s *Search) gap(now time.Duration) time.Duration {
 		return max(trips.Patience(2)-2*trips.Floor, timing.MinPatience)
 	}
 	gap := max((now-s.wavesBegan)/2, trips.Patience(2))
-	yield := min(s.router.yield(now), maxWaveYield)
+	yield, queue := min(s.router.yield(now), maxWaveYield), s.router.queue
 	switch s.need {
 	case Queued, Routine:
-		return time.Duration(float64(min(max(gap, timing.Routine), 2*timing.Retry)) * yield)
+		return time.Duration(float64(min(max(gap, timing.Routine), max(2*timing.Retry, queue))) * yield)
 	case Optional:
 		return min(2*gap, 2*timing.Retry)
 	}
-	gap = min(gap, timing.Retry/2)
+	gap = min(gap, max(timing.Retry/2, queue))
 	if s.need == Late && s.waves >= firstWaves {
 		yield = max(yield, trips.Crowding())
 	}

@@ -95,7 +95,7 @@ func (r *Router) Queries(now time.Duration) (queries []Query, wait time.Duration
 func (r *Router) queriesOf(v *survey, now time.Duration) (queries []Query, wait time.Duration) {
 	if len(v.queue) == 0 {
 		// The pause is for late answers, and for the links that the last pass asked for.
-		pause := max(min(10*timing.Tick<<min(v.passes, 8), timing.Retry), 4*r.Trips(now).Patience(2))
+		pause := max(min(10*timing.Tick<<min(v.passes, 8), max(timing.Retry, r.queue)), 4*r.Trips(now).Patience(2))
 		if v.answered != nil && now < v.askedAt+pause {
 			return nil, v.askedAt + pause - now
 		}

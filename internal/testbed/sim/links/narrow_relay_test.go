@@ -1,14 +1,12 @@
 package links
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -58,14 +56,17 @@ func TestRequestsBehindANarrowRelayOnlyWait(t *testing.T) {
 	})
 }
 
-// Until a detour has answered, nothing tells the gateway that its probes are only in a queue.
+// Until a detour has answered, only its neighbours' pongs tell the gateway that its probes may be in a queue.
 func TestRequestsWaitForTheFirstRouteThroughANarrowRelay(t *testing.T) {
 	sim.Tell(t, sixUnits, func(s *sim.Story) {
 		c := s.Connect("g1", "g1")
 		s.Write(c, '1')
 		leaveOneChain(s)
-		_, errs := writeThroughNarrowRelay(s, c, sim.MiB/8)
+		took, errs := writeThroughNarrowRelay(s, c, sim.MiB/8)
+		s.Log("the writes took", took)
 		failed := s.CountEIO(errs)
-		known.Bug(s, known.Sometimes, failed > 0, fmt.Sprintf("%d writes got EIO while the search for their route was in the relay's queue", failed))
+		if failed > 0 {
+			s.Errorf("%d writes got EIO while the search for their route was in the relay's queue", failed)
+		}
 	})
 }

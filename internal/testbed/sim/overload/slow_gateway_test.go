@@ -95,3 +95,20 @@ func TestAGatewayIsNotSlowIfTheServersPortsAreAsNarrow(t *testing.T) {
 		}
 	})
 }
+
+// Only one of them has work, so only that one doubts its port.
+func TestAGatewayIsNotSlowIfTheOtherGatewaysAreAsNarrow(t *testing.T) {
+	sim.Tell(t, sim.Spread, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Fill(c, 16, '1')
+		time.Sleep(3 * time.Second)
+		for _, name := range s.Named("g") {
+			s.Must(s.Throttle(name, 10<<20))
+		}
+		defer readWidely(s, c)()
+		time.Sleep(8 * time.Second)
+		if s.Decided("sideline") > 0 {
+			s.Errorf("the slow gateways are %v", slowGateways(s))
+		}
+	})
+}
