@@ -29,8 +29,8 @@ These run small labs, and need free space for about three times --data:
   restart   a server's restart time, and its memory for each TB stored
   moves     a flapping server is evacuated beside editors, with each server capped at --bandwidth
   moves-4k  the same beside 4 KiB requests alone
-  rebuild   a dead server of 12 TB is rebuilt beside editors, in a scale model of 24 servers with 25 Gb/s ports
-  rack      the same for a rack of three
+  rebuild   a dead server of 12 TB is rebuilt beside editors, in a scale model of --model-servers with 25 Gb/s ports
+  rack      the same for one of --model-racks
   resume    a move's target crashes, and then its sender
   full      a third of the servers of a cluster that is 85% full are isolated
   failover  the leader is killed or paused in every kind of fault, --failovers times (about 20 s each)
@@ -65,6 +65,8 @@ func benchFleetCommand(a *app) *cobra.Command {
 	flags.IntVar(&config.Clients, "clients", 9000, "clients that connect at once")
 	flags.IntVar(&config.Units, "units", 100_000, "small units to provision")
 	flags.IntVar(&config.Volumes, "volumes", 9000, "default volumes to grow to")
+	flags.IntVar(&config.ModelServers, "model-servers", 24, "servers in the scale model")
+	flags.IntVar(&config.ModelRacks, "model-racks", 8, "racks in the scale model")
 	flags.IntVar(&config.Busy, "busy", 8, "units that each gateway keeps busy in the storm")
 	flags.IntVar(&config.Failovers, "failovers", 30, "leaders to kill or pause")
 	flags.Uint64Var(&config.Seed, "seed", 1, "chooses the faults and the clients' requests")

@@ -29,6 +29,8 @@ type Config struct {
 	Units int
 	// Volumes is how many default volumes the cluster grows to.
 	Volumes int
+	// ModelServers and ModelRacks shape the scale model of the parts that rebuild.
+	ModelServers, ModelRacks int
 	// Data is what the parts that need real data write, before replication.
 	Data int64
 	// Bandwidth caps each server while it moves data, in bytes a second.
@@ -63,7 +65,10 @@ type part struct {
 	measure                  func(*trial, context.Context) error
 }
 
-func parts() []part {
+func (c Config) parts() []part {
+	model := func(name string, measure func(*trial, context.Context) error) part {
+		return part{name: name, racks: c.ModelRacks, servers: c.ModelServers, gateways: c.ModelServers / 4, measure: measure}
+	}
 	return []part{
 		{name: "idle", large: true, measure: (*trial).idle},
 		{name: "storm", large: true, measure: (*trial).storm},
@@ -75,8 +80,8 @@ func parts() []part {
 		{name: "restart", racks: 2, servers: 2, gateways: 1, measure: (*trial).restart},
 		{name: "moves", racks: 3, servers: 6, gateways: 3, measure: (*trial).movesBesideEditors},
 		{name: "moves-4k", racks: 3, servers: 6, gateways: 3, measure: (*trial).movesBesideSmallRequests},
-		{name: "rebuild", racks: 6, servers: 24, gateways: 6, measure: (*trial).rebuildServer},
-		{name: "rack", racks: 8, servers: 24, gateways: 6, measure: (*trial).rebuildRack},
+		model("rebuild", (*trial).rebuildServer),
+		model("rack", (*trial).rebuildRack),
 		{name: "resume", racks: 3, servers: 3, gateways: 1, measure: (*trial).resume},
 		{name: "full", racks: 4, servers: 12, gateways: 3, capacity: fullCapacity, measure: (*trial).full},
 		{name: "failover", racks: 4, servers: 12, gateways: 6, measure: (*trial).failover},
@@ -87,7 +92,7 @@ func parts() []part {
 // Parts returns the names of the parts, in the order that they usually run.
 func Parts() []string {
 	var names []string
-	for _, p := range parts() {
+	for _, p := range (Config{}).parts() {
 		names = append(names, p.name)
 	}
 	return names
@@ -99,6 +104,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("no part was named: choose from %s", strings.Join(Parts(), ", "))
 	case c.Lab.Servers < 12 || c.Lab.Gateways < 6 || c.Lab.Racks < 3:
 		return errors.New("the fleet is too small to tell one fault from another: give at least 12 servers, 6 gateways and 3 racks")
+	case c.ModelServers < 12 || c.ModelRacks < 4:
+		return errors.New("the scale model is too small to lose a rack: give it at least 12 servers and 4 racks")
 	case c.Clients < 1 || c.Units < 1 || c.Volumes < 1 || c.Failovers < 1 || c.Busy < 1:
 		return errors.New("there would be nothing to measure: give at least 1 for each of clients, units, volumes, busy and failovers")
 	case c.Data < 256<<20:
@@ -124,7 +131,7 @@ func Run(ctx context.Context, config Config) ([]Figure, error) {
 	}
 	var figures []Figure
 	for _, name := range config.Parts {
-		t := &trial{config: config, part: parts()[slices.Index(Parts(), name)], rand: rand.New(rand.NewPCG(config.Seed, 0))}
+		t := &trial{config: config, part: config.parts()[slices.Index(Parts(), name)], rand: rand.New(rand.NewPCG(config.Seed, 0))}
 		err := t.run(ctx)
 		figures = append(figures, t.figures...)
 		if err != nil {
