@@ -97,6 +97,14 @@ func (l *leader) holdsBack(asker cluster.NodeID, q wire.Change) bool {
 	return q.Cause != wire.Differs || time.Since(a.heldSince) < deadline
 }
 
+// reportsUp reports whether a server has lately said that its direct link to another is up. A link that loses most packets is not.
+func (l *leader) reportsUp(from, to cluster.NodeID) bool {
+	l.evidenceMu.Lock()
+	report, _ := l.matrix.Latest(from)
+	l.evidenceMu.Unlock()
+	return report != nil && report.Cells.At(to) == cluster.Up && l.reports(from)
+}
+
 // doubt has both servers of a request tested. It does not wait.
 func (l *leader) doubt(asker, partner cluster.NodeID) {
 	l.portTests.mu.Lock()
