@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/sim"
 )
@@ -66,6 +67,29 @@ func TestAServerThatWasPausedIsNotDroppedAsLossy(t *testing.T) {
 		time.Sleep(time.Second)
 		if s.Decided("degrade") > before {
 			s.Error("a hiccup cost the server its copy")
+		}
+	})
+}
+
+// Among many narrow ports, the tests' bodies would cause the next hiccup, and so never end.
+func TestAHiccupOnASoundLinkHasNoPortTested(t *testing.T) {
+	const span = 4 * time.Second
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		time.Sleep(10 * time.Second)
+		sent := func() int64 { return int64(s.LinksOf(s.B).Stats().BytesSent) }
+		began := sent()
+		time.Sleep(span)
+		paused := sent()
+		s.Must(s.Pause(s.B, true))
+		sim.StartWrite(s, c, '2')
+		time.Sleep(span / 40)
+		s.Must(s.Pause(s.B, false))
+		time.Sleep(span - span/40)
+		idle := paused - began
+		if extra := sent() - paused - idle; idle == 0 || extra > 2*wire.LoadedProbe {
+			s.Errorf("a hiccup cost %d bytes, beside the %d of an idle server", extra, idle)
 		}
 	})
 }
