@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -150,6 +151,25 @@ func TestThrottleCapsBothWays(t *testing.T) {
 	if got := n.stream("s1", "s2", 2<<20); got != "<nil>" {
 		t.Error(got)
 	}
+}
+
+func TestThrottleCapsTheSendersOfEveryDevice(t *testing.T) {
+	t.Parallel()
+	n := networkOf(t, Options{Dir: t.TempDir(), Servers: 2*sendersPerLink + 1})
+	check(t, n.Throttle("servers", 4<<20))
+	var senders sync.WaitGroup
+	for i := range 2*sendersPerLink + 1 {
+		senders.Go(func() {
+			start := time.Now()
+			got := n.stream(fmt.Sprint("s", i+1), "g1", 2<<20)
+			if took := time.Since(start); got != "<nil>" || took < 400*time.Millisecond {
+				t.Errorf("behind a port of 4 MiB/s, s%d sent 2 MiB in %v: %s", i+1, took, got)
+			}
+		})
+	}
+	senders.Wait()
+	check(t, n.Throttle("all", 0))
+	check(t, n.Throttle("servers", 1<<30))
 }
 
 func TestRefusedFaultsChangeNothing(t *testing.T) {

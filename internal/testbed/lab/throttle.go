@@ -17,7 +17,8 @@ const (
 	noCap = 4e9
 	// shapedQueue is how many packets may wait for one node in one direction.
 	shapedQueue = 1000
-	senderLink  = "senders"
+	// sendersPerLink machines share an ifb device, which delivers its packets on one core: about 70,000 a second.
+	sendersPerLink = 12
 )
 
 // Way says which of a node's traffic a cap holds for.
@@ -32,13 +33,15 @@ const (
 
 // shaper caps machines' bandwidth. A packet crosses two htb queueing disciplines:
 // on lo, the class of its receiver; then, redirected to an ifb device, that of
-// its sender. Both exist only while some node is capped, since each is one
+// its sender. Both exist only while some node is capped, since the first is one
 // lock for all of the lab's traffic. Its methods run in the namespace.
 type shaper struct {
 	classes map[string]uint16
 	limits  map[string]limit
 	// filtered has the addresses whose packets go to their machine's class.
 	filtered map[netip.Addr]bool
+	lo       netlink.Link
+	senders  map[string]netlink.Link // by name
 }
 
 // limit is a cap in bytes a second, or zero for none.
@@ -72,13 +75,6 @@ func (s *shaper) set(ports map[string][]netip.Addr, to limit) error {
 	return nil
 }
 
-func shapedLinks() (lo, ifb netlink.Link, err error) {
-	if lo, err = netlink.LinkByName("lo"); err == nil {
-		ifb, err = netlink.LinkByName(senderLink)
-	}
-	return lo, ifb, err
-}
-
 func rootQdisc(link netlink.Link) netlink.Qdisc {
 	return netlink.NewHtb(netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Handle: shaperRoot, Parent: netlink.HANDLE_ROOT})
 }
@@ -87,47 +83,56 @@ func ingressQdisc(lo netlink.Link) netlink.Qdisc {
 	return &netlink.Ingress{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: lo.Attrs().Index, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_INGRESS}}
 }
 
-func (s *shaper) install() error {
-	s.classes, s.limits, s.filtered = map[string]uint16{}, map[string]limit{}, map[netip.Addr]bool{}
-	if err := netlink.LinkAdd(&netlink.Ifb{LinkAttrs: netlink.LinkAttrs{Name: senderLink, TxQLen: shapedQueue}}); err != nil {
-		return err
-	}
-	lo, ifb, err := shapedLinks()
+func (s *shaper) install() (err error) {
+	s.lo, err = netlink.LinkByName("lo")
 	if err != nil {
 		return err
 	}
-	ingress := ingressQdisc(lo)
-	return errors.Join(
-		netlink.LinkSetUp(ifb), netlink.QdiscAdd(rootQdisc(lo)), netlink.QdiscAdd(rootQdisc(ifb)), netlink.QdiscAdd(ingress),
-		netlink.FilterAdd(&netlink.U32{ // with no selector, it matches every packet
-			FilterAttrs: netlink.FilterAttrs{LinkIndex: lo.Attrs().Index, Parent: ingress.Attrs().Handle, Priority: 1, Protocol: unix.ETH_P_IP},
-			Actions:     []netlink.Action{netlink.NewMirredAction(ifb.Attrs().Index)},
-		}))
+	s.classes, s.limits, s.filtered = map[string]uint16{}, map[string]limit{}, map[netip.Addr]bool{}
+	s.senders = map[string]netlink.Link{}
+	return errors.Join(netlink.QdiscAdd(rootQdisc(s.lo)), netlink.QdiscAdd(ingressQdisc(s.lo)))
+}
+
+// senderLink returns the device that has a sender's class.
+func (s *shaper) senderLink(class uint16) (netlink.Link, error) {
+	name := "senders"
+	if class > sendersPerLink {
+		name += fmt.Sprint((class - 1) / sendersPerLink)
+	}
+	if s.senders[name] != nil {
+		return s.senders[name], nil
+	}
+	ifb := &netlink.Ifb{LinkAttrs: netlink.LinkAttrs{Name: name, TxQLen: shapedQueue}}
+	if err := netlink.LinkAdd(ifb); err != nil {
+		return nil, err
+	}
+	s.senders[name] = ifb
+	return ifb, errors.Join(netlink.LinkSetUp(ifb), netlink.QdiscAdd(rootQdisc(ifb)))
 }
 
 // uninstall removes whatever part of the shaping exists.
 func (s *shaper) uninstall() {
-	*s = shaper{}
-	if lo, ifb, err := shapedLinks(); err == nil {
-		_ = netlink.QdiscDel(ingressQdisc(lo))
-		_ = netlink.QdiscDel(rootQdisc(lo))
+	_ = netlink.QdiscDel(ingressQdisc(s.lo))
+	_ = netlink.QdiscDel(rootQdisc(s.lo))
+	for _, ifb := range s.senders {
 		_ = netlink.LinkDel(ifb)
 	}
+	*s = shaper{}
 }
 
 // cap changes a machine's classes in place, so that no waiting packet is lost.
 func (s *shaper) cap(machine string, ips []netip.Addr, to limit) error {
-	lo, ifb, err := shapedLinks()
-	if err != nil {
-		return err
-	}
 	number, known := s.classes[machine]
 	if !known {
 		number = uint16(len(s.classes) + 1)
 		s.classes[machine] = number
 	}
+	ifb, err := s.senderLink(number)
+	if err != nil {
+		return err
+	}
 	const sourceOffset, destinationOffset = 12, 16
-	for link, offset := range map[int]int32{lo.Attrs().Index: destinationOffset, ifb.Attrs().Index: sourceOffset} {
+	for link, offset := range map[int]int32{s.lo.Attrs().Index: destinationOffset, ifb.Attrs().Index: sourceOffset} {
 		rate := to.rate
 		if rate == 0 || to.way == Sending && offset != sourceOffset || to.way == Receiving && offset != destinationOffset {
 			rate = noCap
@@ -149,6 +154,9 @@ func (s *shaper) cap(machine string, ips []netip.Addr, to limit) error {
 		}
 	}
 	for _, ip := range ips {
+		if !s.filtered[ip] {
+			err = errors.Join(err, s.redirect(addressAt(sourceOffset, ip), ifb))
+		}
 		s.filtered[ip] = true
 	}
 	if to.rate == 0 {
@@ -157,6 +165,15 @@ func (s *shaper) cap(machine string, ips []netip.Addr, to limit) error {
 		s.limits[machine] = to
 	}
 	return err
+}
+
+func (s *shaper) redirect(packets netlink.TcU32Key, to netlink.Link) error {
+	parent := ingressQdisc(s.lo).Attrs().Handle
+	return netlink.FilterAdd(&netlink.U32{
+		FilterAttrs: netlink.FilterAttrs{LinkIndex: s.lo.Attrs().Index, Parent: parent, Priority: 1, Protocol: unix.ETH_P_IP},
+		Sel:         &netlink.TcU32Sel{Flags: netlink.TC_U32_TERMINAL, Keys: []netlink.TcU32Key{packets}},
+		Actions:     []netlink.Action{netlink.NewMirredAction(to.Attrs().Index)},
+	})
 }
 
 // Packets between one machine's servers do not cross its port. They are matched first, and sent to the root, which is not shaped.
