@@ -87,6 +87,9 @@ func TestMultipathModel(t *testing.T) {
 // search expects a whole search without errors for each sound variant, and a
 // failed assertion for each planted one. A variant is a list of names to define.
 func search(t *testing.T, file, size string, sound, planted []string) {
+	if testing.Short() && t.Name() != "TestModel" {
+		t.Skip("-short searches only the model of a unit")
+	}
 	for _, program := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skipf("needs %s (Debian: spin, gcc)", program)

@@ -20,6 +20,9 @@ func run(t *testing.T, dir string, args ...string) string {
 }
 
 func TestPackages(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short leaves out the builds of the packages")
+	}
 	for _, tool := range []string{"dpkg-deb", "curl", "haproxy", "ip", "nbdinfo", "perl", "qemu-io", "unshare"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skipf("needs %s (Debian: dpkg curl haproxy iproute2 libnbd-bin perl-base qemu-utils util-linux)", tool)
