@@ -285,7 +285,7 @@ func (h *hedger) served(p *piece, header []byte) {
 // try gives a slow server its trial, if that is due: the least of what it would have done for this read.
 func (h *hedger) try(id cluster.NodeID, p *piece, unit *route, now time.Time) {
 	peer := h.routes.peer(id)
-	if peer == nil || !h.policy.BeginTrial(id, now) {
+	if peer == nil || overdue(peer) || !h.policy.BeginTrial(id, now) {
 		return
 	}
 	kind, header := wire.KindVouch, p.io.Vouch().Append(nil)

@@ -25,6 +25,38 @@ const (
 	agreeingAskers = 3
 )
 
+// quickDrops returns the claims to grant. A unit can spare a copy only if both that stay are alive: beside a dead
+// one, a wrong drop would leave one. So the third copy's server must answer as promptly as the asker.
+func (l *leader) quickDrops(ctx context.Context, asker cluster.NodeID, q wire.Change) []wire.Claim {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	staying := map[cluster.UnitID][]cluster.NodeID{}
+	l.View(func(s *placement.State) {
+		for _, c := range q.Claims {
+			if u := s.Unit(c.Unit); u != nil {
+				staying[c.Unit] = slices.DeleteFunc(u.OtherCurrent(asker), func(id cluster.NodeID) bool { return id == q.Partner })
+			}
+		}
+	})
+	answers := map[cluster.NodeID]chan bool{}
+	for _, id := range slices.Concat(slices.Collect(maps.Values(staying))...) {
+		if answers[id] == nil {
+			answer := make(chan bool, 1)
+			answers[id] = answer
+			go func() { answer <- reaches(ctx, l.peer(id), wire.LeastLag) }()
+		}
+	}
+	if !l.mayDropQuickly(ctx, asker, q.Partner) {
+		return nil
+	}
+	prompt := map[cluster.NodeID]bool{}
+	for id, answer := range answers {
+		prompt[id] = <-answer
+	}
+	late := func(id cluster.NodeID) bool { return !prompt[id] }
+	return slices.DeleteFunc(q.Claims, func(c wire.Claim) bool { return slices.ContainsFunc(staying[c.Unit], late) })
+}
+
 // mayDropQuickly needs a prompt round trip to the asker. A server that has just gone deaf, or whose own port is full,
 // finds sound partners overdue. It would have one dropped, and then be dropped itself.
 func (l *leader) mayDropQuickly(ctx context.Context, asker, overdue cluster.NodeID) bool {

@@ -19,8 +19,10 @@ type testimony struct {
 	// livePatience is how long they must miss a server whose machine accepts their connections. Its process may be
 	// paused for good, but is far more often just late. One whose machine does not answer either has one probe's time.
 	livePatience time.Duration
-	witnesses    map[cluster.NodeID]account
-	leader       wire.Machine // as in an account, for the leader's own connections
+	// screened is how long the leader missed it before they were asked.
+	screened  time.Duration
+	witnesses map[cluster.NodeID]account
+	leader    wire.Machine // as in an account, for the leader's own connections
 	// talkedAt is the round's age when packets were first found to come from a machine that is shut, or zero.
 	talkedAt time.Duration
 	// guiltyAt is its age when the witnesses had first waited long enough. The rest of a round is the recall.
@@ -77,7 +79,9 @@ func (t *testimony) convicts(least time.Duration) bool {
 		patience = max(least, t.livePatience)
 	}
 	// A lone witness's earlier wait may be due to a cut of its own.
-	return 2*t.count(func(a account) bool { return a.missedFor >= least && a.waitedFor >= patience }) > t.panel ||
+	return 2*t.count(func(a account) bool {
+		return a.missedFor >= least && max(a.waitedFor, a.missedFor+t.screened) >= patience
+	}) > t.panel ||
 		t.count(func(a account) bool { return a.missedFor >= patience+minorityPatience }) > 0
 }
 

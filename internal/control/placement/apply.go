@@ -314,6 +314,7 @@ func (t *txn) edit(u *Unit, change func()) *Touched {
 	change()
 	u.reviewDropped(&was)
 	t.place(u, before)
+	t.open.noteUnsettled(&was.Unit, &u.Unit, before)
 	t.touched = append(t.touched, Touched{Unit: u.ID, Primary: u.Primary, Secondary: u.Secondary, Further: u.Further, FurtherCurrent: u.FurtherCurrent,
 		Degraded: u.Degraded, Lost: u.Lost, Target: u.Target, Leaving: u.Leaving, Paused: u.Paused})
 	return &t.touched[len(t.touched)-1]

@@ -34,6 +34,8 @@ type changed struct {
 	vacated []string
 	// byServer has the units that each server held before or after.
 	byServer map[cluster.NodeID][]cluster.UnitID
+	// unsettled has those of them that were not current both before and after, or that stopped leading.
+	unsettled map[cluster.NodeID]bool
 	// holders has the servers with a part of one of volumes or snapshots.
 	holders map[cluster.NodeID]bool
 }

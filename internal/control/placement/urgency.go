@@ -61,18 +61,32 @@ func (c *changed) noteHolders(units []*Unit) {
 	}
 }
 
+// noteUnsettled takes a unit before and after a change, and its servers.
+func (c *changed) noteUnsettled(was, now *cluster.Unit, servers []cluster.NodeID) {
+	if c.unsettled == nil {
+		c.unsettled = map[cluster.NodeID]bool{}
+	}
+	for _, id := range servers {
+		deposed := was.Primary == id && now.Primary != id
+		if deposed || !was.Current(id) || !now.Current(id) {
+			c.unsettled[id] = true
+		}
+	}
+}
+
 // Urgency returns the highest of the epochs after since. It may be above NoNews although the delta is empty.
 func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) {
 	if s.needsFull(since) || since < s.GapEnd() {
 		return Urgent
 	}
-	// A secondary has asked for nothing, and must know whether it is current.
+	// A secondary has asked for nothing, and must know if it has become current, or stale.
 	follows := func(id cluster.UnitID) bool { u := s.Unit(id); return u == nil || u.Primary != n.ID }
 	for _, c := range s.history.epochsAfter(since) {
+		mustKnow := c.unsettled[n.ID] && slices.ContainsFunc(c.byServer[n.ID], follows)
 		switch {
 		case s.isStrangersStart(c, n):
 			highest = max(highest, Elsewhere)
-		case c.canWait && !slices.Contains(c.nodes, n.ID) && !slices.ContainsFunc(c.byServer[n.ID], follows):
+		case c.canWait && !slices.Contains(c.nodes, n.ID) && !mustKnow:
 			highest = CanWait
 		case c.settings || c.managers || c.revoked || c.groups || len(c.nodes) > 0,
 			len(c.volumes) > 0 && (n.Role != cluster.Server || c.holders[n.ID]),

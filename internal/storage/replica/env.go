@@ -74,8 +74,12 @@ type Peer interface {
 	// Overdue comes sooner, and is enough to drop a copy that its unit can spare. The units that tick are stepped when it begins.
 	// hinted says that a gateway has found it silent too.
 	Overdue(hinted bool) bool
+	// Gone comes later: it has been silent for about as long as a verdict takes.
+	Gone() bool
 	// Steady reports whether it is long enough since that last happened for its copies to count again.
 	Steady() bool
+	// Convicted reports whether the verdict that it is down has only just come, and nothing here speaks against it.
+	Convicted() bool
 	// Back reports whether it has answered since it was last suspect.
 	Back() bool
 	// BehindQueue reports whether its answers may merely be in the network's queue.

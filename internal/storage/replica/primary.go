@@ -39,6 +39,7 @@ type primary struct {
 	alone bool
 	// reserveUntil is the latest that it then waits for its reserve.
 	reserveUntil time.Time
+	reserveLeft  time.Duration
 	// ledAll is set if this process has led all the copies since it last went on without one.
 	ledAll bool
 	// stalled is set while a disk has stopped, here or on a required follower.

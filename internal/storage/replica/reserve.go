@@ -15,6 +15,7 @@ import (
 // back. So they give up their ranges at once, as they must, since the filling reads the same blocks.
 
 // reserveWait bounds the wait. There is none for a reserve that lacks more than could be sent in that time.
+// A reserve that is only late has not failed, so the time for which it is overdue does not count, up to StallAfter in all.
 const reserveWait = 8 * TickEvery
 
 // reserveRate is the bytes a second that this counts on.
@@ -31,8 +32,16 @@ func (r *Record) reserve() cluster.NodeID {
 // callUpReserve runs as the primary goes on alone.
 func (p *primary) callUpReserve() {
 	if id := p.rec.reserve(); id != 0 && p.wantsFilled(id) {
-		p.reserveUntil = p.now.Add(reserveWait)
+		p.reserveLeft, p.reserveUntil = reserveWait, p.now.Add(p.Host.Settings().StallAfter)
 		p.out.push(Probe{id})
+	}
+}
+
+func (p *primary) callsReserve() bool { return p.reserveLeft > 0 && p.now.Before(p.reserveUntil) }
+
+func (p *primary) tickReserve() {
+	if p.awaitsReserve() && !p.Host.Peer(p.rec.reserve()).Overdue(true) {
+		p.reserveLeft -= TickEvery
 	}
 }
 
@@ -44,12 +53,12 @@ func (p *primary) onOneDisk() bool {
 
 func (p *primary) awaitsReserve() bool {
 	id := p.rec.reserve()
-	if id == 0 || !p.now.Before(p.reserveUntil) || !p.onOneDisk() || !p.wantsFilled(id) {
+	if id == 0 || !p.callsReserve() || !p.onOneDisk() || !p.wantsFilled(id) {
 		return false
 	}
 	f, sendable := p.follower(id), float64(min(p.Host.Settings().CopyRateServer, reserveRate))*reserveWait.Seconds()
 	farBehind := f != nil && f.learner != nil && float64(f.learner.need.GetCardinality()*cluster.ChunkSize) > sendable
-	return !farBehind && !p.Host.Peer(id).Overdue(false)
+	return !farBehind && !p.Host.Peer(id).Gone()
 }
 
 // answerWrites acknowledges the writes that are committed, unless they wait for the reserve.

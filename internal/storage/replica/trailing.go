@@ -84,7 +84,7 @@ func (l *Learner) keepsUp() bool {
 	switch {
 	case p.rec.third(f.id): // it is dropped as soon as it lags, so its past does not matter
 		return f.peer.Steady() && l.lag() <= p.Host.LagPatience(f.id)
-	case f.id == p.rec.reserve() && p.now.Before(p.reserveUntil): // clients wait for it already
+	case f.id == p.rec.reserve() && p.callsReserve(): // clients wait for it already
 		return true
 	}
 	leeway := min(max(p.Host.LagPatience(f.id), l.trailed/leewayShare), l.longestLag())

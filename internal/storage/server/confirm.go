@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -43,7 +44,7 @@ func (p *partner) ask() {
 	for _, c := range batch {
 		header = c.stream.session.Append(header)
 	}
-	p.main.Call(wire.KindConfirm, header, buf.Buf{}, func(code wire.Code, reply []byte, _ buf.Buf) {
+	p.confirmCall = p.main.Call(wire.KindConfirm, header, buf.Buf{}, func(code wire.Code, reply []byte, _ buf.Buf) {
 		answered := code == wire.OK && len(reply) == 1+len(batch)
 		if answered {
 			p.heard(reply)
@@ -58,12 +59,30 @@ func (p *partner) ask() {
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.asking = false
-		p.lateness.end()
-		if len(p.waiting) > 0 {
-			p.ask()
-		}
+		p.endConfirms()
 	})
+}
+
+func (p *partner) endConfirms() {
+	p.asking = false
+	p.lateness.end()
+	if len(p.waiting) > 0 {
+		p.ask()
+	}
+}
+
+// dropConfirms gives up a late batch once no open session waits for the partner. The link would go on searching for a dead one.
+func (p *partner) dropConfirms() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	isOpen := func(c confirmation) bool { return c.stream.ctx.Err() == nil }
+	if !p.lateness.late || slices.ContainsFunc(p.lateness.batch, isOpen) || slices.ContainsFunc(p.waiting, isOpen) {
+		return
+	}
+	if p.main.Cancel(p.confirmCall) {
+		p.waiting = nil
+		p.endConfirms()
+	}
 }
 
 func (c confirmation) settle(state byte) {

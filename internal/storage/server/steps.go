@@ -24,15 +24,19 @@ func (u *unit) step() { u.do(func(r *replica.Replica) { r.Step(time.Now()) }) }
 
 // stepAfter follows a change of a node's record. was may be nil.
 func (s *Server) stepAfter(was *cluster.Node, now cluster.Node) {
+	convicted := was != nil && !was.Down && now.Down && now.Role == cluster.Server && now.ID != s.id
 	if was != nil {
 		now.Down = was.Down
 	}
-	if reflect.DeepEqual(was, &now) {
+	switch {
+	case !reflect.DeepEqual(was, &now):
+		for _, u := range s.census.dependingOn(now.ID) {
+			u.step()
+		}
+	case convicted:
+		s.stepConvicted(&now)
+	default:
 		s.stepShared(now.ID)
-		return
-	}
-	for _, u := range s.census.dependingOn(now.ID) {
-		u.step()
 	}
 }
 

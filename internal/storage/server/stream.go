@@ -126,5 +126,6 @@ func (st *stream) close() {
 		c.peer.Cancel(c.id)
 		st.end(c)
 	}
+	st.peer.dropConfirms()
 	st.u.streams = slices.DeleteFunc(st.u.streams, func(o *stream) bool { return o == st })
 }

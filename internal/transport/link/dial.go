@@ -131,6 +131,9 @@ func (p *Peer) redial(to cluster.Address) time.Duration {
 	if !hurried && (o.dials > 0 || p.Cell() == cluster.Cut) {
 		gap = max(gap, n.troubleGap())
 	}
+	if o.refused && p.nonce != "" && !hurried {
+		gap = max(gap, n.fleet().Spread()) // a process that ends breaks its links with the whole fleet at once
+	}
 	if p.down && !hurried {
 		gap = max(gap, min(2*n.fleet().Spread(), testFor)) // the whole fleet is dialling it, and the log will tell of its return
 	}

@@ -102,6 +102,6 @@ func (p *Peer) directProven() {
 // suggestSweep tells the monitor of a change that the node's other links may share.
 func (p *Peer) suggestSweep() {
 	if p.monitored && !p.down {
-		p.node.monitor.cellChanged(p.name, p.node.now(), p.node.counts.troubled.Load() > SampleSize)
+		p.node.monitor.cellChanged(p.address(), p.node.now(), p.node.counts.troubled.Load() > SampleSize)
 	}
 }

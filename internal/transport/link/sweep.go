@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/transport/timing"
 )
 
@@ -16,11 +17,14 @@ type sweeper struct {
 	batchAt time.Duration
 
 	// These are for sweeps of the whole row, which the node starts by itself.
-	lastChanged string
+	lastChanged cluster.Address
 	changedAt   time.Duration
 	wanted      bool
 	restUntil   time.Duration
 	budget      budget
+	// rack, unless empty, is one whose links alone are to be swept, once rackRestUntil has passed.
+	rack          string
+	rackRestUntil time.Duration
 }
 
 // enqueue puts the shorter list first, so that a question about one link does not wait for a whole row.
@@ -32,15 +36,29 @@ func (s *sweeper) enqueue(peers []*Peer) {
 	s.queue = slices.Concat(first, without(then, first))
 }
 
-// noteChange takes a change of one link's cell, and reports whether it suggests a wider cause.
-func (s *sweeper) noteChange(name string, now time.Duration, amongMany bool) bool {
-	wider := amongMany || s.lastChanged != "" && s.lastChanged != name && now-s.changedAt < Together
-	s.lastChanged, s.changedAt, s.wanted = name, now, s.wanted || wider
-	return wider
+// noteChange takes a change of one link's cell, and reports whether it suggests a wider cause. Changes within one
+// rack suggest only that rack. When one is lost, every node would otherwise sweep its row while the failovers run.
+func (s *sweeper) noteChange(peer cluster.Address, now time.Duration, amongMany bool) bool {
+	last := s.lastChanged
+	together := last.Name != "" && last.Name != peer.Name && now-s.changedAt < Together
+	s.lastChanged, s.changedAt = peer, now
+	switch {
+	case !together && !amongMany:
+		return false
+	case peer.Rack == "" || together && last.Rack != peer.Rack:
+		s.wanted = true
+	default:
+		s.rack = peer.Rack
+	}
+	return true
 }
 
 // begin starts a sweep of the row if one is wanted, and the budget allows it.
 func (s *sweeper) begin(now time.Duration, row []*Peer, rate float64) {
+	if s.rack != "" && now >= s.rackRestUntil {
+		s.enqueue(slices.DeleteFunc(slices.Clone(row), func(p *Peer) bool { return p.address().Rack != s.rack }))
+		s.rack, s.rackRestUntil = "", now+time.Duration(len(row))*SweepRest
+	}
 	links := float64(len(row))
 	if s.wanted && now >= s.restUntil && s.budget.take(now, rate, links, SweepBurst*links) {
 		s.wanted, s.restUntil = false, now+time.Duration(len(row))*SweepRest
@@ -62,4 +80,9 @@ func (s *sweeper) nextBatch(now time.Duration, nodes int, yield float64) (peers 
 		return peers, never
 	}
 	return peers, s.batchAt - now
+}
+
+func (p *Peer) address() cluster.Address {
+	a, _ := p.node.lookUp(p.name)
+	return a
 }

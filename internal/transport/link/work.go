@@ -85,12 +85,9 @@ func (p *Peer) Found() time.Time {
 
 // Reach probes the peer afresh and reports whether it answered, by any route, before ctx ended.
 func (p *Peer) Reach(ctx context.Context) (answered bool) {
-	var reached chan struct{}
+	var reached <-chan struct{}
 	p.update(func() {
-		if p.reached == nil {
-			p.reached = make(chan struct{})
-		}
-		reached, p.waiters, p.check = p.reached, p.waiters+1, true
+		reached, p.waiters, p.check = p.nextAnswer(), p.waiters+1, true
 		p.probe(p.clock)
 	})
 	select {
@@ -106,6 +103,19 @@ func (p *Peer) Reach(ctx context.Context) (answered bool) {
 		}
 	})
 	return answered
+}
+
+// NextAnswer returns a channel that is closed when the peer is next heard from. Unlike Reach it sends nothing.
+func (p *Peer) NextAnswer() (answered <-chan struct{}) {
+	p.update(func() { answered = p.nextAnswer() })
+	return answered
+}
+
+func (w *work) nextAnswer() <-chan struct{} {
+	if w.reached == nil {
+		w.reached = make(chan struct{})
+	}
+	return w.reached
 }
 
 // awaited reports whether somebody waits for the peer: there is more than a Probe.

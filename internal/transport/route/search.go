@@ -43,8 +43,8 @@ const (
 	maxWaveYield = 8
 	// A node may have earlyBurst searches that began early and have found nothing, and its share of fleetEarly more a second.
 	earlyBurst, fleetEarly = 8, 200
-	// Of its wasted probes, lateBurst and its share of fleetLate a second may be for peers that seem only late. In a
-	// fleet that is short of CPU every peer does, and each probe is four more frames for processes that are behind.
+	// Of its wasted probes, up to lateBurst, or less in a large fleet, and its share of fleetLate a second may be for peers that seem
+	// only late. In a fleet that is short of CPU every peer does, and each probe is four more frames for processes that are behind.
 	lateBurst, fleetLate = 64, 640
 )
 
@@ -233,7 +233,7 @@ func (s *Search) wave(now time.Duration) (probes []Probe) {
 func (s *Search) mayGuess(now time.Duration, likely bool) bool {
 	r := s.router
 	if s.need == Late {
-		limit := float64(lateBurst)
+		limit := max(lateBurst*40/float64(max(r.fleet.Size(), 40)), 2*minWave)
 		if s.waves >= firstWaves {
 			limit /= 2
 		}
@@ -301,6 +301,9 @@ func (s *Search) gap(now time.Duration) time.Duration {
 		return time.Duration(float64(min(max(gap, timing.Routine), max(2*timing.Retry, queue))) * yield)
 	case Optional:
 		return min(2*gap, 2*timing.Retry)
+	}
+	if s.need == Probing {
+		gap = max(gap, s.router.fleet.Spread()/2)
 	}
 	gap = min(gap, max(timing.Retry/2, queue))
 	if s.need == Late && s.waves >= firstWaves {
