@@ -42,3 +42,14 @@ The test takes 12 s once built, and 700 MB of disk while it runs. In one run on 
 
 Anything on macOS but the parser of its list of sockets, on a list that the test made. On Windows: Microsoft's initiator, the kernel's socket, a second user, `icacls`, the event log, restarts after a failure, and the guide's PowerShell.
 Try first whether a shutdown's last writes still find the service. It asks for no notice of a shutdown, so that it runs to the end. launchd has no such way.
+
+## A second trial
+
+libiscsi, with a system's kind of session ID, and fio through QEMU's driver checked every read. They ran through the service under Wine and through Linux's `attach`, on plain and shared volumes.
+Gateways were paused, killed and cut 24 times, and no libiscsi request failed or took over 0.4 s. All gateways, servers or managers were stopped, and `attach` was killed 7 times. No answer was wrong.
+After a kill, with a restart a second later, libiscsi went on within 3.5 to 5.3 s while the servers ran.
+
+- **An owner that answered no ping kept everybody else from logging in.** `attach` must answer a gateway within a beat, and a ping takes 2 s to count as silent. So it was unsure for ever. A local initiator that is connected now counts as alive.
+- **The guide's hour was `attach`'s alone.** Windows removes a disk after 60 s without a session (`MaxRequestHoldTime`), and Linux fails one after 120 s. The guide now says so.
+- **Asking for no notice of a shutdown may not be enough.** Windows gives services only a limited time, and promises no order. The guide now has it log out first, like macOS.
+- **Wine once kept a killed service's socket open,** so that client waited for ever. Only `wineserver` still held it. A new login went on as the owner.

@@ -54,17 +54,33 @@ NBD stops reading when memory is short. iSCSI cannot: the data that would let a 
 
 | option | why not, or why |
 | --- | --- |
-| Charge a whole window at login | 128 commands of 64 KiB are 8 MiB for each idle session. |
+| Charge a whole window of 64 KiB commands at each login | That is 8 MiB for each idle session. |
 | Drop the immediate data, and ask for it again | That is recovery level 1. |
 | `TASK SET FULL` whenever a charge fails | A deep queue of large writes meets its connection's 64 MiB in ordinary use, and QEMU repeats a command only a few times. |
-| **Queue the command, and keep its immediate data in a pool of 128 MiB** | Chosen. `TASK SET FULL` is left for when that is empty too. A client that withholds data is evicted like one that stops within a write. |
+| Queue the command, and keep its immediate data in a pool of 128 MiB | Built first, as in 4cb8ab0a. `TASK SET FULL` was left for when that was empty too. |
+| **The same, but a login sets its window's part aside, and agrees to only as much immediate data** | Chosen. Nothing is refused. A client that withholds data is evicted like one that stops within a write. |
 
-24 stopped sessions with full windows empty that pool, and are not evicted while others still get their reserve. Beside them, QEMU's 1,000 writes of 1 MiB at depth 64 did not end in 70 s, where NBD took 2.7 s. There were two causes.
+In the first design, 24 stopped sessions with full windows emptied that pool, and were not evicted while others still got their reserve. Beside them, QEMU's 1,000 writes of 1 MiB at depth 64 did not end in 70 s, where NBD took 2.7 s. There were two causes.
 
-- **QEMU repeats a refused command ever later,** and keeps its depth. So a refusal now narrows the window to the tasks that have memory. With that alone, the same run took 2.6 s.
+- **QEMU repeats a refused command ever later,** and keeps its depth. So a refusal was made to narrow the window to the tasks that have memory. With that alone, the same run took 2.6 s.
 - **The refusal was sent before the command's data had been read.** libiscsi then seems to free the PDU that it is sending: the gateway logged PDUs that were cut short or too long, and 2 of 18 shorter runs took 22 and 63 s. With the data read first, 36 runs logged none, and the worst took 9 s.
 
-A window's end cannot move back, so up to 128 more commands can still be refused. At depth 5 one of them was refused 6 times, and QEMU gives up at 8. A share of the pool for each session would end that. It is not built.
+A window's end cannot move back, so up to 128 more commands could still be refused. At depth 5 one of them was refused 6 times, and QEMU gives up at 8.
+A small share for each session, or evicting stopped ones, would only make that rarer. The wrong guess was that every session needs 64 KiB of immediate data.
+
+Now the first 7 sessions that may write get 64 KiB, the next 128 get 4 KiB, and later ones none. The refusal and the narrowing are gone. If an initiator leaves those keys at their defaults, the target offers them itself.
+Beside 24 stopped sessions, QEMU's 250 writes of 1 MiB took 0.5 to 0.8 s, at depths 5 and 64. The price is a round trip for a write that no longer fits.
+These are `qemu-img bench`'s µs a write on loopback, in 3 or 5 runs on a very busy machine. A real network adds its own round trip.
+
+| write | 64 KiB immediate | 4 KiB | none |
+| --- | --- | --- | --- |
+| 4 KiB, depth 1 | 1,143 to 1,435 | 895 to 1,287 | 1,202 to 2,148 |
+| 16 KiB, depth 1 | 1,192 to 1,439 | 1,284 to 1,464 | 1,352 to 1,527 |
+| 16 KiB, depth 32 | 153 to 186 | 126 to 153 | 122 to 140 |
+| 64 KiB, depth 1 | 2,132 to 2,532 | 2,095 to 2,768 | 2,172 to 3,862 |
+| 1 MiB, depth 8 | 2,412 to 5,200 | 2,288 to 4,336 | 2,232 to 2,688 |
+
+Why large writes were quicker with none was not traced.
 
 `InitialR2T=Yes` leaves immediate data as the only kind that comes unasked. A limit of 4 MiB keeps every command within the budget's reserve.
 

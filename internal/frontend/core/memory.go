@@ -31,8 +31,8 @@ const (
 	loneBytes    = 256 << 20
 	reserveShare = 4 << 20
 	deviceShare  = loneBytes / 2
-	// stagingBytes is for data that has come unasked, with requests that wait for the pools. See Stage.
-	stagingBytes = 128 << 20
+	// StagingBytes is for data that has come unasked, with requests that wait for the pools. See Stage.
+	StagingBytes = 128 << 20
 
 	// MaxPayload is the longest read or write that can be charged.
 	MaxPayload = 32 << 20
@@ -75,7 +75,7 @@ func NewBudget(log *slog.Logger) *Budget {
 		reserve: semaphore.NewWeighted(reserveBytes),
 		shared:  semaphore.NewWeighted(sharedBytes),
 		lone:    semaphore.NewWeighted(loneBytes),
-		staging: semaphore.NewWeighted(stagingBytes),
+		staging: semaphore.NewWeighted(StagingBytes),
 		log:     log,
 		start:   time.Now(),
 		conns:   make(map[*Conn]struct{}),
@@ -180,16 +180,24 @@ func (m *Budget) countQueued(more int) {
 	m.queued += more
 }
 
-// Stage takes memory for the data of a request that must wait, if there is any. It is for
+// Stage sets memory aside for the data of requests that must wait, if so much would still be spare. It is for
 // a protocol that has to read on meanwhile. Unstage gives it back.
-func (m *Budget) Stage(length int64) bool { return m.staging.TryAcquire(BufferCost(length)) }
+func (m *Budget) Stage(bytes, spare int64) bool {
+	m.mu.Lock() // or another caller could find the spare taken
+	defer m.mu.Unlock()
+	if !m.staging.TryAcquire(bytes + spare) {
+		return false
+	}
+	m.staging.Release(spare)
+	return true
+}
 
 // Unstage undoes Stage.
-func (m *Budget) Unstage(length int64) { m.staging.Release(BufferCost(length)) }
+func (m *Budget) Unstage(bytes int64) { m.staging.Release(bytes) }
 
 // Unused reports whether all memory has been given back. Nobody may be using the budget.
 func (m *Budget) Unused() bool {
-	for pool, size := range map[*semaphore.Weighted]int64{m.reserve: reserveBytes, m.shared: sharedBytes, m.lone: loneBytes, m.staging: stagingBytes} {
+	for pool, size := range map[*semaphore.Weighted]int64{m.reserve: reserveBytes, m.shared: sharedBytes, m.lone: loneBytes, m.staging: StagingBytes} {
 		if !pool.TryAcquire(size) {
 			return false
 		}

@@ -65,6 +65,7 @@ type login struct {
 	stage            byte
 	text             []byte // of a request that is not yet whole
 	declared         bool   // maxSegment has been
+	offered          string // a key that the target has offered, so that the initiator's is an answer
 	statSN, expCmdSN uint32
 
 	initiator string
@@ -155,6 +156,12 @@ func (l *login) answer(ctx context.Context, q, response *pdu.Header) ([]byte, er
 	if err != nil || !moves || !l.auth.passed() {
 		return text, err
 	}
+	if next == fullFeature && l.exceedsAllowance() {
+		if stage == operationalStage {
+			return l.offerAllowance(text), nil
+		}
+		next = operationalStage
+	}
 	if next == fullFeature {
 		if err := l.open(ctx); err != nil {
 			return nil, err
@@ -184,17 +191,18 @@ func (l *login) negotiate(keys pdu.Keys) (text []byte, err error) {
 	if first && !l.discovery {
 		text = pdu.AppendKey(text, "TargetPortalGroupTag", portalGroup)
 	}
+	if l.stage == operationalStage && !l.declared {
+		l.declared = true
+		l.stageWindow()
+		text = pdu.AppendKey(text, "MaxRecvDataSegmentLength", maxSegment)
+	}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		if slices.Contains(securityKeys, key) {
 			continue
 		}
-		if answer := l.terms.negotiate(key, keys[key]); answer != "" {
+		if answer := l.terms.negotiate(key, keys[key]); answer != "" && key != l.offered {
 			text = pdu.AppendKey(text, key, answer)
 		}
-	}
-	if l.stage == operationalStage && !l.declared {
-		l.declared = true
-		text = pdu.AppendKey(text, "MaxRecvDataSegmentLength", maxSegment)
 	}
 	if len(text) > maxText {
 		return nil, refuse(initiatorError, "its login has too many keys")

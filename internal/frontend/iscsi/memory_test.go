@@ -1,6 +1,7 @@
 package iscsi_test
 
 import (
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -59,17 +60,70 @@ func TestInitiatorsThatWithholdDataAreEvictedWhenOthersWait(t *testing.T) {
 	})
 }
 
-func TestAWriteThatCannotBeQueuedIsToBeRepeated(t *testing.T) {
-	withRig(t, func(r *rig) {
+// hoard has sessions fill their windows with writes, and send only the data that goes with the commands.
+func (r *rig) hoard(sessions int) {
+	data := make([]byte, 1<<20)
+	for range sessions {
 		c := r.login()
-		r.hold()
-		for range 16 {
-			c.Read(0, scsi.MaxTransfer).Start()
+		for range 128 {
+			withhold(c, data)
 		}
-		r.server.Budget.Stage(128 << 20)
-		defer r.server.Budget.Unstage(128 << 20)
-		r.expect(c.Write(0, filled(1, 512)).Do(), iscsiclient.Failure{Status: scsi.TaskSetFull})
-		r.must(c.Ping().Do())
+	}
+	synctest.Wait()
+}
+
+// QEMU fails a command that is refused 8 times.
+func TestNoCommandIsRefusedWhileOthersHoardTheMemory(t *testing.T) {
+	withRig(t, func(r *rig) {
+		early := r.login()
+		r.hoard(24)
+		later := r.login()
+		for range 128 {
+			r.login()
+		}
+		for i, c := range []*iscsiclient.Client{early, later, r.login()} {
+			data := filled(byte(1+i), 256<<10)
+			var writes []*iscsiclient.Task
+			r.hold()
+			for range 128 {
+				writes = append(writes, c.Write(0, data).Start())
+			}
+			for r.release() > 0 {
+				r.must(c.Ping().Do())
+			}
+			for _, write := range writes {
+				r.must(write.Wait())
+			}
+			r.expectOnDisk(0, data)
+		}
+	})
+}
+
+func TestALoginAgreesToNoMoreImmediateDataThanThereIsMemoryFor(t *testing.T) {
+	withRig(t, func(r *rig) {
+		names := []string{"InitiatorName=" + initiator, "TargetName=" + target}
+		counts := map[string]int{}
+		for range 150 {
+			c := iscsiclient.New(r.dial())
+			agreed, err := c.Step(1, 3, append(names, "FirstBurstLength=262144", "ImmediateData=Yes")...)
+			r.must(err)
+			if agreed["ImmediateData"] == "Yes" {
+				counts[agreed["FirstBurstLength"]]++
+			}
+		}
+		if want := map[string]int{"65536": 7, "4096": 128}; !maps.Equal(counts, want) {
+			r.Errorf("the sessions with immediate data are %v, want %v", counts, want)
+		}
+
+		// This one would skip the operational stage, and go by the defaults.
+		c := iscsiclient.New(r.dial())
+		_, err := c.Step(0, 3, append(names, "AuthMethod=None")...)
+		r.must(err)
+		r.must(c.Finish())
+		r.must(c.Write(0, filled(1, 512)).Do())
+		write := c.Write(0, filled(2, 512))
+		_ = c.Send(&write.Header, write.Out) // it may be hung up on within this
+		r.expect(write.Wait(), iscsiclient.ErrClosed)
 	})
 }
 
@@ -77,13 +131,7 @@ func TestAWriteThatCannotBeQueuedIsToBeRepeated(t *testing.T) {
 func TestARefusalWaitsForTheRestOfItsCommand(t *testing.T) {
 	withRig(t, func(r *rig) {
 		c := r.login()
-		r.hold()
-		for range 16 {
-			c.Read(0, scsi.MaxTransfer).Start()
-		}
-		r.server.Budget.Stage(128 << 20)
-		defer r.server.Budget.Unstage(128 << 20)
-		write := c.Write(0, filled(1, 4096))
+		write := c.Write(diskSize, filled(1, 4096))
 		whole := pdu.Digests{}.Append(nil, &write.Header, write.Out)
 		_, err := c.Conn.Write(whole[:1000])
 		r.must(err)
@@ -93,40 +141,7 @@ func TestARefusalWaitsForTheRestOfItsCommand(t *testing.T) {
 		}
 		_, err = c.Conn.Write(whole[1000:])
 		r.must(err)
-		r.expect(write.Wait(), iscsiclient.Failure{Status: scsi.TaskSetFull})
-	})
-}
-
-func TestTheWindowNarrowsWhileNothingCanBeQueued(t *testing.T) {
-	withRig(t, func(r *rig) {
-		c := r.login()
-		for range 16 {
-			withhold(c, make([]byte, scsi.MaxTransfer))
-		}
-		synctest.Wait()
-		r.server.Budget.Stage(128 << 20)
-		refused := c.Write(0, filled(1, 512))
-		r.expect(refused.Do(), iscsiclient.Failure{Status: scsi.TaskSetFull})
-		r.must(c.Manage(iscsiclient.AbortTaskSet, nil).Do())
-		end := refused.Response.Get(pdu.MaxCmdSN)
-		room := func() uint32 {
-			read := c.Read(0, 512)
-			r.must(read.Do())
-			before := end
-			end = read.Response.Get(pdu.MaxCmdSN)
-			if int32(end-before) < 0 {
-				r.Error("the window's end moved back")
-			}
-			return end + 1 - read.Response.Get(pdu.ExpCmdSN)
-		}
-		for range 128 {
-			room()
-		}
-		narrow := room()
-		r.server.Budget.Unstage(128 << 20)
-		if wide := room(); narrow != 16 || wide != 128 {
-			r.Errorf("the window had room for %d commands, and then for %d", narrow, wide)
-		}
+		r.expect(write.Wait(), iscsiclient.Check(scsi.OutOfRange))
 	})
 }
 

@@ -12,19 +12,11 @@ type numbers struct {
 	statSN, expCmdSN uint32
 	// open counts the tasks that have taken a number and not ended. Each keeps the window from moving on.
 	open uint32
-	// withheld is by how much the window has been narrowed, and toWithhold by how much it should be.
-	withheld, toWithhold uint32
 	// cancelled has the numbers, after expCmdSN, of commands that were aborted before they came.
 	cancelled []uint32
 }
 
-func (n *numbers) room() uint32 { return window - n.open - n.withheld }
-
-// finish ends an open task. Its place may be withheld: that is the only way to narrow a window, whose end never moves back.
-func (n *numbers) finish() {
-	n.open--
-	n.withheld = min(n.withheld+1, n.toWithhold)
-}
+func (n *numbers) room() uint32 { return window - n.open }
 
 // awaits reports whether a number is in the window.
 func (n *numbers) awaits(cmdSN uint32) bool { return cmdSN-n.expCmdSN < n.room() }

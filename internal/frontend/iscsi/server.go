@@ -35,6 +35,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 
 func (s *Server) serveClient(ctx context.Context, client *core.Client) error {
 	l := newLogin(s, client)
+	defer l.unstage()
 	err := l.run(ctx)
 	switch {
 	case err != nil && l.export != nil:

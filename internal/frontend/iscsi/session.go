@@ -21,14 +21,13 @@ var errTooLong = errors.New("a PDU has more data than was agreed")
 // session is a connection in its full feature phase.
 //
 // Its reader never waits for memory, since the data, aborts and answers to pings that would free some may be
-// next in the stream. A command that must wait is queued, and the window of command numbers bounds that queue.
+// next in the stream. A command that must wait is queued, and the window of command numbers bounds that queue. See immediate.go.
 type session struct {
 	*core.Conn
 	terms
 	client   *client
 	in       pdu.Reader
 	upcoming pdu.Header // for a look at the next one
-	budget   *core.Budget
 	export   frontend.Export
 	stretch  int64
 	target   iqn.Target
@@ -72,7 +71,7 @@ func newSession(l *login) *session {
 		Conn: l.client.Socket, Name: l.target.Volume, Device: info.Device, Budget: l.server.Budget, Procs: l.server.Procs,
 	})
 	return &session{
-		Conn: conn, terms: l.terms, client: l.client, in: pdu.Reader{From: conn.In, Digests: l.terms.digests}, budget: l.server.Budget,
+		Conn: conn, terms: l.terms, client: l.client, in: pdu.Reader{From: conn.In, Digests: l.terms.digests},
 		export: l.export, stretch: info.Stretch, target: l.target, listing: listing{portal: conn.Socket.LocalAddr()},
 		log: l.server.Log, disk: scsi.NewDisk(info), numbers: numbers{statSN: l.statSN, expCmdSN: l.expCmdSN},
 		turn: make(turn, 1), over: make(chan struct{}), ended: make(chan struct{}, 1), tasks: map[uint32]*task{}, pings: map[uint32]chan struct{}{},

@@ -84,11 +84,6 @@ func (s *session) command(ctx context.Context, q *pdu.Header) error {
 			return err
 		}
 		t.proceed()
-	case immediate > 0 && !s.budget.Stage(immediate):
-		if err := s.in.Skip(); err != nil {
-			return err
-		}
-		t.end(s.noRoom(), 0)
 	default:
 		t.phase, t.data = queued, buf.Get(int(immediate))
 		s.enqueue(ctx, t)
@@ -132,29 +127,6 @@ func (t *task) fit(q *pdu.Header) {
 		t.Command, t.needed = scsi.Command{Sense: scsi.InvalidTransfer}, 0
 	case t.Takes > t.expected: // the sectors that come whole are written
 		t.Takes, t.Length = t.expected, t.expected-t.expected%scsi.SectorSize
-	}
-}
-
-// noRoom returns the status for a command that cannot even be queued. The first makes an initiator wait for another of its own.
-//
-// QEMU does not wait for that, but repeats the command ever later, and then fails it. So the window
-// narrows to the tasks that have memory, and further commands wait in the initiator.
-func (s *session) noRoom() scsi.Status {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.toWithhold = uint32(window - min(max(s.started, 1), window))
-	if len(s.tasks) > 1 {
-		return scsi.TaskSetFull
-	}
-	return scsi.Busy
-}
-
-// widen gives a narrowed session its window back, once a whole one could be queued. The caller holds s.mu.
-func (s *session) widen() {
-	const whole = window * maxImmediate
-	if s.toWithhold > 0 && s.budget.Stage(whole) {
-		s.budget.Unstage(whole)
-		s.toWithhold = 0
 	}
 }
 
@@ -249,9 +221,6 @@ func (s *session) dequeue(t *task) (staged buf.Buf) {
 	at := slices.Index(s.queue, t)
 	s.queue = slices.Delete(s.queue, at, at+1)
 	staged, t.data = t.data, buf.Buf{}
-	if len(staged.B) > 0 {
-		s.budget.Unstage(int64(len(staged.B)))
-	}
 	return staged
 }
 

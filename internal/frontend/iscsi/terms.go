@@ -1,6 +1,7 @@
 package iscsi
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,8 +13,6 @@ import (
 const (
 	// maxSegment is the most data that one PDU may bring, and maxText the most that any but a write's may.
 	maxSegment, maxText = 1 << 20, 8192
-	// maxImmediate is the most data that may come with a command. All the rest is asked for, once there is memory for it.
-	maxImmediate = 64 << 10
 	// window is how many commands may be under way.
 	window = 128
 
@@ -26,6 +25,8 @@ type terms struct {
 	immediateData bool
 	// The most data in one PDU to the initiator, with a command, and in one sequence of PDUs.
 	segment, firstBurst, burst int
+	// allowance is the most data that the target lets come with a command.
+	allowance int
 }
 
 var defaultTerms = terms{immediateData: true, segment: 8192, firstBurst: 64 << 10, burst: 256 << 10}
@@ -52,11 +53,14 @@ func (t *terms) negotiate(key, offer string) (answer string) {
 	case "DataDigest":
 		return chooseDigest(&t.digests.Data, offer)
 	case "FirstBurstLength":
-		return chooseLength(&t.firstBurst, offer, maxImmediate)
+		return chooseLength(&t.firstBurst, offer, cmp.Or(t.allowance, ampleImmediate))
 	case "MaxBurstLength":
 		return chooseLength(&t.burst, offer, scsi.MaxTransfer)
 	case "ImmediateData":
 		answer = choose(offer, "Yes", "No")
+		if t.allowance == 0 {
+			answer = "No"
+		}
 		t.immediateData = answer != "No"
 		return answer
 	case "TaskReporting":

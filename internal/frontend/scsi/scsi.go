@@ -28,7 +28,6 @@ const (
 	Good           Status = 0x00
 	CheckCondition Status = 0x02
 	Busy           Status = 0x08
-	TaskSetFull    Status = 0x28
 )
 
 // Sense is a sense key, an additional sense code and its qualifier, a byte each. Zero is no error.

@@ -96,6 +96,9 @@ func (c *Client) Step(from, to byte, keys ...string) (pdu.Keys, error) {
 // Finish sends a login's last request.
 func (c *Client) Finish(keys ...string) error {
 	agreed, err := c.Step(1, 3, keys...)
+	if err == nil && !c.in.Last.Has(pdu.Final) { // the target has made an offer of its own
+		_, err = c.Step(1, 3, accept(agreed))
+	}
 	if err != nil {
 		c.Drop()
 		return err
@@ -111,6 +114,13 @@ func (c *Client) Finish(keys ...string) error {
 	}
 	go c.receive()
 	return nil
+}
+
+func accept(offer pdu.Keys) string {
+	if offer["ImmediateData"] == "No" {
+		return "ImmediateData=No"
+	}
+	return "FirstBurstLength=" + offer["FirstBurstLength"]
 }
 
 // Login logs in with no authentication.
