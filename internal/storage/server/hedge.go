@@ -31,7 +31,7 @@ func (s *Server) handleHedge(call *link.Request) {
 		call.Reply(wire.Busy, nil, buf.Buf{})
 		return
 	}
-	s.noteSize(q.IO.Length)
+	s.noteRequest(call, &q.IO)
 	q.call, q.Call, q.Gateway = call, q, call.From.Name
 	u.do(func(r *replica.Replica) { r.Hedge(&q.Request, wire.ParseHead(call.Header[wire.IOSize:])) })
 }

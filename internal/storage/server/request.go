@@ -50,9 +50,7 @@ func (s *Server) handleIO(call *link.Request) {
 	if q.IO.Op == wire.Zero && get(u, (*replica.Replica).Incomplete) {
 		call.Expect(int(min(q.IO.Numbers(), writers.Window)) * bytesPerHalf)
 	}
-	s.adviser.arrive(call, q.IO.Demand)
-	s.clientLoad.note(call.Arrived)
-	s.noteSize(q.IO.Length)
+	s.noteRequest(call, &q.IO)
 	q.call, q.Call, q.Gateway, q.Data = call, q, call.From.Name, call.Body
 	u.mu.Lock()
 	if q.IO.Op.Writes() {
@@ -61,6 +59,13 @@ func (s *Server) handleIO(call *link.Request) {
 	u.replica.Request(&q.Request)
 	s.hurry(u.id)
 	u.unlock()
+}
+
+// noteRequest takes a client's call as it comes, to the primary or to a secondary.
+func (s *Server) noteRequest(call *link.Request, io *wire.IO) {
+	s.adviser.arrive(call, io.Demand)
+	s.clientLoad.note(call.Arrived)
+	s.noteSize(io.Length)
 }
 
 // noteSize has large work give way while small requests are about.
