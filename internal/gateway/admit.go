@@ -72,6 +72,7 @@ func (a *admission) submit(w work, began time.Time) {
 	if !j.counted {
 		j.counted, s.Writes = true, j.writes()
 		s.Begin(now, j.bytes())
+		s.Follow(j.req.Offset, j.bytes())
 	}
 	j.unfinished += io.Length
 	a.scheduler.Add(&s.Client, uint64(io.Unit), fair.Work[work]{
@@ -91,6 +92,9 @@ func (a *admission) admit(now time.Duration, own func(*job) bool) {
 		s := t.Of.job.sender()
 		if end := t.Of.whole.io.Offset + t.Of.whole.io.Length; t.Offset+t.Length < end {
 			t.Of.job.left.Add(1) // the last piece takes over the count of the whole
+		}
+		if t.Demand.Need != fair.Easy && t.Of.job.e.floods() { // its few writes wait for its own reads, or the reverse
+			t.Demand.Need = fair.Easy
 		}
 		s.admitted.Push(t)
 		if !s.passing {
@@ -241,6 +245,11 @@ func (e *export) senders() []*sender {
 	return []*sender{&e.sender, &e.writer.numbers.sender}
 }
 
+// floods needs the admission's lock.
+func (e *export) floods() bool {
+	return e.sender.Floods() || e.writer != nil && e.writer.numbers.sender.Floods()
+}
+
 // giveUp fails the work that a connection has in line.
 func (a *admission) giveUp(e *export) {
 	for _, s := range e.senders() {
@@ -271,6 +280,7 @@ func (a *admission) waitsItsTurn(e *export, since time.Time) (yes bool) {
 func (a *admission) stamp(p *piece, now time.Time) {
 	if p.turn.Of.job != nil {
 		p.io.Scheduled, p.io.Demand, p.sentAt = true, p.turn.Demand, a.clock(now)
+		p.timed = wire.Timed{} // an earlier attempt's times would make this one seem to have taken none
 		p.io.Waited = p.sentAt - a.clock(p.turn.Of.job.began)
 	}
 }

@@ -3,8 +3,6 @@ package fair_test
 import (
 	"testing"
 	"time"
-
-	"causeway/internal/testbed/known"
 )
 
 // crowd is a stream, and so many greedy clients that an even share is far less than it needs.
@@ -54,11 +52,11 @@ func TestAStreamCatchesUpBesideAFloodAfterALongStall(t *testing.T) {
 func TestAStreamThatBeginsByFillingItsBufferCatchesUp(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(false)
-	for range int64(c.stream.rate) / c.stream.size {
-		c.stream.due = append(c.stream.due, c.now)
-	}
+	c.owe(c.stream, time.Second)
 	c.start(c.stream)
-	known.Bug(t, known.Always, c.staysLate(), "it is taken for greedy")
+	if c.staysLate() {
+		t.Errorf("it is still %v late", c.late(c.stream))
+	}
 }
 
 func TestAStreamOfLargeFramesStaysLightThroughAShortStall(t *testing.T) {

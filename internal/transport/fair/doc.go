@@ -3,9 +3,9 @@
 //
 // A queue in a port or a disk cannot be put in order, and pings wait there too. So requests wait here instead:
 //
-//   - A client is heavy if it takes all that it can get, and otherwise light. See usage, rhythm and arrears.
+//   - A client is heavy if it takes all that it can get, and otherwise light. See usage, rhythm, arrears and order.
 //   - Each path has a window for either class: the bytes that it carries within a target delay. See window.
-//   - A piece is cut only as it leaves, to fit. So none takes long, however narrow the path.
+//   - A piece is cut only as it leaves, to fit. So none takes long, however narrow the path. See speed.
 //   - Each piece says whether its client is light and delayed, or even behind. The server passes that on in every answer,
 //     and heavy clients everywhere then keep its queues very short. See Board.
 //   - Heavy clients that have lately had least go first, and may make longer queues. So they get even shares.

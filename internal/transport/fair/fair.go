@@ -44,6 +44,7 @@ type Piece[T any] struct {
 	line  *line[T]
 	class class
 	era   int
+	trial bool          // of its path's speed
 	spell time.Duration // when its own began
 	// counted is the room that it holds, and ahead is as in sample. allAhead is the same for all paths.
 	counted, ahead, allAhead int64
@@ -69,11 +70,9 @@ type Scheduler[T any] struct {
 	units  map[unitKey]*path[T] // as of each one's last answer
 	gauges map[uint32]*Gauge    // by server
 	// These are of all paths together. A new one starts from them.
-	quickUntil map[bool]time.Duration // by whether it writes
-	took       time.Duration
-	// narrowUntil is a while after the last long queue in a port.
-	narrowUntil time.Duration
-	port        ownPort
+	took  time.Duration
+	speed speed
+	port  ownPort
 	// ready paths may have a piece to send, and blocked ones had work left when they last had none.
 	ready, blocked []*path[T]
 	spare          []*line[T]
@@ -84,14 +83,13 @@ type Scheduler[T any] struct {
 func New[T any]() *Scheduler[T] {
 	return &Scheduler[T]{
 		paths: map[pathKey]*path[T]{}, units: map[unitKey]*path[T]{}, gauges: map[uint32]*Gauge{},
-		quickUntil: map[bool]time.Duration{},
 	}
 }
 
 func (s *Scheduler[T]) path(key pathKey) *path[T] {
 	p := s.paths[key]
 	if p == nil {
-		p = &path[T]{pathKey: key, port: &s.port, took: s.took}
+		p = &path[T]{pathKey: key, port: &s.port, all: &s.speed, took: s.took}
 		s.paths[key] = p
 	}
 	return p
@@ -151,7 +149,7 @@ func (s *Scheduler[T]) Next(now time.Duration) (_ Piece[T], ok bool) {
 	for len(s.ready) > 0 {
 		p := s.ready[len(s.ready)-1]
 		if l := s.choose(now, p); l != nil {
-			return l.take(now, s.longest(now, l)), true
+			return s.take(now, l), true
 		}
 		s.ready = s.ready[:len(s.ready)-1]
 		if len(p.waiting) > 0 && !p.listed {
@@ -161,12 +159,21 @@ func (s *Scheduler[T]) Next(now time.Duration) (_ Piece[T], ok bool) {
 	return Piece[T]{}, false
 }
 
+// take cuts a line's next piece.
+func (s *Scheduler[T]) take(now time.Duration, l *line[T]) Piece[T] {
+	most := s.longest(now, l)
+	trial := l.tries(now, most)
+	if trial {
+		most = largePiece
+	}
+	piece := l.take(now, most)
+	piece.trial = trial
+	return piece
+}
+
 // choose returns the line with the best claim among those that have room. Of very many, it compares those that have waited longest.
 func (s *Scheduler[T]) choose(now time.Duration, p *path[T]) (chosen *line[T]) {
 	const mostCompared = 32
-	if p.answeredAt <= s.port.silentAt || now-p.answeredAt > quickFor+p.took {
-		p.quickUntil = s.quickUntil[p.writes]
-	}
 	for c := range classes {
 		p.refresh(now, c)
 	}
@@ -233,22 +240,18 @@ func (s *Scheduler[T]) Learn(piece *Piece[T], a Answer) {
 		spell.bytes += piece.bytes()
 		met.spell, met.spellBytes = now-spell.began, float64(spell.bytes)
 	}
+	met.trial, met.queued, met.onward, met.firstHop = piece.trial, there+onward+back, onward, gauge.base+back
 	if l.client.Writes {
-		met.ports = there + onward
+		met.ports, met.firstHop = there+onward, gauge.base+there
 	}
-	l.client.serve(now, met.bytes, there+onward+back, met.disks, a.Advice)
+	l.client.serve(now, met.bytes, met.queued, met.disks, a.Advice)
 	s.took = met.took
 	s.port.answered(now, piece.allAhead)
-	if there+onward+back > lightTarget {
-		s.doubtSpeed(l.path, now+timing.Memory)
-	}
 
 	p := l.path
-	p.hear(a)
 	p.took += (met.took - p.took) / 4
-	if met.quick() {
-		p.quickUntil, s.quickUntil[p.writes] = now+quickFor, now+quickFor
-	}
+	p.judgeSpeed(now, met)
+	p.hear(a)
 	p.learn(now, piece.class, &l.client.usage, met)
 	if p.windows[piece.class].size <= Block {
 		gauge.doubt(met.took)
@@ -259,19 +262,12 @@ func (s *Scheduler[T]) Learn(piece *Piece[T], a Answer) {
 	s.sweep(now)
 }
 
-// doubtSpeed takes a sign of a narrow port. Until a time, only a path that has itself shown its speed sends whole chunks.
-func (s *Scheduler[T]) doubtSpeed(p *path[T], until time.Duration) {
-	p.quickUntil, s.narrowUntil = 0, max(s.narrowUntil, until)
-	clear(s.quickUntil)
-}
-
 // move puts a line on the path by which it has been answered.
 func (s *Scheduler[T]) move(l *line[T], a Answer) {
 	from, to := l.path, s.path(pathKey{a.Route, l.client.Writes})
 	from.remove(l)
 	to.add(l)
 	to.hear(a)
-	to.quickUntil = max(to.quickUntil, from.quickUntil)
 	s.units[unitKey{l.unit, to.writes}] = to
 	s.wake(from)
 	s.wake(to)
@@ -347,7 +343,7 @@ func (s *Scheduler[T]) Tick(now time.Duration) {
 		for _, l := range p.lines {
 			l.client.advance(now)
 			if l.watch(now) {
-				s.doubtSpeed(p, now+timing.Retry)
+				p.doubt(now + timing.Retry)
 			}
 		}
 		s.wake(p)

@@ -21,6 +21,8 @@ type flood struct {
 	gateways     int
 	disks        bool          // are capped, and not ports
 	lateStreams  bool          // start in the flood
+	buffers      bool          // those that read all begin by filling one of a second
+	sequential   bool          // all the greedy clients are
 	faster       int64         // the ports, the streams and their requests are so many times as large
 	joiners      bool          // half of the greedy clients have begun long before
 	think, sync  time.Duration // of the greedy clients, and of the disks beyond their usual
@@ -38,8 +40,10 @@ var floods = []flood{
 	{name: "one-gateway", writes: mixed, gateways: 1},
 	{name: "attach", writes: mixed, gateways: 30},
 	{name: "shallow", writes: mixed, gateways: 3, count: 12, depth: 4},
+	{name: "backups", writes: mixed, gateways: 3, count: 12, depth: 4, sequential: true, idles: true},
 	{name: "many", writes: mixed, gateways: 60, count: 40, depth: 16, defeats: true},
 	{name: "late-streams", writes: mixed, gateways: 3, lateStreams: true},
+	{name: "players", writes: mixed, gateways: 3, lateStreams: true, buffers: true, defeats: true},
 	{name: "joiners", writes: mixed, gateways: 3, joiners: true},
 	{name: "shallow-joiners", writes: mixed, gateways: 3, count: 12, depth: 4, joiners: true},
 	{name: "renderers", writes: mixed, gateways: 3, count: 12, depth: 4, think: 10 * ms},
@@ -80,7 +84,7 @@ func (f flood) play(seed uint64) (got figures) {
 	}
 	for i := range int(f.count) {
 		c := &client{size: oneOf[int64](w, 512*kib, mib, mib), depth: f.depth, unit: 4 * mib, random: oneOf(w, true, true, false)}
-		c.think = f.think
+		c.think, c.random = f.think, c.random && !f.sequential
 		add(&greedy, c, f.writes[i%len(f.writes)], 96*mib)
 	}
 	w.run(2 * time.Second)
@@ -116,9 +120,18 @@ func (f flood) play(seed uint64) (got figures) {
 		c.longest = 0
 	}
 	for _, c := range second {
+		if f.buffers && !c.Writes {
+			w.owe(c, time.Second)
+		}
 		w.start(c)
 	}
 	w.run(time.Second)
+	if f.buffers {
+		w.run(5 * time.Second)
+		for _, c := range second {
+			c.longest = 0
+		}
+	}
 	for _, c := range greedy {
 		c.got, c.pieces = 0, 0
 	}

@@ -10,6 +10,8 @@ import (
 const (
 	// lightTarget is under timing.Queue, so that links see no queue of our making. It is long enough for a slow port to show.
 	lightTarget = 60 * time.Millisecond
+	// hurriedTarget is long enough for heavy clients to give up most of a port.
+	hurriedTarget = 20 * time.Millisecond
 	// Disks have diskTarget, or diskTimes a heavy client's while a light one is delayed.
 	diskTarget, diskTimes = 250 * time.Millisecond, 4
 	// Beside such a client, a delay of over yieldAfter times the target has heavy clients yield at once.
@@ -37,13 +39,14 @@ type pathKey struct {
 // path is the reads, or the writes, that take one route.
 type path[T any] struct {
 	pathKey
+	pathSpeed
+	all     *speed
 	port    *ownPort
 	windows [classes]window
 	need    Need // as of the last answer
 	flooded bool // its server has heavy clients
 	// took is the usual time of a piece.
 	took, answeredAt time.Duration
-	quickUntil       time.Duration
 	// queue is the delay of the last heavy piece, which was answered at queueAt.
 	queue, queueAt time.Duration
 	// diskBase is the time that its disks take however little they are given.
@@ -58,37 +61,46 @@ func (p *path[T]) hear(a Answer) {
 	p.need, p.flooded, p.answeredAt = a.Advice.Need, a.Advice.Use > 0, a.Trip.Returned
 }
 
+// needFor returns the need that a class heeds. A hurried client yields only to a light one that is behind.
+func (p *path[T]) needFor(c class) Need {
+	if c == hurried && p.need == Delayed {
+		return Easy
+	}
+	return p.need
+}
+
 // target returns the delay that a client's data may meet in ports.
 func (p *path[T]) target(c class, u *usage) time.Duration {
 	if c == light {
 		return lightTarget
 	}
-	weight := u.weight()
-	if p.need == Behind {
+	need, weight := p.needFor(c), u.weight()
+	if need == Behind {
 		weight = min(weight, 1)
 	}
-	target := float64(heavyTargets[p.need]) * weight
+	target := float64(heavyTargets[need]) * weight
 	if p.writes {
-		target *= writeTimes[p.need]
+		target *= writeTimes[need]
+	}
+	if c == hurried && need == Easy {
+		target = max(target, float64(hurriedTarget))
 	}
 	return min(time.Duration(target), lightTarget)
 }
 
 // learn adjusts a window.
 func (p *path[T]) learn(now time.Duration, c class, u *usage, s sample) {
-	w := &p.windows[c]
-	if w.size <= diskFloor && s.disks > s.ports || s.disks < p.diskBase/2 {
+	w, least := &p.windows[c], p.least(now, c)
+	if w.size <= max(diskFloor, least) && s.disks > s.ports || s.disks < p.diskBase/2 {
 		p.diskBase += (s.disks - p.diskBase) / 4
 	}
 	target, forDisks := p.target(c, u), diskTarget
-	if c == heavy && p.need != Easy {
+	if c != light && p.needFor(c) != Easy {
 		forDisks = diskTimes * target
 	}
 	w.adjust(s, target, forDisks+2*p.diskBase)
-	if now < p.quickUntil {
-		w.size = max(w.size, largePiece)
-	}
-	if c == heavy {
+	w.size = max(w.size, least)
+	if c != light {
 		p.queue, p.queueAt = max(s.ports, p.diskQueue(s)/2), now
 	}
 }
@@ -107,7 +119,7 @@ func (p *path[T]) diskQueue(s sample) time.Duration {
 // and are back as soon as a queue has gone.
 func (p *path[T]) limit(c class, u *usage) float64 {
 	size := p.windows[c].size
-	if c == light || p.need == Easy {
+	if c == light || p.needFor(c) == Easy {
 		return size
 	}
 	share := min(yieldAfter*float64(p.target(c, u))/float64(max(p.queue, 1)), 1)
@@ -126,18 +138,19 @@ func (p *path[T]) open(now time.Duration, c class, u *usage) bool {
 func (s *Scheduler[T]) longest(now time.Duration, l *line[T]) int64 {
 	p, c := l.path, l.client.class()
 	limit := p.limit(c, &l.client.usage)
+	least := p.least(now, c)
 	lone := c == light && l.client.backlog <= firstBurst
 	switch {
 	case l.stalls > 0:
 		return l.trickle()
-	case now < p.quickUntil:
+	case least >= largePiece:
 		return uncut
-	case p.need == Behind, p.need == Delayed && p.flooded:
-		return blocks(min(limit, c.piece()))
-	case (limit >= largePiece || lone) && now >= s.narrowUntil:
+	case p.need == Behind, p.needFor(c) == Delayed && p.flooded:
+		return blocks(max(min(limit, c.piece()), least))
+	case (limit >= largePiece || lone) && now >= s.speed.narrowUntil:
 		return uncut
 	}
-	return blocks(max(limit/4, min(limit/2, smallPiece)))
+	return blocks(max(limit/4, min(limit/2, smallPiece), least))
 }
 
 // blocks rounds down to a power of two.
@@ -157,8 +170,8 @@ func (p *path[T]) refresh(now time.Duration, c class) {
 	unused := w.underWay == 0 && (now-w.filledAt > unusedAfter+p.took || p.answeredAt < p.port.silentAt)
 	switch first := 2 * c.piece(); {
 	case w.size > 0 && !unused:
-	case now < p.quickUntil:
-		w.size = 2 * largePiece
+	case p.least(now, c) > 0:
+		w.size = 2 * p.least(now, c)
 	case w.size == 0, w.size > first:
 		w.size = first
 	}

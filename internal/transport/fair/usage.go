@@ -10,6 +10,9 @@ type class int
 
 const (
 	light class = iota
+	// hurried is a heavy client that goes through its volume in order, at no great depth, and has done so for under hopelessAfter.
+	// It may be a copy, or a player that fills its buffer, and only more service can tell. So it comes between the other two.
+	hurried
 	heavy
 	classes
 )
@@ -50,6 +53,8 @@ type usage struct {
 	sinceRest float64
 	rhythm    rhythm
 	arrears   arrears
+	order
+	easedAt time.Duration // when it was last idle or on time
 	// served and greed are bytes that fade. usual is what the heavy clients at its servers have been served.
 	served, greed, usual float64
 	delayedUntil         time.Duration
@@ -81,9 +86,11 @@ func (u *usage) Begin(now time.Duration, bytes int64) {
 	case pause > unusedAfter && u.depth == 0, u.took == 0: // a flood begins so too, whatever the client did before
 		u.slack, u.greed, u.sinceRest = false, max(u.greed, 0), 0
 		u.arrears, u.rhythm = arrears{}, rhythm{}
+		u.easedAt = now
 	case pause > u.took/promptShare:
 		u.slack = true
 		if u.greed < 0 && u.rhythm.streams() {
+			u.easedAt = now
 			u.arrears.onTime(u.backlog + float64(bytes))
 		}
 	case u.ended:
@@ -140,25 +147,35 @@ func (u *usage) class() class {
 	}
 	deep := u.backlog > mostBacklog // which shows before it has been served anything
 	greedy := u.backlog+u.greed > max(allowance, u.usual*usualShare)
-	if deep || greedy {
-		return heavy
+	mayBeAStream := u.sequential() && u.backlog <= max(mostBacklog, allowance) && u.at-u.easedAt < hopelessAfter
+	switch {
+	case !deep && !greedy:
+		return light
+	case mayBeAStream:
+		return hurried
 	}
-	return light
+	return heavy
 }
 
 // Heavy reports whether the client takes all that it can get.
-func (u *usage) Heavy() bool { return u.class() == heavy }
+func (u *usage) Heavy() bool { return u.class() != light }
 
-func (u *usage) demand(now time.Duration) Demand {
-	switch {
-	case u.class() == heavy:
-		return Demand{Use: uint32(min(u.served/1024+1, math.MaxUint32))}
-	case now >= u.delayedUntil:
-		return Demand{}
-	case u.presses():
-		return Demand{Need: Behind}
+// Floods reports whether it is doing so now, and is surely no stream.
+func (u *usage) Floods() bool { return u.depth > 0 && u.class() == heavy }
+
+func (u *usage) demand(now time.Duration) (d Demand) {
+	c := u.class()
+	if c != light {
+		d.Use = uint32(min(u.served/1024+1, math.MaxUint32))
 	}
-	return Demand{Need: Delayed}
+	switch {
+	case c == heavy, now >= u.delayedUntil:
+	case c == light && u.presses():
+		d.Need = Behind
+	default:
+		d.Need = Delayed
+	}
+	return d
 }
 
 // weight scales a heavy client's target, so that one which has had less than those of other gateways gains on them.

@@ -11,6 +11,8 @@ const (
 	smallPiece = 32 << 10
 	// A window of largePiece cuts nothing. Shorter pieces cost servers up to twice as much for each byte.
 	largePiece, uncut = 512 << 10, 1 << 30
+	// mediumPiece is the shortest overwrite that a store writes only once.
+	mediumPiece = largePiece / 2
 	// diskFloor is the least that a disk's delay makes a window.
 	diskFloor = 64 << 10
 	// unusedAfter is how long a window keeps its size without being filled.
@@ -40,6 +42,9 @@ type sample struct {
 	spellBytes float64
 	// took is its whole time, of which its data waited in ports, and then for disks.
 	took, ports, disks time.Duration
+	trial              bool
+	// queued is its wait in ports both ways. Its data took firstHop between sender and primary, and onward to the followers.
+	queued, firstHop, onward time.Duration
 }
 
 // adjust is Little's law, a piece at a time. Once a whole window has been answered, its size is what would
@@ -66,19 +71,4 @@ func (w *window) towards(s sample, spare, part time.Duration, floor float64) flo
 		return w.size
 	}
 	return w.size + bytes*min(float64(spare)/float64(max(part, 1)), 1)
-}
-
-// A path is quick for quickFor after it has carried large pieces at these speeds, which are about 170 and 80 MiB/s. One such answer is
-// enough, since a queue delays them all and a busy processor only some. A quick path cuts nothing: see largePiece.
-const (
-	quickPorts, quickDisks = 6 * time.Millisecond, 12 * time.Millisecond // for each MiB
-	quickFor               = 500 * time.Millisecond
-)
-
-func (s sample) quick() bool {
-	within := func(took, forMiB time.Duration, bytes float64) bool {
-		return bytes >= largePiece && float64(took) <= float64(forMiB)*bytes/(1<<20)
-	}
-	alone := within(s.took-s.disks, quickPorts, s.bytes) && within(s.disks, quickDisks, s.bytes)
-	return alone || s.bytes >= smallPiece && within(s.spell, quickPorts, s.spellBytes)
 }

@@ -24,6 +24,7 @@ type world struct {
 	servers  []*server
 	gateways []*fair.Scheduler[*request]
 	sync     time.Duration // the longest that one takes
+	starved  time.Duration // the mean wait for a processor, of each message that arrives
 }
 
 type event struct {
@@ -117,7 +118,11 @@ func (w *world) send(from, to *queue, bytes int64, arrive func()) {
 	wait, leaving := w.join(from, bytes)
 	w.after(wait+hop, func() {
 		wait, entering := w.join(to, bytes)
-		w.after(max(leaving, wait+entering), arrive)
+		takes := max(leaving, wait+entering)
+		if w.starved > 0 {
+			takes += time.Duration(w.rand.ExpFloat64() * float64(w.starved))
+		}
+		w.after(takes, arrive)
 	})
 }
 
@@ -189,6 +194,13 @@ func (w *world) start(c *client) {
 	w.issue(c)
 }
 
+// owe has a client begin so far behind its rate.
+func (w *world) owe(c *client, span time.Duration) {
+	for range int64(c.rate*span.Seconds()) / c.size {
+		c.due = append(c.due, w.now)
+	}
+}
+
 func (w *world) issue(c *client) {
 	for c.open < c.depth && (len(c.due) > 0 || c.rate == 0 && !c.stopped) {
 		r := &request{client: c, due: w.now, began: w.now, left: c.size}
@@ -200,6 +212,7 @@ func (w *world) issue(c *client) {
 			c.next = w.rand.Int64N(c.places())
 		}
 		c.Begin(w.now, c.size)
+		c.Follow(c.next*c.size, c.size)
 		for at, end := c.next*c.size, (c.next+1)*c.size; at < end; {
 			length := min(end-at, mib-at%mib)
 			c.gateway.Add(&c.Client, c.firstUnit+uint64(at/c.unit), fair.Work[*request]{Of: r, Offset: at, Length: length, Since: w.now})
