@@ -3,6 +3,8 @@ package fair_test
 import (
 	"testing"
 	"time"
+
+	"causeway/internal/testbed/known"
 )
 
 // crowd is a stream, and so many greedy clients that an even share is far less than it needs.
@@ -57,6 +59,14 @@ func TestAStreamThatBeginsByFillingItsBufferCatchesUp(t *testing.T) {
 	if c.staysLate() {
 		t.Errorf("it is still %v late", c.late(c.stream))
 	}
+}
+
+func TestAStreamWithAVeryLongBufferCatchesUp(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(false)
+	c.owe(c.stream, 8*time.Second)
+	c.start(c.stream)
+	known.Bug(t, known.Always, c.staysLate(), "it is taken for greedy")
 }
 
 func TestAStreamOfLargeFramesStaysLightThroughAShortStall(t *testing.T) {

@@ -11,6 +11,7 @@
 <!-- generated: titles -->
 - [Overload through attach fed itself](attach-overload.md)
 - [A coarse window stalled reads](coarse-window-stalled-reads.md)
+- [The scheduler cut requests for a busy processor](cutting-for-a-busy-processor.md)
 - [An owner that hung and then lost power was refused on its return](dead-owner-with-a-full-window.md)
 - [A server that went deaf among full ports made clients fail](deaf-server-among-full-ports.md)
 - [Deep queues collapsed a gateway](deep-queues.md)
