@@ -103,6 +103,30 @@ Its profile is still flat: four seeds took 27 s on one thread, 31 s on four and 
 The pure cores' tests have tiny heaps, and collect all the time. With `GOGC=800` and `-short`, `verdict` took 25 s for 60, `placement` 42 for 80 and `store` 123 for 153.
 That is about 4% of the whole, and has not been taken.
 
+### A sample
+
+The whole suite then passed an hour of processor time, which no tuning fits into 20 minutes of two cores. So the README's command must leave something out.
+
+| option | outcome |
+| --- | --- |
+| Put the simulation behind a build tag | Not taken. A newcomer would run none of the tests that matter most. |
+| Mark each long story by hand | Not taken. Of about 900 tests none dominates, and the marks would go stale. |
+| Play the simulations whose name's checksum divides by eight | Taken. It is one line, reaches every area and the random schedules, and grows an eighth as fast as the suite. One in five took about 6 minutes of processor time, without the random schedules. |
+| Have CI play only the other seven eighths afterwards | Not taken. `TestSeeds` also judges its seeds together, so that would change a test. CI plays the sample twice. |
+
+`-short` now plays every unit test, that sample, four labs and the model of a unit. It never makes a test smaller. Some long tests of pure cores became parallel.
+
+| `go test -short -timeout 20m ./...`, beside other work | took | processor time |
+| --- | --- | --- |
+| Two cores, empty build cache, after the README's `go build` (about 90 s), with every model and the package's builds | 18 min 26 s | 31.8 min |
+| The same without those | **10 min 37 s** | 20.3 min |
+| 32 cores, with most of it already compiled | **93 s** | 19.5 min |
+
+We had missed the package's builds, which take under a minute with a warm cache and 250 s with an empty one. Labs shared the first run's cores for five minutes, and no test failed.
+
+In CI that command is the stage `quick`, in place of `units`. `untimed`, `bench-and-deb` and `labs` play in full the packages that it samples,
+and the filter fails if `-short` skips a test of any other package. These stages have not yet been timed together.
+
 ## Chance failures
 
 `nbd`'s `TestALongTrimIsChargedForEachStretch` failed once in 48 runs of its package on busy cores, and never in 1,500 runs alone.

@@ -56,7 +56,19 @@ which `TestADrainStopsAHandshakeThatIsUnderWay` caught. It now takes the first.
 
 `TestALoadedClusterRollsToALaterReleaseAndBack` restarts 3 managers, 6 servers and 3 gateways in each roll, with `attach` at 200 requests a second and QEMU's NBD and iSCSI drivers beside it. No request failed.
 On three busy cores, the longest stall that `attach` saw from the restarts themselves was 48, 36 and 41 ms in the three rolls of one run. Beside other tests it was 53, 62 and 34 ms.
-With both guests at work, nine rolls on five shared cores gave 28 to 66 ms. Fifteen on two cores, beside a second lab and at a load average over 200, gave 58 to 627 ms, and ten were over 100. No quiet machine has timed a roll, and `bench` has none.
+With both guests at work, nine rolls on five shared cores gave 28 to 66 ms. Fifteen on two cores, beside a second lab and at a load average over 200, gave 58 to 627 ms, and ten were over 100.
+
+`bench roll` follows the same steps, through the same code, with three editors on `attach`. It restarts the same release, so it times the restarts and no conversion.
+On a quiet machine with 32 EPYC cores, at `8e6e966d`, no request failed and every answer was right. These are the longest stalls of three runs at each rate, in ms:
+
+| restarting | 600 requests a second | 6,000 |
+| --- | --- | --- |
+| Nothing | 62, 17, 21 | 55, 45, 39 |
+| Managers | 15, 12, 14 | 31, 18, 20 |
+| Servers, a rack at a time | 39, 32, 26 | 57, 50, 60 |
+| Gateways | 24, 13, 10 | 44, 78, 30 |
+
+The first row comes just after the volumes are filled, which may be why it is worse than the second. On two cores at a load average of 70, one run gave 97, 54, 452 and 456.
 
 Both of QEMU's drivers wait for their one gateway until it is undrained. With a write waiting, neither failed after 45 s of refused logins, and the iSCSI one came back up to 8 s after the undrain.
 

@@ -16,6 +16,8 @@ each fix had added its exception to the page, so the step that an administrator 
 | Drop the tables for upgrades from older releases, about 2,200 words | Not taken. Their data still opens directly, so every step still holds. |
 | Drop the generated references, or the tested recipes | Not taken. They cannot go stale, and nobody reads them through. |
 
+That left about 25,200 words, so the aim is missed. About 2,200 are the changelog of earlier releases, and 3,000 the performance page and the known issues, which were not touched.
+
 ## The cases that are written nowhere else for users
 
 These held when they left the manual.
