@@ -13,10 +13,10 @@ each fix had added its exception to the page, so the step that an administrator 
 | Put a command's cases and limits in its `--help` | Taken, in `cmd/causeway/details.go`. They are beside the flags that they explain. |
 | Put what only a developer needs beside the code | Taken: the store's bytes are in its package's comment, and the commands for each kind of test in the test beds' README. |
 | Drop what a refusal or `status` says when it happens | Taken, as for the reasons against each file system. |
-| Drop the tables for upgrades from older releases, about 2,200 words | Not taken. Their data still opens directly, so every step still holds. |
+| Drop the tables for upgrades from older releases, about 2,100 words | Not taken. Their data still opens directly, so every step still holds. |
 | Drop the generated references, or the tested recipes | Not taken. They cannot go stale, and nobody reads them through. |
 
-That left about 25,200 words, so the aim is missed. About 2,200 are the changelog of earlier releases, and 3,000 the performance page and the known issues, which were not touched.
+That left about 25,100 words, so the aim is missed. About 2,100 are the changelog of earlier releases, and 2,800 the performance page and the known issues, which were not touched.
 
 ## The cases that are written nowhere else for users
 
