@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -72,6 +73,21 @@ func (c *changed) noteUnsettled(was, now *cluster.Unit, servers []cluster.NodeID
 			c.unsettled[id] = true
 		}
 	}
+}
+
+// CanWait reports whether some epochs follow since, and all can wait. If so, it returns the few nodes to which they may still be urgent.
+func (s *State) CanWait(since cluster.Epoch) (but []cluster.NodeID, can bool) {
+	if s.needsFull(since) || since < s.GapEnd() {
+		return nil, false
+	}
+	epochs := s.history.epochsAfter(since)
+	for _, c := range epochs {
+		if !c.canWait {
+			return nil, false
+		}
+		but = slices.AppendSeq(append(but, c.nodes...), maps.Keys(c.unsettled))
+	}
+	return but, len(epochs) > 0
 }
 
 // Urgency returns the highest of the epochs after since. It may be above NoNews although the delta is empty.

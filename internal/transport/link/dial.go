@@ -34,6 +34,7 @@ type dialer struct {
 
 	dials       int
 	firstDialAt time.Duration
+	lastDialAt  time.Duration
 	dialAt      time.Duration
 	unhurried   bool // dialAt was set while nobody waited
 	queued      bool // dialAt is its turn for a handshake
@@ -118,6 +119,11 @@ func (p *Peer) redial(to cluster.Address) time.Duration {
 	if wait := p.keepsFor(); wait > 0 {
 		return wait
 	}
+	// A process that ends breaks its links with the whole fleet at once.
+	ended := o.refused && p.nonce != "" && !o.invited
+	if wait := o.lastDialAt + n.fleet().Spread() - p.clock; ended && !hurried && wait > 0 {
+		return wait
+	}
 	// A dial that will be answered is of no use before its turn for a handshake.
 	likely := o.connected || p.Cell() == cluster.Unknown && !p.stranger()
 	if !hurried && likely && o.handshake == nil && !p.takeHandshakes(0) {
@@ -131,13 +137,10 @@ func (p *Peer) redial(to cluster.Address) time.Duration {
 	if !hurried && (o.dials > 0 || p.Cell() == cluster.Cut) {
 		gap = max(gap, n.troubleGap())
 	}
-	if o.refused && p.nonce != "" && !hurried {
-		gap = max(gap, n.fleet().Spread()) // a process that ends breaks its links with the whole fleet at once
-	}
 	if p.down && !hurried {
 		gap = max(gap, min(2*n.fleet().Spread(), testFor)) // the whole fleet is dialling it, and the log will tell of its return
 	}
-	o.dials++
+	o.dials, o.lastDialAt = o.dials+1, p.clock
 	o.dialAt, o.unhurried, o.queued = p.clock+jitter(gap)+p.dialJitter(), !hurried, false
 	if !p.handshakeMayFinish() {
 		p.dial(to)

@@ -60,7 +60,11 @@ func (s *steering) silentWait() time.Duration {
 	if p.carrier != nil && p.routine() {
 		return longest
 	}
-	wait := min(time.Duration(p.unanswered.Load())/16, longest)
+	unanswered := time.Duration(p.unanswered.Load())
+	if !p.awaited() && unanswered > longest { // whoever wants fresher evidence probes again
+		return min(unanswered/2, max(longest, p.node.fleet().Spread()/2))
+	}
+	wait := min(unanswered/16, longest)
 	if wait < 2*tick {
 		return tick
 	}
