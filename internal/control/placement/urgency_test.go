@@ -1,6 +1,12 @@
 package placement
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
 
 func TestOnlyTheServersThatNewsConcernsHearAtOnce(t *testing.T) {
 	f := newFixture(t, 3, 6, 1)
@@ -22,4 +28,23 @@ func TestOnlyTheServersThatNewsConcernsHearAtOnce(t *testing.T) {
 	expect("a restart")
 	f.must(Command{TrashVolume: &TrashVolume{Name: "v", Now: true}})
 	expect("a destruction")
+}
+
+func TestADropIsUrgentOnlyToTheCopyThatGoes(t *testing.T) {
+	f, u, a, b, c := newThree(t)
+	for _, kind := range []wire.ChangeKind{wire.Degrade, wire.Rejoin} {
+		f.request(a, kind, wire.Unreachable, c, u)
+		for id, want := range map[cluster.NodeID]Urgency{a: CanWait, b: CanWait, c: Urgent} {
+			if got := f.Urgency(&f.Node(id).Node, f.Epoch()-1); got != want {
+				t.Errorf("to %s, change %d has urgency %d, want %d", f.Name(id), kind, got, want)
+			}
+		}
+		if but, can := f.CanWait(f.Epoch() - 1); !can || !slices.Equal(but, []cluster.NodeID{c}) {
+			t.Errorf("change %d can wait: %t, but for %v", kind, can, but)
+		}
+	}
+	f.must(f.restart(b))
+	if _, can := f.CanWait(f.Epoch() - 2); can {
+		t.Error("a restart can wait")
+	}
 }

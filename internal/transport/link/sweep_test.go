@@ -3,6 +3,8 @@ package link
 import (
 	"testing"
 	"time"
+
+	"causeway/internal/cluster"
 )
 
 func TestASweepYieldsToStrainAndRecoversFromIt(t *testing.T) {
@@ -34,5 +36,21 @@ func TestASweepYieldsToStrainAndRecoversFromIt(t *testing.T) {
 	}
 	if took := sweep(523, passing); took > 1250*time.Millisecond {
 		t.Errorf("a sweep that was crowded for a second took %v", took)
+	}
+}
+
+func TestChangesInOneRackSweepOnlyThatRack(t *testing.T) {
+	var s sweeper
+	change := func(name, rack string) {
+		s.noteChange(cluster.Address{Identity: cluster.Identity{Name: name}, Rack: rack}, 0, true)
+	}
+	change("s1", "r1")
+	change("s4", "r1")
+	if s.wanted || s.rack != "r1" {
+		t.Errorf("after changes in r1, the row is swept: %t, and the rack %q", s.wanted, s.rack)
+	}
+	change("s2", "r2")
+	if !s.wanted {
+		t.Error("changes in two racks do not sweep the row")
 	}
 }

@@ -1,0 +1,56 @@
+package three
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"causeway/internal/testbed/sim"
+)
+
+// A lost rack makes work, and so makes sound servers late. That is still one fault.
+func TestALateServerBesideALostOnePutsNoWriteOnOneCopy(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"killed", "isolated"} {
+		for _, places := range [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+			t.Run(fmt.Sprint(roles[places[0]], " ", name, ", ", roles[places[1]], " late"), func(t *testing.T) {
+				sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+					w, copies := startWriters(s), s.Unit().Copies
+					loseBesideALateServer(w, faults[name], copies[places[0]], copies[places[1]])
+					expectNeverAlone(s)
+				})
+			})
+		}
+	}
+}
+
+func TestALateReserveIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"killed", "isolated"} {
+		for place, role := range roles[:2] {
+			t.Run(fmt.Sprint(role, " ", name), func(t *testing.T) {
+				sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+					w, copies := startWriters(s), s.Unit().Copies
+					hiccupTwice(s, copies[2])
+					time.Sleep(300 * time.Millisecond)
+					expectCounts(s, 0, 1)
+					loseBesideALateServer(w, faults[name], copies[place], copies[2])
+				})
+			})
+		}
+	}
+}
+
+func loseBesideALateServer(w *writers, lose fault, lost, late string) {
+	s := w.s
+	end := lose(s, lost)
+	s.PauseFor(late, 200*time.Millisecond)
+	time.Sleep(time.Second)
+	w.end(350 * time.Millisecond)
+	if alone := s.Total("causeway_server_degraded_writes_total"); alone > 0 {
+		s.Errorf("%d writes were acknowledged on one copy", alone)
+	}
+	end()
+	s.Whole()
+	w.expectAcked()
+}
