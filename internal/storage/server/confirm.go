@@ -71,12 +71,12 @@ func (p *partner) endConfirms() {
 	}
 }
 
-// dropConfirms gives up a late batch once no open session waits for the partner. The link would go on searching for a dead one.
+// dropConfirms gives up a batch once no open session waits for the partner. The link would go on searching for a dead one.
 func (p *partner) dropConfirms() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	isOpen := func(c confirmation) bool { return c.stream.ctx.Err() == nil }
-	if !p.lateness.late || slices.ContainsFunc(p.lateness.batch, isOpen) || slices.ContainsFunc(p.waiting, isOpen) {
+	if !p.asking || slices.ContainsFunc(p.lateness.batch, isOpen) || slices.ContainsFunc(p.waiting, isOpen) {
 		return
 	}
 	if p.main.Cancel(p.confirmCall) {

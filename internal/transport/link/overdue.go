@@ -61,10 +61,10 @@ func (s *steering) silentWait() time.Duration {
 		return longest
 	}
 	unanswered := time.Duration(p.unanswered.Load())
-	if !p.awaited() && unanswered > longest { // whoever wants fresher evidence probes again
-		return min(unanswered/2, max(longest, p.node.fleet().Spread()/2))
-	}
 	wait := min(unanswered/16, longest)
+	if !p.awaited() && unanswered > longest { // a lost rack leaves thousands of such links, and whoever wants fresher evidence probes again
+		wait = max(wait, min(unanswered, p.node.fleet().Spread())/2)
+	}
 	if wait < 2*tick {
 		return tick
 	}
