@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"causeway/internal/base/buf"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
@@ -13,8 +15,14 @@ import (
 	"causeway/internal/transport/link"
 )
 
+// arrivingOpen leaves the records encoded. They are most of the message, and seldom news.
+type arrivingOpen struct {
+	wire.Open
+	Record cbor.RawMessage
+}
+
 func (s *Server) handleOpen(call *link.Request) {
-	var msg wire.Open
+	var msg arrivingOpen
 	if wire.Unmarshal(call.Header, &msg) != nil {
 		call.Reply(wire.Invalid, nil, buf.Buf{})
 		return
@@ -22,7 +30,7 @@ func (s *Server) handleOpen(call *link.Request) {
 	// A process that has been replaced must not hear of records that are meant for its successor.
 	if caller := s.member.View().Named(call.From.Name); caller != nil && msg.Session.Joined >= caller.Joined {
 		if u := s.unitToOpen(&msg); u != nil {
-			u.do(func(r *replica.Replica) { r.Open(caller, &msg, call) })
+			u.do(func(r *replica.Replica) { r.Open(caller, &msg.Open, call) })
 			wait.Signal(s.opened)
 			return
 		}
@@ -31,12 +39,16 @@ func (s *Server) handleOpen(call *link.Request) {
 }
 
 // unitToOpen adopts the caller's record, if it is news and the log signed it, and returns the unit or nil.
-func (s *Server) unitToOpen(msg *wire.Open) *unit {
+func (s *Server) unitToOpen(msg *arrivingOpen) *unit {
 	var known cluster.Epoch
 	if u := s.unit(msg.Session.Unit); u != nil {
 		known = u.record().Epoch
 	}
-	if rec := s.fromPartner(msg.Record, msg.Session.Unit, known); rec != nil {
+	var signed *wire.Signed
+	if msg.Epoch > known && wire.Unmarshal(msg.Record, &signed) != nil {
+		return nil
+	}
+	if rec := s.fromPartner(signed, msg.Session.Unit, known); rec != nil {
 		s.adopt(rec)
 	}
 	return s.unit(msg.Session.Unit)

@@ -20,6 +20,8 @@ import (
 const (
 	// idleTogether bounds the idle units' claims against one partner that are on their way to the log.
 	idleTogether = 256
+	// idleFirst bounds them until the first answer, for which clients wait too. A fleet's pairs share fewer units.
+	idleFirst = 32
 	// The next wait idleRest times as long as those took, up to timing.Retry. So they leave most of the leader and of this server to clients.
 	idleRest = 9
 )
@@ -53,7 +55,7 @@ func (c *idleClaims) admit(p replica.Propose) bool {
 		line = &idleLine{sent: map[cluster.UnitID]bool{}}
 		c.byPartner[p.Partner] = line
 	}
-	if len(line.sent) < idleTogether {
+	if len(line.sent) < idleFirst {
 		line.sent[p.Claim.Unit] = true
 		return true
 	}

@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/fifo"
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
@@ -27,6 +28,9 @@ type stream struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	closed bool
+	// unsent is its Open, while that waits its turn. opened is closed by the answer.
+	unsent *wire.Open
+	opened chan struct{}
 
 	calls     fifo.Queue[call] // unanswered, in order
 	confirmAt int              // its place in peer.waiting, if it is there; guarded by peer.mu
@@ -55,7 +59,34 @@ func (u *unit) stream(session wire.Session) *stream {
 
 func (u *unit) open(open replica.Open) {
 	st := u.addStream(open)
-	id := st.peer.main.Call(wire.KindOpen, wire.Marshal(open.Msg), buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
+	st.unsent, st.opened = &open.Msg, make(chan struct{})
+	if u.replica.Awaited() {
+		st.sendOpen()
+		return
+	}
+	u.inLine = true
+	st.peer.opens.Add(st.openInTurn, u.s.spawn)
+}
+
+func (st *stream) openInTurn() {
+	endTurn, err := st.peer.mainOpenings.await(st.ctx)
+	if err != nil {
+		return
+	}
+	defer endTurn()
+	st.u.do(func(*replica.Replica) { st.sendOpen() })
+	wait.Happens(st.ctx, st.opened)
+}
+
+// sendOpen does nothing the second time.
+func (st *stream) sendOpen() {
+	u, msg := st.u, st.unsent
+	st.unsent = nil
+	if msg == nil || st.closed {
+		return
+	}
+	id := st.peer.main.Call(wire.KindOpen, wire.Marshal(msg), buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
+		close(st.opened)
 		var reply wire.Opened
 		if len(header) > 0 && wire.Unmarshal(header, &reply) != nil {
 			code = wire.Invalid

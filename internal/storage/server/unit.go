@@ -27,9 +27,10 @@ type unit struct {
 	replica *replica.Replica
 	streams []*stream     // the sessions that it leads
 	ahead   resync.Buffer // of the session that it follows
-	watched bool          // it is on the watchdog's list
-	doubt   int           // the round of an AskGateways that has not begun, or zero
-	entry   entry         // in the census
+	watched watchLists
+	inLine  bool  // it may be waiting its turn for a tick or an Open, as a unit that no client waits for
+	doubt   int   // the round of an AskGateways that has not begun, or zero
+	entry   entry // in the census
 	merge   merge
 	origin  origin
 	tail    unitTail
@@ -57,6 +58,19 @@ func (u *unit) flush() {
 		u.perform(out)
 	}
 	u.s.census.note(u)
+	if u.inLine && u.replica.Awaited() {
+		u.leaveLines()
+	}
+}
+
+func (u *unit) leaveLines() {
+	u.inLine = false
+	if u.watched.idle {
+		u.watch()
+	}
+	for _, st := range u.streams {
+		st.sendOpen()
+	}
 }
 
 func (u *unit) perform(out replica.Output) {

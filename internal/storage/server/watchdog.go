@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"causeway/internal/base/fifo"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -36,20 +37,64 @@ type watchdog struct {
 
 	mu    sync.Mutex
 	units []*unit
-	lag   lag
+	// idle has the units that no client waits for. Only idleTogether get each tick, so very many wait longer for everything.
+	idle fifo.Queue[*unit]
+	lag  lag
 }
+
+// watchLists says which of the watchdog's lists a unit is on. Its lock guards them.
+type watchLists struct{ awaited, idle bool }
 
 // watch has the unit ticked once.
 func (u *unit) watch() {
-	if u.watched {
+	if u.watched.awaited {
 		return
 	}
-	u.watched = true
+	awaited := u.replica.Awaited()
+	if !awaited && u.watched.idle {
+		u.inLine = true
+		return
+	}
 	w := &u.s.watchdog
 	w.mu.Lock()
-	w.units = append(w.units, u)
+	if awaited {
+		u.watched.awaited, w.units = true, append(w.units, u)
+	} else {
+		u.watched.idle, u.inLine = true, true
+		w.idle.Push(u)
+	}
 	w.mu.Unlock()
 	w.rouse()
+}
+
+// tickUnits gives no unit two ticks, though it may be on both lists.
+func (w *watchdog) tickUnits() {
+	var idle []*unit
+	w.mu.Lock()
+	awaited := w.units
+	w.units = nil
+	for w.idle.Len() > 0 && len(idle) < idleTogether {
+		idle = append(idle, w.idle.Pop())
+	}
+	if w.idle.Len() > 0 {
+		w.rouse()
+	}
+	w.mu.Unlock()
+	diskWaited := max(w.syncs.waited, w.reads.waited)
+	for _, u := range idle {
+		u.mu.Lock()
+		u.watched.idle = false
+		if !u.watched.awaited {
+			u.replica.Tick(time.Now(), diskWaited)
+		}
+		u.unlock()
+	}
+	for _, u := range awaited {
+		u.mu.Lock()
+		u.watched.awaited = false
+		u.replica.Tick(time.Now(), diskWaited)
+		u.unlock()
+	}
 }
 
 // rouse asks for one more tick.
@@ -107,16 +152,7 @@ func (s *Server) watch() {
 			s.doubtReads()
 		}
 		w.diskStalled.Store(syncsStopped || readsStopped || s.store.Usage().Failed)
-		w.mu.Lock()
-		units := w.units
-		w.units = nil
-		w.mu.Unlock()
-		for _, u := range units {
-			u.mu.Lock()
-			u.watched = false
-			u.replica.Tick(time.Now(), max(w.syncs.waited, w.reads.waited))
-			u.unlock()
-		}
+		w.tickUnits()
 	}
 }
 
