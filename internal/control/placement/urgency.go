@@ -117,3 +117,18 @@ func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) 
 	}
 	return highest
 }
+
+// UnitsChanged counts the changes of units after since that a node is to be told of. It is zero for a full delta.
+func (s *State) UnitsChanged(n *cluster.Node, since cluster.Epoch) (count int) {
+	if s.needsFull(since) {
+		return 0
+	}
+	for _, c := range s.history.epochsAfter(since) {
+		if n.Role == cluster.Server {
+			count += len(c.byServer[n.ID])
+		} else {
+			count += len(c.units)
+		}
+	}
+	return count
+}

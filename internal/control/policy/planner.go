@@ -22,6 +22,10 @@ const Tick = 100 * time.Millisecond
 // also considered whenever the log has changed.
 const replanEvery = 500 * time.Millisecond
 
+// A plan visits each unit that has a stale copy, under the lock that failovers need. So it is followed by a Tick
+// of rest for each behindPerTick of those, which is about nine times as long.
+const behindPerTick = 10_000
+
 // Planner is one leader's judgement for one term. It only reads the state and
 // the matrix, apart from advancing the matrix. The caller guards all three with one lock.
 //
@@ -148,7 +152,8 @@ func (b *Planner) Step(now time.Duration) *placement.Command {
 	if len(reactions) == 0 {
 		reactions = append(b.settle(standing), b.lift(standing)...)
 	}
-	if len(reactions) == 0 && (now-b.planned >= replanEvery || b.plannedEpoch != b.state.Epoch()) {
+	rested := now-b.planned >= time.Duration(b.state.Counts().Behind/behindPerTick)*Tick
+	if len(reactions) == 0 && rested && (now-b.planned >= replanEvery || b.plannedEpoch != b.state.Epoch()) {
 		b.planned, b.plannedEpoch = now, b.state.Epoch()
 		b.watchStale()
 		if reactions = b.swaps(); len(reactions) == 0 {
