@@ -74,6 +74,8 @@ func (st *stream) openInTurn() {
 		return
 	}
 	defer endTurn()
+	st.peer.idleOpens.Add(1)
+	defer st.peer.idleOpens.Add(-1)
 	st.u.do(func(*replica.Replica) { st.sendOpen() })
 	wait.Happens(st.ctx, st.opened)
 }

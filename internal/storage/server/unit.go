@@ -109,7 +109,9 @@ func (u *unit) perform(out replica.Output) {
 		u.doubt = out.Round
 		wait.Signal(s.doubts)
 	case replica.Probe:
-		s.partner(out.To).main.Probe()
+		p := s.partner(out.To)
+		p.noteAwaited()
+		p.main.Probe()
 	case replica.ProbeBulk:
 		s.partner(out.To).bulk.Probe()
 	case replica.Awaited:

@@ -92,6 +92,9 @@ func (w *watchdog) tickUnits() {
 	for _, u := range awaited {
 		u.mu.Lock()
 		u.watched.awaited = false
+		for _, st := range u.streams {
+			st.peer.noteAwaited()
+		}
 		u.replica.Tick(time.Now(), diskWaited)
 		u.unlock()
 	}
