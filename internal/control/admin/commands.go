@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
@@ -108,10 +109,10 @@ func changeVolume[Args any](s *Service, o op[Args, Volume], word func(Args) plac
 
 func (s *Service) commitVolume(ctx context.Context, c Call, cmd placement.Command) (Volume, error) {
 	result, err := s.commitForGateways(ctx, c, cmd)
-	if err != nil {
+	if err != nil && !IsPending(err) {
 		return Volume{}, err
 	}
-	return s.describe(result), nil
+	return s.describe(result), err
 }
 
 func (s *Service) describe(result placement.Result) (v Volume) {
@@ -136,13 +137,22 @@ func (s *Service) commit(ctx context.Context, c Call, cmd placement.Command) (pl
 	return s.manager.Propose(ctx, &cmd)
 }
 
+// gatewayWait leaves the caller time to hear that its command is committed.
+const gatewayWait = 10 * time.Second
+
 // commitForGateways also waits until every reachable gateway acts on the command.
 func (s *Service) commitForGateways(ctx context.Context, c Call, cmd placement.Command) (placement.Result, error) {
 	result, err := s.commit(ctx, c, cmd)
 	if err != nil {
 		return result, err
 	}
-	return result, s.manager.AwaitGateways(ctx, result.Epoch)
+	patient, cancel := context.WithTimeout(ctx, gatewayWait)
+	defer cancel()
+	behind := s.manager.Unheard(patient, result.Epoch, cluster.Gateway)
+	if patient.Err() != nil && ctx.Err() == nil && len(behind) > 0 {
+		return result, pendingf("this is committed, but %s may not act on it yet: wait, and see `causeway status`", someOf(behind))
+	}
+	return result, ctx.Err()
 }
 
 // repeated reports whether the log has had a call. The log then gives it its first outcome, so no check may come before that.

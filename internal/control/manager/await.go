@@ -79,14 +79,8 @@ func (a *acknowledgements) lacks(id cluster.NodeID, e cluster.Epoch) <-chan stru
 	return a.rose[id].Next()
 }
 
-// AwaitGateways returns once every gateway has applied the epoch, is down, or
-// has not reported for matrix.MaxAge. Any manager can tell.
-func (m *Manager) AwaitGateways(ctx context.Context, epoch cluster.Epoch) error {
-	m.Unheard(ctx, epoch, cluster.Gateway)
-	return ctx.Err()
-}
-
-// Unheard waits as AwaitGateways does, for the nodes of some roles. It returns those that still lack the epoch, in order.
+// Unheard waits until every node of some roles has applied the epoch, is down, or has not reported
+// for matrix.MaxAge. Any manager can tell. It returns those that still lack the epoch, in order.
 func (m *Manager) Unheard(ctx context.Context, epoch cluster.Epoch, roles ...cluster.Role) (names []string) {
 	var nodes []cluster.Node
 	m.View(func(s *placement.State) {

@@ -197,7 +197,7 @@ func (f *fleet) create(name string, units int64) placement.Result {
 	m := f.leader()
 	result, err := m.Propose(context.Background(), &placement.Command{CreateVolume: &placement.CreateVolume{Name: name, Size: units << 30, UnitSize: 1 << 30}})
 	if err == nil {
-		err = m.AwaitGateways(context.Background(), result.Epoch)
+		m.Unheard(context.Background(), result.Epoch, cluster.Gateway)
 	}
 	if err != nil {
 		f.t.Error(err)

@@ -26,7 +26,8 @@ func (f *fleet) give(c placement.Command) time.Duration {
 	c.Request = cluster.NewNonce()
 	result, err := m.Propose(ctx, &c)
 	if err == nil {
-		err = m.AwaitGateways(ctx, result.Epoch)
+		m.Unheard(ctx, result.Epoch, cluster.Gateway)
+		err = ctx.Err()
 	}
 	if err != nil || !m.AwaitCatalogs(ctx, c.Request) {
 		f.t.Fatal("a command failed, or was not saved:", err)

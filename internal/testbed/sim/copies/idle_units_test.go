@@ -1,0 +1,72 @@
+package copies
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/sim"
+)
+
+var pairOfServers = sim.Shape{Managers: 1, Racks: 2, Servers: 2, Gateways: 2}
+
+func unitsOf(name string, count int64) admin.NewVolume {
+	return admin.NewVolume{Name: name, Size: count << 20, UnitSize: 1 << 20}
+}
+
+func TestALateAnswerToIdleUnitsCostsNoCopy(t *testing.T) {
+	sim.TellOn(t, pairOfServers, admin.NewVolume{}, func(s *sim.Story) {
+		time.Sleep(10 * time.Second)
+		s.Must(s.Pause(s.B, true))
+		var creating sync.WaitGroup
+		creating.Go(func() { s.Create(unitsOf("idle", 8)) })
+		time.Sleep(600 * time.Millisecond)
+		s.Must(s.Pause(s.B, false))
+		creating.Wait()
+		if s.Decided("degrade") > 0 {
+			s.Error("a server that no client waited for lost its copies")
+		}
+	})
+}
+
+func TestIdleUnitsOpensDoNotDelayAClientsFailover(t *testing.T) {
+	for i, role := range []string{"primary", "secondary"} {
+		t.Run(role, func(t *testing.T) {
+			sim.TellOn(t, pairOfServers, admin.NewVolume{}, func(s *sim.Story) {
+				c := s.Connect("w1", "g1")
+				s.Write(c, '1')
+				time.Sleep(10 * time.Second)
+				s.Isolate(true, s.Unit().Copies[i])
+				var creating sync.WaitGroup
+				creating.Go(func() { s.Create(unitsOf("idle", 8)) })
+				time.Sleep(100 * time.Millisecond)
+				s.Within(200*time.Millisecond, "a write", func() { s.Write(c, '2') })
+				creating.Wait()
+			})
+		})
+	}
+}
+
+// All their Opens would fill the port for half a second.
+func TestAClientDoesNotWaitBehindIdleUnitsOpens(t *testing.T) {
+	const units, port = 2000, 4 << 20
+	sim.TellOn(t, pairOfServers, admin.NewVolume{}, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.Must(s.Throttle(s.A, port))
+		s.Create(unitsOf("idle", units))
+		for range 20 {
+			s.Within(100*time.Millisecond, "a write", func() { s.Write(c, '2') })
+		}
+		s.Whole()
+	})
+}
+
+func TestACreationThatAGatewayIsSlowToHearOfIsPending(t *testing.T) {
+	sim.TellOn(t, pairOfServers, admin.NewVolume{}, func(s *sim.Story) {
+		s.Must(s.Throttle("g2", 16<<10))
+		_, err := s.Admin().CreateVolume(s.Context(), unitsOf("large", 4000))
+		s.ExpectPending(err)
+	})
+}
