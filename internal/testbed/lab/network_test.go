@@ -153,21 +153,24 @@ func TestThrottleCapsBothWays(t *testing.T) {
 	}
 }
 
-func TestThrottleCapsTheSendersOfEveryDevice(t *testing.T) {
+func TestThrottleCapsBothWaysOnEveryDeviceOfALargeLab(t *testing.T) {
 	t.Parallel()
-	n := networkOf(t, Options{Dir: t.TempDir(), Servers: 2*sendersPerLink + 1})
+	n := networkOf(t, Options{Dir: t.TempDir(), Servers: crowd})
 	check(t, n.Throttle("servers", 4<<20))
-	var senders sync.WaitGroup
-	for i := range 2*sendersPerLink + 1 {
-		senders.Go(func() {
-			start := time.Now()
-			got := n.stream(fmt.Sprint("s", i+1), "g1", 2<<20)
-			if took := time.Since(start); got != "<nil>" || took < 400*time.Millisecond {
-				t.Errorf("behind a port of 4 MiB/s, s%d sent 2 MiB in %v: %s", i+1, took, got)
+	var streams sync.WaitGroup
+	for i := range crowd {
+		server := fmt.Sprint("s", i+1)
+		streams.Go(func() {
+			for _, link := range []Pair{{server, "g1"}, {"g1", server}} {
+				start := time.Now()
+				got := n.stream(link[0], link[1], 2<<20)
+				if took := time.Since(start); got != "<nil>" || took < 400*time.Millisecond {
+					t.Errorf("%v carried 2 MiB in %v under a cap of 4 MiB/s: %s", link, took, got)
+				}
 			}
 		})
 	}
-	senders.Wait()
+	streams.Wait()
 	check(t, n.Throttle("all", 0))
 	check(t, n.Throttle("servers", 1<<30))
 }

@@ -118,6 +118,7 @@ func (s *supervisor) throttle(members []*member, to limit) error {
 		}
 		ports[m.machine()] = ips
 	}
+	s.shaper.crowded = len(s.members) > crowd
 	return s.ns.configure(func() error { return s.shaper.set(ports, to) })
 }
 
