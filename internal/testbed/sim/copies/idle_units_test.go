@@ -1,12 +1,18 @@
 package copies
 
 import (
+	"context"
+	"log/slog"
 	"sync"
 	"testing"
 	"time"
 
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
 	"causeway/internal/testbed/sim"
+	"causeway/internal/transport/link"
 )
 
 var pairOfServers = sim.Shape{Managers: 1, Racks: 2, Servers: 2, Gateways: 2}
@@ -63,10 +69,26 @@ func TestAClientDoesNotWaitBehindIdleUnitsOpens(t *testing.T) {
 	})
 }
 
+// The gateway goes on reporting, and applies nothing.
 func TestACreationThatAGatewayIsSlowToHearOfIsPending(t *testing.T) {
 	sim.TellOn(t, pairOfServers, admin.NewVolume{}, func(s *sim.Story) {
-		s.Must(s.Throttle("g2", 16<<10))
-		_, err := s.Admin().CreateVolume(s.Context(), unitsOf("large", 4000))
+		report := wire.Report{Seq: 1 << 20}
+		s.View(func(state *placement.State) { report.Joined, report.Applied = state.Named("g2").Joined, state.Epoch() })
+		s.Must(s.Kill("g2"))
+		links := s.Link(s.Address("g2").Identity, s.Net.Host("g2+by-hand"), slog.New(slog.DiscardHandler))
+		defer links.Close()
+		links.Learn(s.Address("m1"))
+		var reporting sync.WaitGroup
+		ctx, stop := context.WithCancel(s.Context())
+		reporting.Go(func() {
+			for ; wait.Sleep(ctx, wire.ReportEvery/2); report.Seq++ {
+				_, _ = link.Ask[wire.Report, wire.Reported](ctx, links.Peer("m1", link.Main), wire.KindReport, report)
+			}
+		})
+		_, err := s.Admin().CreateVolume(s.Context(), unitsOf("new", 1))
+		stop()
+		reporting.Wait()
 		s.ExpectPending(err)
+		s.ExpectRefusal(err, "g2")
 	})
 }
