@@ -19,7 +19,7 @@ func (c *catalog) nextEdit(s *Server) (edit *catalogEdit, whole bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	edit = &catalogEdit{SameNodes: !c.nodesChanged && !c.rewrite, savedCatalog: savedCatalog{
-		Version: catalogVersion, Reached: c.view.Reached, Entrusted: maps.Clone(c.entrusted), savedCopies: newSavedCopies(),
+		Version: catalogVersion, Reached: c.view.Reached, Entrusted: map[cluster.VolumeID]bool{}, savedCopies: newSavedCopies(),
 		Catalog: wire.Catalog{
 			Epoch: c.view.Epoch, Settings: &c.view.Settings, Revoked: c.view.Revoked, Destroyed: c.destroyed.Clone(),
 			Done: c.unsavedDone, Vacated: c.vacated, Gaps: c.gaps, DestroyedIn: c.destroyedIn, Level: c.view.Level,
@@ -126,7 +126,7 @@ func (c *catalog) editVolumes(edit *catalogEdit) {
 	for id := range c.unsavedVolumes {
 		v, described := c.volumes[id]
 		if described && (len(c.held[id]) > 0 || c.entrusted[id]) {
-			edit.Volumes = append(edit.Volumes, v)
+			edit.Volumes, edit.Entrusted[id] = append(edit.Volumes, v), c.entrusted[id]
 		} else {
 			delete(c.volumes, id)
 			edit.Forgotten = append(edit.Forgotten, id)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/member"
 	"causeway/internal/storage/disk"
 )
@@ -35,5 +36,27 @@ func TestAnEntrustedDescriptionOutlastsRestarts(t *testing.T) {
 				t.Error("the description is kept for ever")
 			}
 		})
+	}
+}
+
+func TestAnEditDoesNotGrowWithTheEntrustedVolumes(t *testing.T) {
+	const volumes = 500
+	folder, s := disk.NewMem(1), &Server{}
+	s.catalog, _ = openCatalog(t.Context(), folder)
+	for id := range cluster.VolumeID(volumes) {
+		d := &cluster.Delta{Epoch: cluster.Epoch(id + 1), Entrusted: []cluster.VolumeID{id + 1}}
+		d.Described = []cluster.Description{{Volume: cluster.Volume{ID: id + 1}}}
+		s.catalog.note(&member.View{Epoch: d.Epoch}, d)
+		if err := s.writeCatalog(folder); err != nil {
+			t.Fatal(err)
+		}
+	}
+	edit, _ := s.catalog.nextEdit(s)
+	if size := len(wire.Marshal(edit)); size > 2*volumes {
+		t.Errorf("an edit that changes nothing has %d bytes", size)
+	}
+	next, _ := openCatalog(t.Context(), folder)
+	if len(next.entrusted) != volumes {
+		t.Errorf("a restart keeps %d descriptions of %d", len(next.entrusted), volumes)
 	}
 }

@@ -66,7 +66,7 @@ func replaceKeys[K comparable, V any](in map[K]V, keys []K, from map[K]V) {
 	maps.Copy(in, from)
 }
 
-// catalogEdit is one record of the file. Its copies, Volumes and Done add to the earlier ones. The rest take their place.
+// catalogEdit is one record of the file. Its copies, Volumes, Entrusted and Done add to the earlier ones. The rest take their place.
 type catalogEdit struct {
 	savedCatalog
 	// Of these units and volumes, nothing that earlier records say still holds.
@@ -87,6 +87,7 @@ func parseCatalog(file []byte) (*savedCatalog, error) {
 		return &saved, checkCatalogVersion(saved.Version)
 	}
 	copies, volumes := newSavedCopies(), map[cluster.VolumeID]wire.Described{}
+	entrusted := map[cluster.VolumeID]bool{}
 	var done []cluster.Done
 	for _, record := range records {
 		var edit catalogEdit
@@ -98,6 +99,7 @@ func parseCatalog(file []byte) (*savedCatalog, error) {
 			edit.Servers, edit.Processes, edit.Members, edit.Groups = saved.Servers, saved.Processes, saved.Members, saved.Groups
 		}
 		copies.replace(edit.Units, edit.savedCopies)
+		replaceKeys(entrusted, edit.Forgotten, edit.Entrusted)
 		for _, id := range edit.Forgotten {
 			delete(volumes, id)
 		}
@@ -108,7 +110,7 @@ func parseCatalog(file []byte) (*savedCatalog, error) {
 	}
 	byID := func(a, b wire.Described) int { return cmp.Compare(a.ID, b.ID) }
 	saved.Volumes = slices.SortedFunc(maps.Values(volumes), byID)
-	saved.savedCopies, saved.Done = copies, cluster.LatestDone(done, nil)
+	saved.savedCopies, saved.Entrusted, saved.Done = copies, entrusted, cluster.LatestDone(done, nil)
 	return &saved, nil
 }
 

@@ -21,7 +21,7 @@ func (c *catalog) answerSave(ctx context.Context, _ cluster.Identity, q wire.Sav
 	c.mu.Lock()
 	c.noteDone(q.Done)
 	if v := q.Volume; v != nil && !c.destroyed.Has(v.ID) {
-		c.entrusted[v.ID] = true
+		c.entrust(v.ID)
 		if v.At > c.volumes[v.ID].At {
 			c.describe(*v)
 		}
