@@ -19,9 +19,11 @@ const frame = 42
 
 // growth fills the cluster with default volumes, and takes each figure at a quarter of them and at all.
 func (t *trial) growth(ctx context.Context) error {
+	served := time.Now()
 	if _, err := t.AwaitLinks(ctx); err != nil {
 		return err
 	}
+	t.record("from the start until every link is up", (t.startUp + time.Since(served)).Seconds(), "s")
 	edited, err := t.CreateVolume(ctx, defaultVolume("edited", 2*tb))
 	if err != nil {
 		return err
@@ -36,9 +38,11 @@ func (t *trial) growth(ctx context.Context) error {
 	made := 0
 	for _, volumes := range []int{t.config.Volumes / 4, t.config.Volumes} {
 		t.stage = fmt.Sprint(volumes, ": ")
+		began := time.Now()
 		if err := t.growBy(ctx, made, volumes-made); err != nil {
 			return err
 		}
+		t.record("stall beside those creations", ms(run.Window(began, time.Now()).LongestStall), "ms")
 		made = volumes
 		if err := t.atThisSize(ctx, run); err != nil {
 			return err
