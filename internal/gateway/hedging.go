@@ -166,6 +166,9 @@ func (h *hedger) hedge(p *piece, unit *route, holder cluster.NodeID, now time.Ti
 	if to == nil || h.routes.peer(to.ID).BehindQueue() || h.inOwnQueue(p, holder, now) {
 		return
 	}
+	if peer := h.routes.peer(holder); peer != nil && peer.Evidence().InCrowd(now.Sub(p.hedging.since)) {
+		return
+	}
 	if p.hedging.tries == 0 {
 		if !h.policy.Spend(now) {
 			return

@@ -21,6 +21,9 @@ const (
 	patientRetry = 750 * time.Millisecond
 )
 
+// fleetSecondOpinions is how often in a second the fleet may ask all managers although the leader's link answers.
+const fleetSecondOpinions = 200
+
 // askLeader makes a call that only the leader answers. It starts with the last
 // known leader, and after a short wait asks every manager without giving up on
 // those that have not answered, so a silent one costs only that wait. Two
@@ -77,7 +80,11 @@ func askLeader[A any](ctx context.Context, m *Member, kind wire.Kind, q any, max
 			ask(*m.leader.Load())
 		case <-round.C:
 			clear(asked)
-			askAll()
+			leader := *m.leader.Load()
+			deciding := open[leader] != 0 && !m.peer(leader).Evidence().Overdue()
+			if !deciding || m.View().Spend(&m.secondOpinions, fleetSecondOpinions) {
+				askAll()
+			}
 			pause = min(2*pause, maxPause)
 			round.Reset(jitter(pause))
 		case r := <-replies:

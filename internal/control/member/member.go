@@ -58,6 +58,8 @@ type Member struct {
 	leader atomic.Pointer[string] // a guess
 	// newLeader fires when another manager has acted as the leader.
 	newLeader wait.Broadcast
+
+	secondOpinions Share
 	// ledAt is when the leader last answered.
 	ledAt atomic.Pointer[time.Time]
 	// granted is the leader's last wire.Reported.CopyRate.

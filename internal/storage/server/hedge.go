@@ -152,6 +152,9 @@ type lateness struct {
 
 func (p *partner) timeConfirms(batch []confirmation) {
 	l, patience := &p.lateness, batch[0].stream.u.s.questions.confirmPatience()
+	if e := p.main.Evidence(); e.InCrowd(patience) {
+		patience = min(e.Crowd, timing.QuorumRead)
+	}
 	l.batch, l.sentAt = batch, time.Now()
 	if l.timer == nil {
 		l.timer = time.AfterFunc(patience, p.confirmsAreLate)

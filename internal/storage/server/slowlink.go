@@ -20,11 +20,14 @@ const (
 	linkLooks = 8
 	// linkCheckEvery is the pause after a check that found the link quick.
 	linkCheckEvery = 200 * time.Millisecond
+	// fleetLinkChecks is the fleet's budget of checks in a second. Each is up to 24 echoes.
+	fleetLinkChecks = 100
 )
 
 // linkChecks is what one check of the link leaves for the next.
 type linkChecks struct {
 	backoff
+	share   member.Share
 	meter   func() link.Traffic
 	metered time.Time // when that was started
 }
@@ -47,6 +50,9 @@ func (s *Server) handleAwaited(call *link.Request) {
 // checkLink runs when a follower is late, or when writers wait for a learner here. An outage makes them late too.
 // But little arrives during one, and the link is well by the time that the trial is over.
 func (s *Server) checkLink(c *linkChecks) *wire.Slowness {
+	if !s.member.View().Spend(&c.share, fleetLinkChecks) {
+		return nil
+	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	panel, trips := s.panel(0), new(pauses)

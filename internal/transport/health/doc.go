@@ -34,6 +34,8 @@ type Host interface {
 	// Lateness and RepeatedLateness are those of the node's Pauses.
 	Lateness() time.Duration
 	RepeatedLateness() time.Duration
+	// CrowdExcuse is that of its Crowd.
+	CrowdExcuse() time.Duration
 
 	// CellChanged follows each change of the Link's Cell.
 	CellChanged(was, is cluster.Cell)

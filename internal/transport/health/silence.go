@@ -17,16 +17,23 @@ type Evidence struct {
 	Excuse time.Duration
 	// Late is the longest that this process's own recent delays explain. What starves it may starve the peer too.
 	Late time.Duration
+	// Crowd is the longest that other servers' recent delays explain. It explains no mute kernel.
+	Crowd time.Duration
 	// Mute is set if the peer's kernel has stopped answering too, or the connection has ended.
 	Mute bool
 }
 
 // Suspect reports whether nothing explains the silence.
-func (e Evidence) Suspect() bool { return e.Unanswered >= max(timing.Stall, e.Excuse, e.Late) }
+func (e Evidence) Suspect() bool {
+	return e.Unanswered >= max(timing.Stall, e.Excuse, e.Late) && !e.InCrowd(e.Unanswered)
+}
+
+// InCrowd reports whether a wait is no longer than other servers are keeping this node.
+func (e Evidence) InCrowd(waited time.Duration) bool { return !e.Mute && waited < e.Crowd }
 
 // Overdue comes at half of that, when most cuts have been gone round. It is for cheap precautions, so no late process excuses a mute kernel.
 func (e Evidence) Overdue() bool {
-	return e.Mute || 2*e.Unanswered >= max(timing.Stall, e.Excuse, e.Late)
+	return e.Mute || 2*e.Unanswered >= max(timing.Stall, e.Excuse, e.Late) && !e.InCrowd(e.Unanswered)
 }
 
 // silence is the record of the carrier's silences.
@@ -79,6 +86,7 @@ func (l *Link) Look() bool {
 		Unanswered: unanswered,
 		Excuse:     ExcuseTimes*delay + l.Slack(c),
 		Late:       ExcuseTimes * l.host.RepeatedLateness(),
+		Crowd:      l.host.CrowdExcuse(),
 		Mute:       unanswered >= timing.DelayedAck && (c == nil || l.Mute()),
 	}
 	l.silent = unanswered - l.Slack(c) - 2*l.host.Lateness()
