@@ -17,7 +17,7 @@ import (
 // are longer by the link's allowance for the longest queue anywhere, as TCP's time-outs follow its round trips.
 //
 // But one request can hang on a disk that works. So a piece ends timing.LongestWait after its first deadline,
-// unless others that left about as long ago are still being answered.
+// unless others are still being answered after long waits.
 
 // A peer that holds a piece for provingStalls times stallAfter is serving, since one that had stopped would have refused it.
 const provingStalls = cluster.StallsAtMost + 1
@@ -27,8 +27,8 @@ type deadlines struct {
 	// stallAfter is the cluster's setting: how long a copy may stand still before its primary refuses requests.
 	stallAfter time.Duration
 	allowances allowances
-	// lateAnswer is the last piece to be answered after its deadline.
-	lateAnswer struct{ since, at time.Time }
+	// longWaitAt is when a piece was last answered after twice the usual deadline.
+	longWaitAt time.Time
 }
 
 // allowances is the link's allowance for queues at each review, unless a later one's was as great. So they decrease.
@@ -59,8 +59,6 @@ type watch struct {
 	since time.Time
 	// heldSince is since when it has been with peers that are heard from, and none has refused it. Otherwise it is zero.
 	heldSince time.Time
-	// matchedAt is when one that left about as long ago was last answered.
-	matchedAt time.Time
 	// stillSince is its flow's, as of its own last refusal.
 	stillSince time.Time
 }
@@ -77,8 +75,8 @@ func (ds *deadlines) answered(p *piece) {
 		f.movingSince = p.watch.heldSince
 	}
 	f.movedAt = time.Now()
-	if f.movedAt.After(p.deadline) {
-		ds.lateAnswer.since, ds.lateAnswer.at = p.watch.since, f.movedAt
+	if f.movedAt.Sub(p.watch.since) >= 2*usualDeadline {
+		ds.longWaitAt = f.movedAt
 	}
 	ds.served(p, f.movingSince, f.movedAt)
 }
@@ -142,11 +140,8 @@ func (ds *deadlines) overdue(p *piece, now time.Time) bool {
 }
 
 func (ds *deadlines) leftBehind(p *piece, now time.Time) bool {
-	w := &p.watch
-	if ds.lateAnswer.since.Sub(w.since) < usualDeadline {
-		w.matchedAt = ds.lateAnswer.at
-	}
-	return now.Sub(w.since) > p.timeout()+timing.LongestWait && now.Sub(w.matchedAt) > usualDeadline+ds.allowances.since(p.began)
+	othersWaitToo := now.Sub(ds.longWaitAt) <= usualDeadline+ds.allowances.since(p.began)
+	return now.Sub(p.watch.since) > p.timeout()+timing.LongestWait && !othersWaitToo
 }
 
 // waitsItsTurn reports whether a piece is to outlive some deadline. A forwarded one's sender keeps the count for its unit.

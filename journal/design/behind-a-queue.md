@@ -73,6 +73,8 @@ So we were wrong that one rule could replace them all. The leader's settles who 
 
 ## Costs and limits
 
+[An allowance for queues](allowing-for-queues.md) has since replaced `FullPort` and the wait for other nodes' word, and ended the errors and the `slow` verdicts below.
+
 - A server that dies within 3 s of having a queue is given up after 0.75 s of silence, and among other full ports after about 3 s.
 - A hung disk behind a queue is dropped only when its server reports it, after about 4 s.
 - A port that passes under one packet in 50 ms still looks dead from its first moment. Telling would slow every failover.

@@ -110,7 +110,7 @@ We then let one standstill, or 4 s of service, restart the whole deadline. One r
 So its cause is not proved, but copies that meet for a moment between two outages would do that. Both rules are now as strict as above.
 
 The limit of 105 s more still failed writes in 4 runs of 64, where over 120 MiB had left for a port of 1 MiB/s. It is meant for one request that hangs while newer ones pass.
-So it now waits for as long as requests that left within 15 s of it are being answered. Why the windows let so much through is not known.
+So it now waits for as long as requests that left within 15 s of it are being answered. [Why the windows let so much through](../bugs/overload/one-of-two-servers-returns-behind-a-narrow-port.md) was found later, as was [the rule for queues in the network](allowing-for-queues.md).
 
 The price is that a unit whose disks work and then hang gives `EIO` a whole deadline after that, however long its requests had waited.
 

@@ -49,15 +49,20 @@ func newQueues() *queues {
 
 // queueWatch lasts until its node is prompt, or has long been unheard.
 type queueWatch struct {
-	machine cluster.Machine
-	began   time.Duration
-	ctx     context.Context // ends with it
-	end     context.CancelFunc
+	began time.Duration
+	ctx   context.Context // ends with it
+	end   context.CancelFunc
 
 	// The queues' lock guards the rest.
-	replied map[cluster.NodeID]bool // who has said whether it hears the node
 	// heardAt is the time of the node's last known answer. That becomes a finding at foundAt, unless that is zero.
 	heardAt, foundAt time.Duration
+	// lapsed is set if it ended with the node unheard, and follows if the watch just before it did.
+	lapsed, follows bool
+}
+
+// mayBeLate reports whether the node's next answer may still be in a queue. A node that is dead gets that doubt only once.
+func (w *queueWatch) mayBeLate(now, allowance time.Duration) bool {
+	return now-w.heardAt < allowance && (!w.follows || w.heardAt > w.began)
 }
 
 // hear takes word of an answer. The end of an outage brings answers too, so the node first gets time to be prompt.
@@ -69,15 +74,14 @@ func (w *queueWatch) hear(at, now time.Duration) {
 
 // watchQueue returns the watch on a node. It begins one unless the last still runs, or is younger than maxAge.
 func (l *leader) watchQueue(id cluster.NodeID, maxAge time.Duration) *queueWatch {
-	var machine cluster.Machine
-	l.View(func(s *placement.State) { machine = s.Node(id).Machine() })
 	l.queues.mu.Lock()
 	defer l.queues.mu.Unlock()
 	w, now := l.queues.watches[id], l.now()
 	if w != nil && (w.ctx.Err() == nil || now-w.began < maxAge) {
 		return w
 	}
-	w = &queueWatch{machine: machine, began: now, heardAt: now, replied: map[cluster.NodeID]bool{}}
+	follows := w != nil && w.lapsed && now-w.heardAt < 2*timing.MaxKeep
+	w = &queueWatch{began: now, heardAt: now, follows: follows}
 	w.ctx, w.end = context.WithCancel(l.ctx)
 	l.queues.watches[id] = w
 	go l.awaitPrompt(id, w)
@@ -111,7 +115,7 @@ func (l *leader) awaitPrompt(id cluster.NodeID, w *queueWatch) {
 func (l *leader) listen() {
 	for wait.Sleep(l.ctx, listenEvery) {
 		now := l.now()
-		found, unsure, unheard := l.queues.review(now)
+		found, unsure, unheard := l.queues.review(now, l.queueAllowance())
 		for _, id := range found {
 			l.cfg.Log.Debug("behind a queue", "peer", l.name(id))
 			l.noise.noteQueue(now, id)
@@ -140,39 +144,29 @@ func (l *leader) listen() {
 }
 
 // review returns the nodes that are newly found to be behind a queue, those that may yet be, and those to ask about.
-func (q *queues) review(now time.Duration) (found, unsure []cluster.NodeID, unheard map[cluster.NodeID]*queueWatch) {
+func (q *queues) review(now, allowance time.Duration) (found, unsure []cluster.NodeID, unheard map[cluster.NodeID]*queueWatch) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	maps.DeleteFunc(q.until, func(_ cluster.NodeID, until time.Duration) bool { return now >= until })
 	unheard = map[cluster.NodeID]*queueWatch{}
 	for id, w := range q.watches {
-		if now-w.heardAt >= timing.MaxKeep {
+		if w.ctx.Err() == nil && now-w.heardAt >= timing.MaxKeep {
+			w.lapsed = true
 			w.end()
 		}
 		switch {
 		case w.ctx.Err() != nil, now-w.began < listenEvery/2, now < w.foundAt:
 		case w.foundAt != 0:
 			w.foundAt, q.until[id] = 0, now+queueMemory
-			clear(w.replied)
 			found = append(found, id)
 		case q.until[id]-now < queueMemory*3/4:
 			unheard[id] = w
-			if q.awaitsWord(w) {
+			if w.mayBeLate(now, allowance) {
 				unsure = append(unsure, id)
 			}
 		}
 	}
 	return found, unsure, unheard
-}
-
-// awaitsWord reports whether a node that is behind a queue has yet to say if it hears another. It may be the only one that does.
-func (q *queues) awaitsWord(w *queueWatch) bool {
-	for id := range q.until {
-		if q.watches[id].machine != w.machine && !w.replied[id] {
-			return true
-		}
-	}
-	return false
 }
 
 // listenAt asks one node whether it has news of some others. It is patient, since those who hear a full port are in its queue.
@@ -194,7 +188,6 @@ func (l *leader) listenAt(id cluster.NodeID, nodes []cluster.NodeID, watches map
 	delete(q.asked, id)
 	for i, h := range a.Heard[:min(len(a.Heard), len(nodes))] {
 		w := watches[nodes[i]]
-		w.replied[id] = true
 		if h.Prompt && asked-w.began >= promptTrip {
 			w.end()
 		}
@@ -212,11 +205,15 @@ func (l *leader) behindQueue(id cluster.NodeID) bool {
 	return l.now() < l.queues.until[id]
 }
 
-// allBehindQueues lists those nodes.
-func (l *leader) allBehindQueues() []cluster.NodeID {
+func (l *leader) noteBehindQueue(id cluster.NodeID) {
 	l.queues.mu.Lock()
 	defer l.queues.mu.Unlock()
-	return slices.Collect(maps.Keys(l.queues.until))
+	l.queues.until[id] = l.now() + queueMemory
+}
+
+// queueAllowance is the silence that the longest queue in the network explains, though a death must still be found among full ports.
+func (l *leader) queueAllowance() time.Duration {
+	return min(l.cfg.Link.QueueAllowance(), timing.MaxKeep)
 }
 
 // mayBeQueued is behindQueue with a fresh look, and with the benefit of the doubt.
@@ -233,7 +230,11 @@ func (l *leader) mayBeQueued(ctx context.Context, id cluster.NodeID) bool {
 	q := l.queues
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return l.now() < q.until[id] || w.foundAt != 0 || q.awaitsWord(w)
+	allowance := l.queueAllowance()
+	if len(q.until) > 0 { // a queue can be found before the leader hears how long it is
+		allowance = max(allowance, queueMemory)
+	}
+	return l.now() < q.until[id] || w.foundAt != 0 || w.mayBeLate(l.now(), allowance)
 }
 
 // queueExplains reports whether a queue at either server's port may be why one finds the other stalled.
@@ -243,7 +244,12 @@ func (l *leader) queueExplains(ctx context.Context, asker, partner cluster.NodeI
 		report, _ := l.matrix.Latest(partner)
 		hung = report != nil && report.Status.DiskHung
 	})
-	return !hung && (l.mayBeQueued(ctx, asker) || l.mayBeQueued(ctx, partner))
+	return !hung && (l.mayBeQueued(ctx, asker) || l.mayBeQueued(ctx, partner) || l.hadQueue(partner))
+}
+
+// hadQueue reports whether a server has just come back from being shut, while queues are about. Its own may have ended before it was found.
+func (l *leader) hadQueue(id cluster.NodeID) bool {
+	return l.queueAllowance() > 0 && l.noise.queued(l.now(), id)
 }
 
 // watchTroubled watches the nodes that may be about to get a verdict.

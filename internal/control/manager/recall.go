@@ -31,7 +31,8 @@ const (
 )
 
 // silenceLeft returns how much longer a suspect must stay unheard to be convicted, by a recall made at an age of its round.
-func (l *leader) silenceLeft(suspect cluster.NodeID, t *testimony, heard wire.Heard, age time.Duration) time.Duration {
+func (l *leader) silenceLeft(suspect cluster.NodeID, t *testimony, recalled recollection, age time.Duration) time.Duration {
+	heard := recalled.Heard
 	l.cfg.Log.Debug("recalled", "server", suspect, "heard", heard, "machine", t.machine(), "shut", t.shut())
 	if t.machine() == wire.MachineRefuses {
 		return leastSilence - heard.Answer
@@ -47,13 +48,31 @@ func (l *leader) silenceLeft(suspect cluster.NodeID, t *testimony, heard wire.He
 	if t.shut() && heard.Packet < age && t.talkedAt == 0 {
 		t.talkedAt = age
 	}
+	t.excuse = max(t.excuse, l.queueExcuse(suspect, t, recalled.absent, age))
 	switch {
+	case t.shut() && heard.Answer < t.excuse:
+		l.noteBehindQueue(suspect)
+		return recallLimit
 	case l.noise.queued(l.now(), suspect):
 		return queueSilence - min(heard.Answer, heard.Packet)
 	case t.talkedAt > 0:
 		return max(t.talkedAt+deafAfter-age, leastSilence-heard.Answer)
 	}
 	return leastSilence - min(heard.Answer, heard.Packet)
+}
+
+// queueExcuse is for how long queues may explain that a machine is shut and unheard. It takes a sign that they bear on this
+// one: it has had a queue, the recall does not reach most nodes, or a node that is silent still sends packets.
+// The last two together count even before any queue has been timed.
+func (l *leader) queueExcuse(suspect cluster.NodeID, t *testimony, absent absentees, age time.Duration) time.Duration {
+	packets := t.talkedAt > 0 || absent.unreached && absent.packet < age
+	switch {
+	case packets && absent.unreached:
+		return max(l.queueAllowance(), queueMemory)
+	case packets, absent.unreached, l.behindQueue(suspect):
+		return l.queueAllowance()
+	}
+	return 0
 }
 
 // recallOf is one suspect in a question to everybody. If it is refusing, they also connect to it.
@@ -68,6 +87,26 @@ type recallOf struct {
 type recollection struct {
 	wire.Heard
 	complete bool
+	absent   absentees
+}
+
+// absentees describes those who have not replied to a recall, if that is most who were asked.
+type absentees struct {
+	// unreached is set if the question has yet to reach most of their machines. Starved processes do not cause that.
+	unreached bool
+	// packet is how long ago any of those machines last sent the leader one.
+	packet time.Duration
+}
+
+func (l *leader) surveyAbsent(names map[cluster.NodeID]string) absentees {
+	unreached, heard := 0, wire.Unheard
+	for _, name := range names {
+		peer := l.cfg.Link.Peer(name, link.Main)
+		if peer.Evidence().Mute || peer.BehindQueue() {
+			unreached, heard = unreached+1, heard.With(l.cfg.Link.Heard(name))
+		}
+	}
+	return absentees{2*unreached > len(names), heard.Packet}
 }
 
 // hasEnded reports whether a server's process has ended, given that its port has refused the leader.
@@ -94,7 +133,6 @@ func (l *leader) hasEnded(ctx context.Context, suspect cluster.NodeID) bool {
 //
 // A machine that is shut may have a full port. Those who fill it are the only ones to hear it, and are in the same queue,
 // so they are the last to reply. Such a recall therefore awaits all who have asked to drop the suspect, who are known to live.
-// If the suspect has lately been behind a queue, it also awaits all others that are.
 func (l *leader) recall(r *round, shut bool, at time.Duration) <-chan recollection {
 	answer := make(chan recollection, 1)
 	go func() {
@@ -102,10 +140,6 @@ func (l *leader) recall(r *round, shut bool, at time.Duration) <-chan recollecti
 		q := recallOf{suspect: r.suspect}
 		if shut {
 			q.awaited = l.askersOf(r)
-		}
-		if l.behindQueue(r.suspect) {
-			q.awaited = append(q.awaited, l.allBehindQueues()...)
-			q.awaited = slices.DeleteFunc(q.awaited, func(id cluster.NodeID) bool { return id == r.suspect })
 		}
 		heard, answered := l.recalls.ask(r.ctx, q)
 		if answered {
@@ -171,14 +205,18 @@ func (l *leader) gatherRecalls(most context.Context, enough func(), waiting []*t
 		}
 		return true
 	}
-	gather(most, func() bool { return 2*len(owing) < max(asked, 1) })
+	few := !gather(most, func() bool { return 2*len(owing) < max(asked, 1) })
 	defer time.AfterFunc(max(l.now()-began, wire.WitnessProbe/4), enough).Stop()
 	gather(most, func() bool { return len(owing) == 0 })
 	enough()
+	var absent absentees
+	if few {
+		absent = l.surveyAbsent(owing)
+	}
 	owes := func(id cluster.NodeID) bool { return owing[id] != "" }
 	for i, t := range waiting {
 		complete := gather(ctx, func() bool { return !slices.ContainsFunc(t.request.awaited, owes) })
-		t.answer <- recollection{heard[i], complete}
+		t.answer <- recollection{heard[i], complete, absent}
 	}
 }
 

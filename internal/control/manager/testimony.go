@@ -25,6 +25,8 @@ type testimony struct {
 	leader    wire.Machine // as in an account, for the leader's own connections
 	// talkedAt is the round's age when packets were first found to come from a machine that is shut, or zero.
 	talkedAt time.Duration
+	// excuse is the longest silence that queues have explained in this round.
+	excuse time.Duration
 	// guiltyAt is its age when the witnesses had first waited long enough. The rest of a round is the recall.
 	guiltyAt time.Duration
 }

@@ -74,6 +74,12 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 	return r.primary.reportCopies(status) || listed
 }
 
+// Requires reports whether this primary acknowledges no write until a server has it.
+func (r *Replica) Requires(id cluster.NodeID) bool {
+	f := r.primary.follower(id)
+	return f != nil && f.required
+}
+
 // UnloggedAlone returns an only copy's latest receipt, or the zero Receipt if the log is known to have its head.
 func (r *Replica) UnloggedAlone() wire.Receipt {
 	if receipt := r.primary.receipt(); r.primary.alone && r.unlogged(receipt.Head) {

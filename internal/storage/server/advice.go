@@ -46,7 +46,10 @@ func (u *unit) timed(q *request) wire.Timed {
 	}
 	for _, st := range u.streams {
 		const scatter = 0x9e3779b1 // so that few sets of followers have the same number
-		t.Route.Followers ^= uint32(st.to) * scatter
+		// Quick answers that waited for no learner must not widen the window of the writes that need its server.
+		if u.replica.Requires(st.to) {
+			t.Route.Followers ^= uint32(st.to) * scatter
+		}
 		t.Onward, t.Advice.Need = max(t.Onward, st.onward), max(t.Advice.Need, st.need)
 	}
 	return t

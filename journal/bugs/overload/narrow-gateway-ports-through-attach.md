@@ -12,7 +12,7 @@
 
 **Cost.** One byte in a forwarded piece's header. If two ports are full, a piece can wait at the second though a third is free.
 
-**What is left.** At 1 MiB/s one run served nothing, and every request got `EIO` at the limit of 120 s. `eio-behind-very-narrow-gateway-ports` shows that, and is expected to fail.
+**What is left.** At 1 MiB/s one run served nothing, and every request got `EIO` at the limit of 120 s. `eio-behind-very-narrow-gateway-ports` showed that until [pieces backed off](../../design/allowing-for-queues.md).
 In a trace, one read was sent to its server 7 times in the first 2 s, before any gateway had measured its queue. Each copy's answer then had to cross a narrow port.
 The copies have three sources. `attach` moves a piece back and forth between two late gateways, dozens of times in the first second. Gateways give pieces back before they know that their own port is full.
 And the managers, who see links come and go, change primaries up to 25 times in a run, and each change sends every waiting read again.

@@ -1,6 +1,8 @@
 # Requests got EIO behind a queue at a relay
 
-**Open.** **Found by** an independent tester (a model), on real processes.
+[An allowance for queues](../../design/allowing-for-queues.md) has since fixed this, and both tests pass.
+
+**Found by** an independent tester (a model), on real processes.
 
 **How it showed.** Plain cuts left one chain of three relays between gateways and servers, and the middle one had a port of 1 MiB/s. Six clients with one request of 1 MiB each got `EIO` for as long as that lasted.
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -143,6 +142,8 @@ func TestOneOfTwoServersReturnsBehindANarrowPortAndFailsNoWrite(t *testing.T) {
 			})
 		}
 		writers.Wait()
-		known.Bug(s, known.Sometimes, failed.Load() > 0, fmt.Sprint(failed.Load(), " writes failed"))
+		if n := failed.Load(); n > 0 {
+			s.Errorf("%d writes failed", n)
+		}
 	})
 }

@@ -2,11 +2,13 @@ package overload
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -80,4 +82,58 @@ func TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Readers fill the gateways' ports as writers fill the servers'. So all who hear a server are late to say so.
+func TestServersAndGatewaysThatNarrowTogetherLoseNoCopy(t *testing.T) {
+	const chunks, workstations = 36, 6
+	volume := admin.NewVolume{Size: chunks * sim.MiB, UnitSize: 4 * sim.MiB, Shared: true}
+	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 2, Servers: 4, Gateways: 3}, volume, func(s *sim.Story) {
+		var clients []*nbdclient.Client
+		for i := range workstations {
+			clients = append(clients, s.Connect(fmt.Sprint("w", i), fmt.Sprint("g", i%3+1)))
+			s.Write(clients[i], '1')
+		}
+		time.Sleep(2 * time.Second)
+		flood := func(withReads bool) {
+			_, errs := sim.Flood(chunks, func(i int) error {
+				if withReads && i%2 == 0 {
+					return clients[i%workstations].Read(make([]byte, sim.MiB), int64(i)*sim.MiB)
+				}
+				return clients[i%workstations].Write(sim.ChunkOf(1), int64(i)*sim.MiB)
+			})
+			s.Must(errors.Join(errs...))
+		}
+		flood(false)
+		for _, node := range slices.Concat(s.Named("s"), s.Named("g")) {
+			s.Net.Choke(node, sim.MiB)
+		}
+		flood(true)
+		harm := s.Decided("degrade") + s.Decided("mark-down") + s.Decided("fence")
+		known.Bug(s, known.Sometimes, harm > 0, fmt.Sprintf("healthy nodes were dropped, marked down or fenced %d times", harm))
+	})
+}
+
+// This is a moment of that story, staged. A queue before a server makes it deaf for a time, and no gateway can speak for it.
+func TestAServerIsNotGivenUpWhileQueuesHoldUpItsGatewaysToo(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Size: sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
+		c := s.Connect("g1", "g1")
+		s.Write(c, '1')
+		time.Sleep(2 * time.Second)
+		for _, gateway := range s.Named("g") {
+			s.Net.Delay(gateway, time.Second)
+		}
+		time.Sleep(8 * time.Second)
+		s.Deafen(s.B)
+		outcome := s.BeginWrite(c, 0, 4096, '2')
+		time.Sleep(4500 * time.Millisecond) // the write takes 3 s of that to reach the primary
+		s.Isolate(false, s.B)
+		for _, gateway := range s.Named("g") {
+			s.Net.Delay(gateway, 0)
+		}
+		s.Must(outcome())
+		if harm := s.Decided("degrade") + s.Decided("mark-down"); harm > 0 {
+			s.Errorf("a healthy server was dropped or marked down %d times", harm)
+		}
+	})
 }
