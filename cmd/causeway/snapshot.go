@@ -171,7 +171,7 @@ func (a *app) replaceSchedule(ctx context.Context, c *admin.Client, r admin.Rete
 		}
 	}
 	if len(doomed) > 0 && max(r.Hourly, r.Daily, r.Weekly) > 0 {
-		loss := fmt.Sprintf("this schedule destroys %s (%s) for good, each once any lock has ended",
+		loss := fmt.Sprintf("this schedule destroys %s (%s) for good, each once it has no lock or clone",
 			words.Count(len(doomed), "snapshot"), some(doomed))
 		if err := a.confirm(ctx, yes, loss); err != nil {
 			return admin.Schedule{}, err

@@ -58,7 +58,6 @@ func longestFill(offset int64, hole bool) int64 {
 // mapBottom maps layer 0, since the clone's snapshots may inherit what it has itself overwritten since.
 func (h heir) mapBottom(offset, length int64) ([]wire.Extent, wire.Code) {
 	p := h.piece(wire.IO{Op: wire.Map, Unit: h.p.io.Unit, Offset: offset, Length: length, Snapshot: cluster.Bottom})
-	p.withoutParent = true
 	own := h.call(p)
 	extents := own.extents()
 	if len(extents) == 0 {

@@ -38,7 +38,8 @@ func (d *dispatcher) setParent(id cluster.VolumeID, parent cluster.Parent) {
 // inherit runs as a piece is submitted. If that is a clone's, its outcome will have the parent's part too.
 func (d *dispatcher) inherit(p *piece) {
 	parent, isClone := d.parents[p.io.Unit.Volume()]
-	if !isClone || p.withoutParent {
+	// A map of layer 0 tells a flattening what is still inherited. It must say so through any gateway that passes it on.
+	if !isClone || p.withoutParent || p.io.Snapshot == cluster.Bottom {
 		return
 	}
 	h, done := heir{d, p, parent}, p.done

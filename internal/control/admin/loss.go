@@ -68,7 +68,7 @@ func (s *Service) handleLosses() {
 	handle(s, opAcceptLoss, func(ctx context.Context, c Call, a acceptance) (Done, error) { return s.accept(ctx, c, a, stuck) })
 	handle(s, opUseAside, s.useAside)
 	handle(s, opDiscardAside, func(ctx context.Context, c Call, a acceptance) (Done, error) {
-		discard := &placement.Discard{Server: a.Name, Units: a.units(), Whole: s.wholeAndLocked(ctx, a.units())}
+		discard := &placement.Discard{Server: a.Name, Units: a.units(), Whole: s.wholeAndGuarded(ctx, a.units())}
 		result, err := s.commit(ctx, c, placement.Command{Discard: discard})
 		return Done{result.Epoch}, err
 	})
@@ -259,6 +259,11 @@ func (s *Service) onlyCopies(ctx context.Context, c Call, n named) (risks []Risk
 func describeRisk(state *placement.State) func(placement.Risk) Risk {
 	return func(r placement.Risk) Risk {
 		loss := wording.Sentence(r.Loss)
+		clones := slices.Concat(slices.Collect(maps.Values(state.Clones(r.Unit.Volume())))...)
+		if len(clones) > 0 {
+			slices.Sort(clones)
+			loss += " The volume's clones read from it too: " + words.Some(clones, len(clones)) + "."
+		}
 		return Risk{Unit: r.Unit, Epoch: r.Epoch, Volume: r.Volume, Offset: r.Offset, Length: r.Length, Loss: loss, Digest: digestOf(loss),
 			Striping: stripingOf(r.Stripe), Primary: state.Name(state.Unit(r.Unit).Primary), InTrash: inTrash(state, r.Unit)}
 	}

@@ -1,8 +1,10 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
@@ -100,8 +102,12 @@ func (t *txn) flattened(c *Flattened) error {
 	if parent == (cluster.Parent{}) {
 		return nil
 	}
-	if err := t.checkUnreplaced(v, c.Since); err != nil {
+	if err := cmp.Or(t.checkUnreplaced(v, c.Since), t.checkNoneAside(v, "may need its parent")); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(v.Records, func(u *Unit) bool { return u.Degraded }) {
+		return errors.New("the volume is still a clone, because part of what it copied is on one copy: " +
+			"run the command again once `causeway status` shows that it has two")
 	}
 	v.Parent = cluster.Parent{}
 	t.noteClones(parent.Volume)

@@ -34,7 +34,7 @@ func (s *State) checkRollBack(c *RollBack) error {
 		return snapshots.ErrGone
 	}
 	later := func(id cluster.SnapshotID) bool { return id > c.Snapshot }
-	if err := cmp.Or(v.needsSizes(), s.guardSnapshots(v, later)); err != nil {
+	if err := cmp.Or(v.needsSizes(), s.guardSnapshots(v, later), s.checkNoneAside(v, "would be rolled back too")); err != nil {
 		return err
 	}
 	if slices.Max(v.Snapshots.IDs(cluster.SnapshotReady)) > c.Newest {
@@ -92,11 +92,25 @@ func (r *restoration) anyCopy(v *volume, is func(found) bool) bool {
 	return slices.ContainsFunc(v.Records, func(u *Unit) bool { return slices.ContainsFunc(r.copies[u.ID], is) })
 }
 
-// closeHalfRolledBack closes each volume that has a copy which took part in a rollback that no description knows.
-// Its other units may not have. To finish that rollback could destroy what was written in another history.
+// owesRollback reports whether a unit's record would destroy something in its newest copy.
+func (r *restoration) owesRollback(u *Unit) bool {
+	if len(r.copies[u.ID]) == 0 {
+		return false
+	}
+	newest := slices.MaxFunc(r.copies[u.ID], func(a, b found) int { return a.Head.Compare(b.Head) })
+	return !newest.Empty && newest.RolledBack < u.Rollback.Epoch
+}
+
+// closeHalfRolledBack closes each volume whose description and copies disagree about a rollback, in which only some
+// units may have taken part. To finish that rollback could destroy what was written in another history.
 func (r *restoration) closeHalfRolledBack() {
 	for _, v := range r.p.Volumes {
-		if r.anyCopy(v, func(c found) bool { return c.RolledBack > v.Rollback.Epoch }) {
+		unfinished := slices.ContainsFunc(v.Records, r.owesRollback)
+		if unfinished {
+			v.Rollback = cluster.Rollback{}
+			r.extend(v, v.Size)
+		}
+		if unfinished || r.anyCopy(v, func(c found) bool { return c.RolledBack > v.Rollback.Epoch }) {
 			v.Readers, v.Writers, v.Given, v.Dates.Listed = []string{cluster.Nobody}, nil, nil, r.p.Restored
 			r.disown(wire.Described{Description: cluster.Description{Volume: v.Volume}})
 			r.note(fact.Fact{Kind: fact.HalfRolledBack, Name: v.Name})

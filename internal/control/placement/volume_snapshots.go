@@ -138,15 +138,15 @@ func (s *State) guardSnapshots(v *volume, harms func(cluster.SnapshotID) bool) e
 	return cmp.Or(v.Snapshots.Guard(v.Name, s.p.Clock.Now, harms), s.guardClones(v, harms))
 }
 
-// guardAside refuses to discard what may be the last copy of a locked snapshot.
+// guardAside refuses to discard what may be the last copy of a locked or cloned snapshot.
 func (s *State) guardAside(u *Unit, whole []cluster.SnapshotID) error {
 	v := s.volumes[u.ID.Volume()]
-	return v.Snapshots.Guard(v.Name, s.p.Clock.Now, func(id cluster.SnapshotID) bool {
+	return s.guardSnapshots(v, func(id cluster.SnapshotID) bool {
 		return u.inDoubt() || cluster.Epoch(id) <= u.Accepted && !slices.Contains(whole, id)
 	})
 }
 
-// guardAccept refuses to take a unit that serves a locked snapshot back to a copy that would not.
+// guardAccept refuses to take a unit that serves a locked or cloned snapshot back to a copy that would not.
 func (s *State) guardAccept(a *Accept, server cluster.NodeID) error {
 	for _, h := range a.Copies {
 		u, v := s.Unit(h.Unit), s.volumes[h.Unit.Volume()]
@@ -154,7 +154,7 @@ func (s *State) guardAccept(a *Accept, server cluster.NodeID) error {
 			continue
 		}
 		then := cluster.Unit{Incomplete: u.incompleteWith(server, h), LostAt: s.lostAt(u, server, h), Accepted: s.p.Epoch}
-		err := v.Snapshots.Guard(v.Name, s.p.Clock.Now, func(id cluster.SnapshotID) bool {
+		err := s.guardSnapshots(v, func(id cluster.SnapshotID) bool {
 			return !u.LostSnapshot(id) && (id > h.Snapshot || then.LostSnapshot(id))
 		})
 		if err != nil {

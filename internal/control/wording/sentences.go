@@ -113,7 +113,7 @@ var sentences = map[fact.Kind]string{
 	fact.Flattened:             "Volume {{.Name}} was flattened, and no longer needs {{.Other}}.",
 	fact.RolledBack:            "Volume {{.Name}} was rolled back to its snapshot {{.Other}}{{if .Names}}, which destroyed {{list .Names}}{{end}}.",
 	fact.HalfRolledBack: "Volume {{.Name}} may be only partly rolled back, so it is closed to all clients: " +
-		"run `causeway volume rollback` again, and then `causeway volume access`.",
+		"run `causeway volume rollback` again, unless it has writes that you need, and then `causeway volume access`.",
 	fact.SnapshotLocked:     "Snapshot {{.Name}}@{{.Other}} is locked for {{.Duration}}.",
 	fact.SnapshotsMissed:    `The schedule of volume {{.Name}} missed {{count .Count "snapshot"}} before {{.Other}}.`,
 	fact.SnapshotsRecovered: "Volume {{.Name}} has snapshots that the restored log did not know: {{list .Names}}.",
