@@ -130,7 +130,9 @@ func (s *Service) Call(ctx context.Context, c Call) (Reply, error) {
 	reply := s.viaLeader(ctx, c)
 	if h.kind == question && reply.Error != nil && reply.Error.Code == Unavailable {
 		c.stale = true
-		reply = s.run(ctx, c)
+		if own := s.run(ctx, c); own.Error == nil || own.Error.Code != NotFound { // what it lacks may only be later in the log
+			reply = own
+		}
 	}
 	return reply, nil
 }
