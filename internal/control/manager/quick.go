@@ -73,7 +73,7 @@ func (l *leader) mayDropQuickly(ctx context.Context, asker, overdue cluster.Node
 		return false
 	}
 	elsewhere, agreeing := l.late.note(l.now(), asker, &node)
-	may := prompt && (elsewhere <= few || agreeing >= agreeingAskers)
+	may := prompt && (elsewhere <= few || agreeing >= agreeingAskers || l.late.standsOut(l.now(), node.Rack))
 	if !may {
 		l.cfg.Log.Debug("refused a quick drop", "late", node.Name, "prompt", prompt, "late_elsewhere", elsewhere)
 	}
@@ -124,4 +124,22 @@ func (m *lateMachines) note(now time.Duration, asker cluster.NodeID, server *clu
 		most = max(most, inRack[l.rack])
 	}
 	return len(m.last) - most, len(m.askers)
+}
+
+// standsOut reports whether a rack has just had several times as many late machines as any other.
+// In a large fleet some other server is always late in between, so its askers never come in a row.
+func (m *lateMachines) standsOut(now time.Duration, rack string) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	inRack, inOther := map[string]int{}, 0
+	for _, l := range m.last {
+		if now-l.at >= timing.Retry {
+			continue
+		}
+		inRack[l.rack]++
+		if l.rack != rack {
+			inOther = max(inOther, inRack[l.rack])
+		}
+	}
+	return inRack[rack] >= agreeingAskers*max(inOther, 1)
 }

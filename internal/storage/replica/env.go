@@ -78,6 +78,8 @@ type Peer interface {
 	Gone() bool
 	// Steady reports whether it is long enough since that last happened for its copies to count again.
 	Steady() bool
+	// Answers reports whether it has done so in the last second, and is not silent now.
+	Answers() bool
 	// Convicted reports whether the verdict that it is down has only just come, and nothing here speaks against it.
 	Convicted() bool
 	// Back reports whether it has answered since it was last suspect.

@@ -95,6 +95,16 @@ func (f *follower) replay(changes []tailChange) {
 	}
 }
 
+// isLarge reports whether the tail's memory is worth a probe. A small one waits for the link's
+// routine probes, or at a light load each write would cost more pings than it has messages.
+func (t *tail) isLarge() bool {
+	bytes := 0
+	for _, c := range t.changes.All() {
+		bytes += c.weight()
+	}
+	return bytes > 32<<10
+}
+
 // Sweep frees the tail of a unit that has been idle since the last Sweep. Each change says how
 // many before it are still needed, but nothing follows the last. The caller sweeps about once a second.
 func (r *Replica) Sweep() {
@@ -110,8 +120,10 @@ func (r *Replica) Sweep() {
 		committed, _ := p.consent()
 		settled = p.inStep() && committed >= p.lastOrdered
 	case following != nil: // a primary that lives has dealt with any copy that lagged
-		settled = t.Host.Peer(following.primary.ID).Silent() < TickEvery
-		t.out.push(Probe{following.primary.ID})
+		settled = t.Host.Peer(following.primary.ID).Answers()
+		if !settled && t.isLarge() {
+			t.out.push(Probe{following.primary.ID})
+		}
 	}
 	if t.idle && settled {
 		t.keep(0)

@@ -21,19 +21,27 @@ type returnDelay struct {
 	until time.Time
 }
 
-// planReturns draws a delay for each partner that is down.
-func (s *Server) planReturns(v *member.View) {
-	var down []cluster.NodeID
+// lossSpread is the time over which partners spread their work for the servers that are down.
+// A learner is given up after ten times StallAfter.
+func lossSpread(v *member.View) time.Duration {
+	return min(time.Duration(len(downServers(v))*len(v.Nodes()))*timing.PerNode, 8*time.Second, 8*v.Settings.StallAfter)
+}
+
+func downServers(v *member.View) (down []cluster.NodeID) {
 	for _, n := range v.Nodes() {
 		if n.Down && n.Role == cluster.Server {
 			down = append(down, n.ID)
 		}
 	}
-	// A learner is given up after ten times StallAfter.
-	spread := min(time.Duration(len(down)*len(v.Nodes()))*timing.PerNode, 8*time.Second, 8*v.Settings.StallAfter)
+	return down
+}
+
+// planReturns draws a delay for each partner that is down.
+func (s *Server) planReturns(v *member.View) {
+	spread := lossSpread(v)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, id := range down {
+	for _, id := range downServers(v) {
 		if p := s.partners[id]; p != nil {
 			p.returning.plan(spread)
 		}

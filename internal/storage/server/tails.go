@@ -87,3 +87,7 @@ func (s *Server) sweepTails() {
 		}
 	}
 }
+
+func (p *partner) Answers() bool {
+	return p.main.Answered() < sweepEvery && p.Silent() < replica.TickEvery
+}

@@ -79,7 +79,9 @@ func (l *Link) Look() bool {
 	}
 	delay := l.delay()
 	if c != nil {
-		l.owedSince, delay = max(l.owedSince, c.HeardAt), max(delay, c.UsualTrip)
+		// A link that is seldom used may have had its last round trip in a busy moment, long ago.
+		usual := max(peak{c.UsualTrip, c.ProvenAt}.read(c.PingedAt), min(c.UsualTrip, timing.Stall))
+		l.owedSince, delay = max(l.owedSince, c.HeardAt), max(delay, usual)
 	}
 	unanswered := l.now - l.owedSince
 	l.evidence = Evidence{

@@ -1,28 +1,30 @@
 package link
 
 import (
+	"cmp"
 	"time"
 
 	"causeway/internal/transport/health"
-	"causeway/internal/transport/timing"
 )
 
 // leastCrowd is the smallest fleet that pools its links' delays. In a smaller one each link is used often, and learns its own.
 const leastCrowd = 40
 
-// noteDelay takes the longest silence before a pong. It may lose one to another that is noted at the same moment.
-func (p *Peer) noteDelay(silence time.Duration) {
-	n := p.node
-	if silence < timing.Stall || n.size() < leastCrowd {
+// noteDelay runs at a pong. An idle link's counts too, unless it is so late that a cut may have held it.
+// It may lose a delay to another that is noted at the same moment.
+func (p *Peer) noteDelay(c *conn, trip time.Duration) {
+	n, silence := p.node, c.health.LongestGap
+	if !p.wanted && trip < health.SuspectAfter {
+		silence = max(silence, trip-c.health.UsualTrip)
+	}
+	if silence < health.BriskTrip || n.size() < leastCrowd {
 		return
 	}
 	var crowd health.Crowd
 	if old := n.crowd.Load(); old != nil {
 		crowd = *old
 	}
-	if rack := p.address().Rack; rack != "" {
-		n.crowd.Store(new(crowd.With(p.readAt, rack, silence)))
-	}
+	n.crowd.Store(new(crowd.With(p.readAt, cmp.Or(p.address().Rack, p.name), silence)))
 }
 
 func (n *Node) crowdExcuse() time.Duration {

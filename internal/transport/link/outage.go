@@ -20,7 +20,9 @@ func (p *Peer) beginOutage() {
 	if p.outage == nil {
 		p.outage = &outage{Outage: p.health.BeginOutage()}
 		p.outage.dialAt = p.clock + p.dialJitter()
-		if p.monitored && !p.down && p.Cell() == cluster.Up {
+		// A lost rack has partners everywhere, and they would all sample their rows just as their clients wait.
+		fleetPartner := p.node.size() >= leastCrowd && p.address().Role == p.node.self.Role
+		if p.monitored && !p.down && p.Cell() == cluster.Up && !fleetPartner {
 			p.node.monitor.suspected()
 		}
 	}

@@ -30,7 +30,7 @@ func (s *steering) pingCarrier() time.Duration {
 	}
 	gap := p.calls.pingGap(p.clock)
 	if p.clock-c.health.HeardAt >= gap {
-		gap = max(gap, s.leastPingGap())
+		gap = max(gap, s.leastPingGap(), min(p.node.crowdExcuse()/2, timing.MaxPatience))
 	}
 	wait := c.health.HeardAt + gap - p.clock
 	if wait <= 0 {

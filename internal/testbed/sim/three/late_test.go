@@ -54,3 +54,18 @@ func loseBesideALateServer(w *writers, lose fault, lost, late string) {
 	s.Whole()
 	w.expectAcked()
 }
+
+// Each secondary frees its tail once the primary has answered. In a fleet, probes for that were more than the writes' own messages.
+func TestASmallTailCostsNoProbe(t *testing.T) {
+	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+		c, primary := s.Connect("w1", "g1"), s.Unit().Copies[0]
+		s.Write(c, 1)
+		time.Sleep(5 * time.Second)
+		s.Write(c, 2)
+		time.Sleep(950 * time.Millisecond)
+		s.PauseFor(primary, 140*time.Millisecond) // over the sweep
+		if rounds := s.WitnessRounds(); rounds > 0 {
+			s.Errorf("an idle unit's secondaries probed their primary, and caused %d rounds of witnesses", rounds)
+		}
+	})
+}
