@@ -21,10 +21,13 @@ func benchOverloadCommand(a *app) *cobra.Command {
 			"draws the ports' rates and the clients. It checks every answer and fails on a wrong one; errors and missed targets are figures.\n\n" +
 			"  streams   Streams and quiet volumes use a third of capped ports. Lateness counts from when a request was due.\n" +
 			"  flood*    Greedy clients join them. Over 100% of the rest means that they took from the streams.\n" +
+			"            flood-many has one on each of 120 gateways.\n" +
 			"  *slow     One server's port drops to a sixteenth.\n" +
 			"  narrow-*  Ports carry 1 MiB/s, until every request has been answered.\n" +
-			"  idle      What nodes send with no client.\n\n" +
-			"\"Wrongly blamed\" counts decisions against healthy nodes. `bench video` has quiet volumes beside a hot one with no caps.\n" +
+			"  idle      What nodes send with no client.\n" +
+			"  beside-*  A quiet volume shares a gateway with a hot one, and nothing is capped.\n" +
+			"  editing   Nothing is overloaded. Compare it with --against.\n\n" +
+			"\"Wrongly blamed\" counts decisions against healthy nodes.\n" +
 			"The rows: " + strings.Join(overload.RowNames(), ", ") + ".",
 		Example: "  causeway bench overload --rows flood,narrow-sudden --against ./causeway-old",
 		Args:    cobra.ExactArgs(0),

@@ -28,6 +28,8 @@ type flood struct {
 	attached   bool
 	oneGateway bool
 	fault      fault
+	// gateways, if set, is how many there are. Each then has a greedy client.
+	gateways int
 }
 
 // fault comes a fifth of the way into the flood.
@@ -49,6 +51,7 @@ func floodRows() []Row {
 		flood{ops: []load.Op{load.Write}}.row("flood-writes"),
 		flood{ops: mixed, oneGateway: true}.row("flood-gateway"),
 		flood{ops: mixed, attached: true}.row("flood-attach"),
+		flood{ops: mixed, gateways: 120}.row("flood-many"),
 		flood{ops: mixed, fault: cutLink}.row("flood-cut"),
 		flood{fault: killServer}.row("kill"),
 		flood{ops: mixed, fault: killServer}.row("flood-kill"),
@@ -87,7 +90,7 @@ func (f flood) figures() []floodFigure {
 }
 
 func (f flood) row(name string) Row {
-	row, figures := Row{Name: name}, f.figures()
+	row, figures := Row{Name: name, gateways: f.gateways}, f.figures()
 	for _, figure := range figures {
 		row.Figures = append(row.Figures, bench.Figure{Row: name, Name: figure.name, Target: figure.target})
 	}
@@ -151,9 +154,13 @@ func (r *flooded) prepare(ctx context.Context) (err error) {
 		add(&r.quiet, "quiet", desk{size: 24 * mib, unit: 4 * mib, Workload: w})
 	}
 	count, depth := oneOf(t, 3, 4, 6), oneOf(t, 16, 32, 64)
+	var size, unit int64 = 96 * mib, 4 * mib
+	if r.gateways > 0 {
+		count, depth, size, unit = r.gateways, 8, 12*mib, mib
+	}
 	for i := 0; i < count && len(r.ops) > 0; i++ {
 		mix := only(r.ops[i%len(r.ops)], oneOf[int64](t, 512*kib, mib, mib), oneOf(t, false, false, true))
-		add(&r.greedy, "greedy", desk{size: 96 * mib, unit: 4 * mib, Workload: load.Workload{Mix: mix, Depth: depth}})
+		add(&r.greedy, "greedy", desk{size: size, unit: unit, Workload: load.Workload{Mix: mix, Depth: depth}})
 	}
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ type Config struct {
 
 // Measure plays each run of each row on a new lab.
 func Measure(ctx context.Context, c Config) (figures []bench.Figure, err error) {
-	rows, err := Rows(c.Rows...)
+	rows, uncapped, err := c.choose()
 	switch {
 	case err != nil:
 		return nil, err
@@ -55,7 +56,31 @@ func Measure(ctx context.Context, c Config) (figures []bench.Figure, err error) 
 			}
 		}
 	}
-	return figures, nil
+	if len(uncapped) == 0 {
+		return figures, nil
+	}
+	more, err := bench.Video(ctx, bench.VideoConfig{
+		Lab: c.Lab, Against: c.Against, Rows: uncapped, Runs: c.Runs, Duration: c.Duration, VolumeSize: 192 * mib, Measured: c.Measured,
+	})
+	return append(figures, more...), err
+}
+
+func (c Config) choose() (rows []Row, uncapped []string, err error) {
+	if len(c.Rows) == 0 {
+		c.Rows = RowNames()
+	}
+	for _, name := range c.Rows {
+		if slices.Contains(uncappedRows, name) {
+			uncapped = append(uncapped, name)
+			continue
+		}
+		named, err := Rows(name)
+		if err != nil {
+			return nil, nil, err
+		}
+		rows = append(rows, named...)
+	}
+	return rows, uncapped, nil
 }
 
 // measure has the builds take turns, and start in turn.
@@ -80,7 +105,7 @@ func (c Config) measure(ctx context.Context, row Row) ([]bench.Figure, error) {
 }
 
 func (c Config) play(ctx context.Context, row Row, binary string, seed uint64) (_ []float64, err error) {
-	c.Lab.Binary = binary
+	c.Lab.Binary, c.Lab.Gateways = binary, cmp.Or(row.gateways, c.Lab.Gateways)
 	cluster, err := bench.Start(ctx, c.Lab, history.Light)
 	if err != nil {
 		return nil, err

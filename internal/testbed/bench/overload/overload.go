@@ -48,6 +48,8 @@ type Bed interface {
 type Row struct {
 	Name    string
 	Figures []bench.Figure
+	// gateways, if set, is how many its lab has.
+	gateways int
 	// play returns a value for each figure.
 	play func(*trial, context.Context) ([]float64, error)
 }
@@ -69,13 +71,16 @@ func Rows(names ...string) ([]Row, error) {
 	return rows, nil
 }
 
+// uncappedRows are played by bench.Video. They measure processors, so the simulation has none of them.
+var uncappedRows = []string{"beside-reads", "beside-writes", "editing"}
+
 // RowNames returns the names of all the cases.
 func RowNames() (names []string) {
 	rows, _ := Rows() // it fails only for a name
 	for _, r := range rows {
 		names = append(names, r.Name)
 	}
-	return names
+	return append(names, uncappedRows...)
 }
 
 // Play runs the case once, with an overload of the given length, and returns a value for each of its Figures.
