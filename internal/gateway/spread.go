@@ -27,8 +27,7 @@ type spread struct {
 	// busy counts the windows in a row that reached spreadBytes. The connection is made after the first, and used after the second.
 	busy int
 	// second is set if the last read had its turn on the Bulk lane.
-	second    bool
-	writtenAt time.Time
+	second bool
 }
 
 // spreads is guarded by the dispatcher's lock.
@@ -36,13 +35,7 @@ type spreads map[*link.Peer]*spread
 
 // choose returns the lane for a piece that is about to be sent to main's node.
 func (ss spreads) choose(p *piece, main *link.Peer) *link.Peer {
-	moves := p.io.Op == wire.Read || p.io.Op == wire.Write
-	switch {
-	case !moves || !p.watch.since.IsZero():
-		return main
-	case p.io.Length <= wire.ParallelLimit && p.io.Op == wire.Read:
-		return ss.besideWrites(main, p.began)
-	case p.io.Length <= wire.ParallelLimit:
+	if p.io.Op != wire.Read || p.io.Length <= wire.ParallelLimit || !p.watch.since.IsZero() {
 		return main
 	}
 	s := ss[main]
@@ -54,34 +47,11 @@ func (ss spreads) choose(p *piece, main *link.Peer) *link.Peer {
 		s.endWindow(p.began, main)
 	}
 	s.bytes += p.io.Length
-	if p.io.Op == wire.Write {
-		if s.bytes >= spreadBytes/4 {
-			if p.began.Sub(s.writtenAt) > spreadWindow {
-				main.On(link.Bulk).Probe()
-			}
-			s.writtenAt = p.began
-		} else if p.began.Sub(s.writtenAt) < timing.Memory {
-			s.writtenAt = p.began
-		}
-		return main
-	}
 	if s.busy < 2 || main.Cell() != cluster.Up {
 		return main
 	}
 	s.second = !s.second
 	if lane := main.On(link.Bulk); s.second && lane.Cell() == cluster.Up && !suspect(lane) {
-		return lane
-	}
-	return main
-}
-
-// besideWrites returns the lane for a small call, which should not wait behind large writes.
-func (ss spreads) besideWrites(main *link.Peer, now time.Time) *link.Peer {
-	s := ss[main]
-	if s == nil || now.Sub(s.writtenAt) > timing.Stall || main.Cell() != cluster.Up {
-		return main
-	}
-	if lane := main.On(link.Bulk); lane.Cell() == cluster.Up && !suspect(lane) {
 		return lane
 	}
 	return main
