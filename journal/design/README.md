@@ -78,6 +78,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Placing by bytes, and evening out unasked](placing-by-bytes.md)
 - [The leader places copies, and the log checks them](placing-on-the-leader.md)
 - [Can the tests fail? Seventeen planted bugs](planted-bugs.md)
+- [Players that fill a buffer, and the table of overload](players-that-fill-a-buffer.md)
 - [Prior art](prior-art.md)
 - [One budget for probes](probe-budget.md)
 - [Reading ahead](read-ahead.md)

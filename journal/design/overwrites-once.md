@@ -77,7 +77,7 @@ The scheduler cuts writes for a path that seems narrow, and a slow disk or a sta
 On the busy Xeon, 256 KiB overwrites were 1.18 times as cheap as in b302a5a5, and 1.91 times with cutting switched off.
 On the quiet EPYC, 1 MiB writes in runs of 1 s cost 4,515, 3,227 and 4,158 µs, against 3,040, 3,316 and 3,480.
 
-Staging pieces from 64 KiB would make that cheaper. But a lone write would then take two syncs, and be written three times. We did not build it.
+Staging pieces from 64 KiB would make that cheaper. But a lone write would then take two syncs, and be written three times. We did not build it. The scheduler [has since been mended](../bugs/overload/cutting-for-a-busy-processor.md).
 
 ## What is left
 

@@ -66,6 +66,8 @@ Lowering a lone copy's claim from a quarter to a sixteenth while a stream is beh
 
 ## What is left
 
+[A later entry](players-that-fill-a-buffer.md) takes up the second, third and fifth.
+
 1. A shallow flood is light until each client has had 6 MiB, so streams are about 200 ms late as it begins. Its share is 50 to 70%: its few requests all end up waiting for one server.
 2. A stream that needs all its depth, or that starts behind, cannot be told from a copy. Only its client knows, so an export's name might say so.
 3. A quiet volume's p99 beside hot writes with no caps is unchanged. On a busy lab its wait was about a third on the way there, a third in the server and a third on the way back, with about one chunk ahead of it.

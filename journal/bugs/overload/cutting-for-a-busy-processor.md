@@ -4,3 +4,68 @@
 
 When a host took processors away, a build stalled for 8 to 10 s where b302a5a5 stalled for 1 to 2, with no fault.
 `bench cuts --rows control --iops 6000` on two cores shows it. Switching off only the cutting of requests took that from 349 MiB/s to 451, against b302a5a5's 404.
+
+A log of every piece showed why. A wait for a processor looks like a queue in a port, so some light client was always delayed, and about 85% of the bytes went in pieces of 32 KiB.
+A path stopped cutting only after a large piece had crossed it quickly. But it now sent none, so it never found out. Any pause of 20 ms started that.
+Hedges, races and probes were suspects too, but cutting explains the whole gap.
+
+## What tells a processor from a port
+
+Delay in the ports, in ms, at the 10th percentile and the median:
+
+| | two starved cores | ports of 50 MiB/s |
+| --- | --- | --- |
+| Reads of 32 KiB | 0.4, 2.0 | 0.3, 2.3 |
+| Large reads, for each MiB | 0.9, 4.2 | 10.4, 11.0 |
+
+Short pieces cannot tell them apart. A slow port delays every large piece, and a processor only some.
+
+## The rules
+
+They are in `fair/speed.go`.
+
+1. One quick large piece counts for 2 s, and for all of a sender's paths in both directions, except those that have themselves been slow. Only its data's first hop is judged.
+2. A sender that cuts sends a piece of 512 KiB after every 8 MiB, as a trial.
+3. A stall or a long queue suspends that knowledge until a large piece is next answered in time. It used to erase it.
+4. A slow disk gets pieces of at least 256 KiB, which are [written once](../../design/overwrites-once.md), unless a stream is behind or pieces take over a second.
+5. A connection that floods with reads does not make others yield to its few writes, or the reverse.
+
+Each step is one run on two busy cores, as a share of b302a5a5's MiB/s at about the same time. Runs differ by about 10%.
+
+| | saturated | beside two busy loops a core |
+| --- | --- | --- |
+| Before | 82–88% | 65% |
+| Trials, with a memory of 0.5 s | 96% | |
+| And 2 s, with rule 3 | about 106% | 55–59% |
+| And one hop, both directions, and rule 4 | 106% | 89–95% |
+| And pieces that are sized by the speed seen | 112% | 86–89% |
+| And rule 5, which is within the noise | 104% | 86–136% |
+| Never cutting | 107–112% | 112% |
+
+In outline, with syncs of up to 0.8 s, a backup gets 29.5 MiB/s, where it got 8.6.
+
+## Results
+
+Three runs each, by turns, on a quiet AMD EPYC whose other cores ran other labs. The first four rows offer more than the cores can serve, so their stall is a backlog.
+
+| MiB/s; longest stall, s | b302a5a5 | af9bec5d |
+| --- | --- | --- |
+| Two cores, 9,000 requests a second | 462, 480, 431; 7.0–7.9 | 504, 501, 455; 7.2–8.6 |
+| Two cores, 5,000 | 503, 481, 397; 2.1–3.9 | 496, 478, 514; 1.1–2.0 |
+| Two cores and four busy loops, which ended early in some runs | 177, 61, 59; 10.1–13.7 | 197, 59, 110; 10.3–11.9 |
+| Eight cores and eight busy loops | 181, 185, 162; 9.6–10.5 | 162, 178, 180; **10.8–12.3** |
+| Writes of 1 MiB on eight cores; p99, ms | 985–1,071; 70, 49, 45 | 1,184–1,238; 55, 59, 51 |
+
+Goodput is level or better. The longest wait beside busy loops is about 10% longer, and large writes' p99 is still higher in two runs of three. A host that takes processors away was not repeated.
+
+## What failed, and our wrong guesses
+
+- **Pieces of 256 KiB are no evidence.** A port that is capped at 80 MiB/s lets one through in 0.5 ms.
+- **Capped ports at first passed for quick, and streams were 0.4 to 0.8 s late.** That was an older bug. A read that is diverted to a secondary said that it had arrived at time zero, and its demand was not heard.
+  One such answer spoiled the estimate of that server's clock, so queues were put on the wrong way of the trip.
+- **Never cutting on quick ports** left streams 354 ms late at 160 to 320 MiB/s, and 803 on capped disks, in outline. The old trap had hidden that. Pausing between whole chunks cured it, and left the flood 28% of those ports.
+- The kernel's time of arrival would leave out the receiver's wait, but not the sender's. Timers' lateness would call a capped port quick on any busy machine. Neither was built.
+
+## What is left
+
+A client whose requests are all under 512 KiB has no trials. On a starved machine it can still be cut, unless its gateway also has a client with larger ones.
