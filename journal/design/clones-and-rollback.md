@@ -29,7 +29,7 @@ Instead **one entry puts the rollback in every unit's record**, and a primary wh
 so a copy that has not heard refuses it. A crash, a failover and an accepted old copy all need no case of their own. The same step gives a clone's units their table.
 
 The danger is the reverse one: a record that destroys data whenever it is seen. So a restore never finishes a rollback that only the disks show, and a second restore
-takes one that the first missed only if no copy has moved since. Otherwise it closes the volume, and says why.
+takes one that the first missed only if no copy has moved since. Otherwise it closes the volume, and says why. [Later fixes](../bugs/copies/flattening-and-rollback.md) went further.
 
 ## Speed
 

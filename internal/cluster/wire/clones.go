@@ -10,7 +10,8 @@ import (
 // MaxFill bounds a Fill of zeros, since clients' requests wait for its range.
 const MaxFill = 256 * cluster.ChunkSize
 
-// Flatten is the header of KindFlatten. The answer is an offset, before which the unit no longer inherits any of the range.
+// Flatten is the header of KindFlatten and KindInherits.
+// The answer is an offset, before which the unit no longer inherits any of the range.
 type Flatten struct {
 	Unit     cluster.UnitID
 	From, To int64

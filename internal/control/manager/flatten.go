@@ -98,11 +98,9 @@ func (l *leader) flattenSome(ctx context.Context, f *flattening) error {
 func (l *leader) flattenPrefix(ctx context.Context, q *wire.Flatten) error {
 	gateways := l.workingGateways()
 	for try := 0; try < flattenTries && len(gateways) > 0 && wait.Sleep(ctx, time.Duration(try)*flattenPause); try++ {
-		ctx, cancel := context.WithTimeout(ctx, flattenWait)
-		next, err := link.Ask[wire.Flatten, int64](ctx, l.cfg.Link.Peer(gateways[try%len(gateways)], link.Main), wire.KindFlatten, *q)
-		cancel()
+		next, err := l.flattenBy(ctx, gateways[try%len(gateways)], *q)
 		switch {
-		case err == nil:
+		case err == nil && next > q.From:
 			q.From = next
 			return nil
 		case errors.Is(err, wire.NoSpace):
@@ -115,6 +113,29 @@ func (l *leader) flattenPrefix(ctx context.Context, q *wire.Flatten) error {
 	}
 	return fmt.Errorf("the volume is still a clone, because no gateway could copy its unit %d in time: "+
 		"see `causeway status`, and run the command again to go on", q.Unit.Index())
+}
+
+// flattenBy has a gateway copy a prefix of a range. Since the parent may then be deleted, the unit's primary says how far that got.
+func (l *leader) flattenBy(ctx context.Context, gateway string, q wire.Flatten) (next int64, err error) {
+	ask := func(node string, kind wire.Kind) (int64, error) {
+		ctx, cancel := context.WithTimeout(ctx, flattenWait)
+		defer cancel()
+		return link.Ask[wire.Flatten, int64](ctx, l.cfg.Link.Peer(node, link.Main), kind, q)
+	}
+	q.To, err = ask(gateway, wire.KindFlatten)
+	if err != nil {
+		return 0, err
+	}
+	var primary string
+	l.View(func(s *placement.State) {
+		if u := s.Unit(q.Unit); u != nil {
+			primary = s.Name(u.Primary)
+		}
+	})
+	if primary == "" {
+		return 0, placement.ErrVolumeGone
+	}
+	return ask(primary, wire.KindInherits)
 }
 
 // workingGateways returns their names in a random order.

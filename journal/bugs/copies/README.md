@@ -42,6 +42,7 @@
 - [A server that had long been dead held back its neighbour's rebuild](emptied-server-held-back-a-rebuild.md)
 - [One start on an empty disk erased a set-aside only copy](empty-start-forgot-a-set-aside-copy.md)
 - [A first look for shared blocks counted though it had failed](failed-first-lap-missed-shared-blocks.md)
+- [Flattening and rollback could lose data](flattening-and-rollback.md)
 - [A manager forgot at a restart the writes that only it had heard of](floors-lost-at-a-managers-restart.md)
 - [A copy that had just fallen behind inherited another's stall](fresh-copy-inherited-a-stall.md)
 - [With no leader, a full secondary stopped every unit of the pair](full-secondary-blocked-the-connection.md)

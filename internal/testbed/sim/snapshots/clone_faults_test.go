@@ -10,6 +10,7 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -130,5 +131,17 @@ func TestARestoreFinishesNoRollbackOverLaterWrites(t *testing.T) {
 		_, err = s.Admin().SetAccess(s.Context(), admin.Access{Name: "v", Readers: []string{"::/0", "0.0.0.0/0"}})
 		s.Must(err)
 		s.ExpectIn("v", map[int64]byte{0: 'c', block: 'b', 5 * sim.MiB: 'b'})
+	})
+}
+
+func TestACloneIsSaidToBeUnavailableWithItsParent(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		f, _, clone := withClone(s)
+		s.Must(errors.Join(s.Kill(s.A), s.Kill(s.B)))
+		s.Await("the parent's outage", func() bool { return s.Volume().Units.Unavailable > 0 })
+		time.Sleep(10 * time.Second)
+		v, err := f.Admin().Volume(s.Context(), clone)
+		s.Must(err)
+		known.Bug(t, known.Always, v.Units.Unavailable == 0, "the clone is said to be available")
 	})
 }
