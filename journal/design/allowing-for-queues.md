@@ -35,7 +35,7 @@ In the simulation six workstations move 36 MiB, half of it reads, as ports drop 
 | | Gateways narrow, a queue for each connection | 53 to 56 s | 26 to 37 s |
 | The greatest allowance since the request began, and not since its piece left | The only route has a relay of 128 KiB/s | `EIO` in 3 runs of 6, and in 6 of 6 with no allowance | None in 3, after 6 to 8 minutes |
 | No padding behind a queue | The same | | 3.5 to 4 minutes. No `EIO` in 30 runs. |
-| A survey's answers pass it on too, since a gateway that only searches may ping nobody | The same | `EIO` after 20 to 28 s in 2 of 30 further runs | None in 84 |
+| A survey's answers pass it on too, since a gateway that only searches may ping nobody | The same | `EIO` after 20 to 28 s in 2 of 30 further runs | None in 182 |
 | Longer pauses in a search | The same | | Not measured alone. The queue still grew to 26 s. |
 | [A learner is no part of a write's route](../bugs/overload/one-of-two-servers-returns-behind-a-narrow-port.md) | One of two servers returns | A piece waited 40 s or more in 16 runs of 32 | In none of 40 |
 
