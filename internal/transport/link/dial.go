@@ -163,7 +163,7 @@ func (p *Peer) handshakeMayFinish() bool {
 	if h == nil {
 		return false
 	}
-	young := p.clock-h.began < timing.MaxKeep || p.node.starved()
+	young := p.clock-h.began < timing.MaxKeep || p.node.Starved()
 	return young && h.acks.Read(h.sock, p.readAt) < lastRedial
 }
 

@@ -1,6 +1,8 @@
 package link
 
 import (
+	"time"
+
 	"causeway/internal/transport/health"
 	"causeway/internal/transport/timing"
 )
@@ -13,12 +15,22 @@ import (
 // That leaves a search time within P4's 30 s.
 const starvedWait = 2 * timing.MaxKeep
 
-func (n *Node) starved() bool { return n.pauses.read().Starved(n.now()) }
+// Starved reports whether this process keeps having to wait for a processor.
+func (n *Node) Starved() bool { return n.pauses.read().Starved(n.now()) }
+
+// starvedGap is the least time between looks at a link. Each takes what is short, and a silence that has lasted
+// this long has had its search, if it deserved one. An answer is acted on as it arrives.
+func (p *Peer) starvedGap() time.Duration {
+	if time.Duration(p.unanswered.Load()) < 2*timing.DelayedAck || p.steering.search != nil || !p.node.Starved() {
+		return 0
+	}
+	return timing.MaxPatience
+}
 
 // outwaitsStarvation reports whether to go without a search, although one is called for.
 func (s *steering) outwaitsStarvation() bool {
 	p := s.peer
-	return p.node.starved() && p.health.Evidence().Unanswered < starvedWait && !p.losesPackets()
+	return p.node.Starved() && p.health.Evidence().Unanswered < starvedWait && !p.losesPackets()
 }
 
 // losesPackets reports whether the direct link does so just now, by evidence that no late process can cause.
