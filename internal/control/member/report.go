@@ -38,6 +38,9 @@ func (m *Member) report() {
 		case <-m.cfg.Link.Changed():
 		}
 		share, next := wire.ReportPace(len(m.View().nodes))
+		if m.cfg.Link.Starved() { // its links change all the time, for no fault of theirs
+			share = 1 / wire.ReportEvery.Seconds()
+		}
 		limit.SetLimit(rate.Limit(share))
 		if limit.Wait(m.ctx) != nil {
 			return
