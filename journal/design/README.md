@@ -48,6 +48,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Hedged reads](hedged-reads.md)
 - [Checking hot blocks: reduce first, then search](history-checker.md)
 - [Hot blocks](hot-blocks.md)
+- [Idle units take turns](idle-units.md)
 - [Incidents](incidents.md)
 - [The check from outside](independent-checks.md)
 - [An iSCSI target, and who an initiator is](iscsi.md)

@@ -50,7 +50,7 @@ Twelve servers share 399,000 empty units and five cores, so each has 140 times t
 | They also hear of the silence 256 at a time | 95, 139, 221; and in a second lab 131, 160, 139 |
 
 **So the stall still grows, by about five times where it was thirty.** That second lab stalled for 110 ms with no fault. The profiles show the servers' collector, which marks 300 MiB, and the planner, which goes through the units on one copy under the leader's lock.
-**The return is hardly better:** it takes 8 to 31 s, and that lab's longest request of all took 4.1 s, against 5.9. Every unit hears of a restart at once, since safety may rest on that, and its copy is then compared. Next: pace those comparisons, and count the stale units in the index.
+**The return is hardly better:** it takes 8 to 31 s, and that lab's longest request of all took 4.1 s, against 5.9. Every unit hears of a restart at once, since safety may rest on that, and its copy is then compared. Those [now take turns](idle-units.md), which also has later figures for the real processes below.
 
 The price is that a pair with thousands of units takes longer to go on alone with the idle ones. If the survivor restarts meanwhile, those wait for the dead server. A pair with up to 256 is as before.
 

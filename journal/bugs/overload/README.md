@@ -18,6 +18,7 @@
 - [Fast reads filled the connection for heartbeats, and a live owner was fenced](fast-reads-filled-the-heartbeats-lane.md)
 - [Fenced gateways' pieces were outside a gateway's budget](fenced-gateways-and-memory.md)
 - [A gateway's memory grew with every attach](gateway-memory-and-workstations.md)
+- [A hundred capped servers kept light clients waiting for 14 s](hundred-narrow-ports.md)
 - [Requests with no route hold up other volumes' large ones](large-requests-wait-for-stuck-ones.md)
 - [Large writes fail on evenly capped disks](large-writes-fail-on-capped-disks.md)
 - [A window's last byte was held back, and then gave a proof](last-byte-of-a-window.md)

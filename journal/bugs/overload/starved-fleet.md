@@ -51,6 +51,21 @@ A server and a gateway each dial the other, so sharing one connection would save
 
 **The price.** A starved node finds a cut after 56 ms, where it took about 15, and a firewall that refuses only after 16 s.
 
+## Doing less each second
+
+We had thought that the rest was handshakes. Counted over time, they were over after 25 s of 51. The rest was work that goes by the clock, which took longer the longer the start did.
+Every link of a starved node is late, so it sent four times its usual reports, each listing every unit that waited. Looks at silent links took another seventh of the time.
+
+| | service is whole after, s |
+| --- | --- |
+| Before | 51, 56 |
+| A starved node looks only every 250 ms at a link that has been silent for 90 ms, and has no search | 51 |
+| It reports only once a second | 41 |
+| **Both** | 30 |
+| Both, for every link. Not taken: a cut would be found up to half a second later, and there were more searches. | 35 |
+
+Each is one run, and the script looks every 5 s. Neither rule has a test in CI. The price is that a starved node's news of a link can be a second later. Plain clients still get `EIO` meanwhile.
+
 ## What failed
 
 We could not make a small simulation collapse for this reason. Most cases had one run.
