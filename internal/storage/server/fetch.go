@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -18,6 +19,8 @@ type fetch struct {
 	// late starts the hedge, and stopHedge is set once that has happened.
 	late      *time.Timer
 	stopHedge context.CancelFunc
+	// done is ended, bound once.
+	done func(blocks buf.Buf, ok bool)
 }
 
 // fetch starts a read past the cache, or returns false if the store would rather use that.
@@ -30,11 +33,24 @@ func (u *unit) fetch(q *request, from int64, size int) bool {
 }
 
 func (u *unit) startFetch(miss store.Miss, q *request, from int64, size int) {
-	s, f := u.s, &fetch{u: u, q: q, from: from, size: size}
-	f.late = time.AfterFunc(s.settings().StallAfter/hedgeShare, func() { s.spawn(f.hedge) })
+	s := u.s
+	f := s.newFetch()
+	f.u, f.q, f.from, f.size = u, q, from, size
+	f.late.Reset(s.settings().StallAfter / hedgeShare)
 	f.began = s.watchdog.beginRead()
 	u.watch() // the disk may hang
-	miss.Fetch(f.ended)
+	miss.Fetch(f.done)
+}
+
+// newFetch returns a fetch whose timer is to be reset.
+func (s *Server) newFetch() *fetch {
+	spare, found := s.spareFetches.Get().(*fetch)
+	if found {
+		return spare
+	}
+	f := new(fetch)
+	f.done, f.late = f.ended, time.AfterFunc(math.MaxInt64, func() { s.spawn(f.hedge) })
+	return f
 }
 
 func (f *fetch) ended(blocks buf.Buf, ok bool) {
@@ -42,7 +58,7 @@ func (f *fetch) ended(blocks buf.Buf, ok bool) {
 	u.s.watchdog.endRead(f.began, f.size)
 	u.mu.Lock()
 	defer u.unlock()
-	f.late.Stop()
+	unhedged := f.late.Stop()
 	if f.stopHedge != nil {
 		f.stopHedge()
 	}
@@ -57,6 +73,10 @@ func (f *fetch) ended(blocks buf.Buf, ok bool) {
 		u.haveBlocks(q, blocks)
 	default:
 		u.s.spawn(func() { u.readCarefully(q) })
+	}
+	if unhedged { // so nothing else refers to it
+		f.u = nil
+		u.s.spareFetches.Put(f)
 	}
 }
 

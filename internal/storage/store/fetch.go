@@ -55,6 +55,21 @@ type fetch struct {
 	few    [fewSums * sumSize]byte // backs sums, if that is enough
 	left   atomic.Int32            // reads of the disk
 	failed atomic.Bool
+	// onRead is read, bound once.
+	onRead func(n int)
+}
+
+// spareFetches has small fetches that have finished. Their last read has ended by then, and no queue lists them.
+// A large one is not reused, since it may finish while fetchLarge is still looking at it.
+var spareFetches sync.Pool
+
+func spareFetch() *fetch {
+	f, found := spareFetches.Get().(*fetch)
+	if !found {
+		f = new(fetch)
+		f.onRead = f.read
+	}
+	return f
 }
 
 func (f *fetch) rank() rank { return f.due }
@@ -107,8 +122,9 @@ func (s *Store) newFetch(u cluster.UnitID, off int64, size int, wanted func(slot
 		s.readers.Done()
 		return nil
 	}
-	f := &fetch{s: s, class: &s.small, chunkKey: chunkKey{u, off / chunkSize}, chunk: c, joined: joined,
-		slot: home.slot, key: keyOf(u, off/chunkSize, home), first: first, count: count, stored: stored}
+	f := spareFetch()
+	*f = fetch{s: s, class: &s.small, chunkKey: chunkKey{u, off / chunkSize}, chunk: c, joined: joined,
+		slot: home.slot, key: keyOf(u, off/chunkSize, home), first: first, count: count, stored: stored, onRead: f.onRead}
 	if size > procs.Small {
 		f.class = &s.large
 	}
@@ -199,7 +215,13 @@ func (f *fetch) start() {
 		return
 	}
 	p, off := f.extent()
-	b.uncached[f.slot%stripes].StartRead(p, off, func(n int) { f.arrived(n == len(p)) })
+	b.uncached[f.slot%stripes].StartRead(p, off, f.onRead)
+}
+
+// read takes the length of a read past the cache.
+func (f *fetch) read(n int) {
+	p, _ := f.extent()
+	f.arrived(n == len(p))
 }
 
 // extent returns the memory that the disk fills, and where that is in the file.
@@ -231,6 +253,8 @@ func (f *fetch) arrived(ok bool) {
 		f.s.readers.Done()
 	case f.size() <= procs.Small:
 		f.finish()
+		*f = fetch{onRead: f.onRead}
+		spareFetches.Put(f)
 	default:
 		f.finishInTurn()
 	}
