@@ -40,6 +40,7 @@ type fetch struct {
 	unchecked func()
 	// fills is set if it goes through the cache.
 	fills bool
+	looks int
 
 	// chunk is as it was looked up, after so many joins.
 	chunk  chunk
@@ -84,6 +85,9 @@ type fetchClass struct {
 	waiting []*fetch // by due
 	running []*fetch
 	bytes   int
+	// direct counts the running ones that go past the cache. The next of those to end wakes the fills in putOff.
+	direct int
+	putOff []*fetch
 }
 
 // Miss returns the way to make a Read of size bytes, unless that is better made through the cache.
@@ -177,6 +181,9 @@ func (c *fetchClass) take() *fetch {
 	}
 	f := c.waiting[0]
 	c.waiting[0], c.running, c.bytes, c.fair.now = nil, append(c.running, f), c.bytes+f.size(), max(c.fair.now, f.due)
+	if !f.fills {
+		c.direct++
+	}
 	if len(c.waiting) > 1 {
 		c.waiting = c.waiting[1:]
 	} else {
@@ -197,6 +204,13 @@ func (c *fetchClass) remove(f *fetch) {
 	c.mu.Lock()
 	i := slices.Index(c.running, f)
 	c.running, c.bytes = slices.Delete(c.running, i, i+1), c.bytes-f.size()
+	if !f.fills {
+		c.direct--
+		for _, fill := range c.putOff {
+			f.s.hands.Go(fill.look)
+		}
+		c.putOff = slices.Delete(c.putOff, 0, len(c.putOff))
+	}
 	c.mu.Unlock()
 	c.dispatch()
 }
@@ -211,7 +225,7 @@ func (f *fetch) start() {
 		b.sums.fetch(f.slot, f.first, f.sums, f.arrived)
 	}
 	if f.fills {
-		f.s.hands.Go(f.fill)
+		f.awaitCache()
 		return
 	}
 	p, off := f.extent()
@@ -228,11 +242,6 @@ func (f *fetch) read(n int) {
 func (f *fetch) extent() (p []byte, off int64) {
 	from, to := f.stored.bounds()
 	return f.blocks(from, to-from), f.slot.offset(from)
-}
-
-func (f *fetch) fill() {
-	p, off := f.extent()
-	f.arrived(throughCache.readAt(f.s.blocks.data[f.slot%stripes], nil, p, off))
 }
 
 func (f *fetch) blocks(first, n int) []byte {
