@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/procs"
@@ -86,8 +87,9 @@ type fetchClass struct {
 	running []*fetch
 	bytes   int
 	// direct counts the running ones that go past the cache. The next of those to end wakes the fills in putOff.
-	direct int
-	putOff []*fetch
+	direct  int
+	putOff  []*fetch
+	overdue *time.Timer // runs while putOff has any
 }
 
 // Miss returns the way to make a Read of size bytes, unless that is better made through the cache.
@@ -206,10 +208,7 @@ func (c *fetchClass) remove(f *fetch) {
 	c.running, c.bytes = slices.Delete(c.running, i, i+1), c.bytes-f.size()
 	if !f.fills {
 		c.direct--
-		for _, fill := range c.putOff {
-			f.s.hands.Go(fill.look)
-		}
-		c.putOff = slices.Delete(c.putOff, 0, len(c.putOff))
+		c.wakeFills((*fetch).look)
 	}
 	c.mu.Unlock()
 	c.dispatch()
