@@ -31,6 +31,8 @@ type FS interface {
 	// OpenLog is OpenDirect for a file that takes many small writes, one at a
 	// time. It waits until the file's last such user has finished writing and is gone.
 	OpenLog(name string) (Direct, error)
+	// OpenBulk is OpenLog for large writes, of which several may be under way.
+	OpenBulk(name string) (Direct, error)
 	// NewQueue returns a queue for reads of the folder's files. The governor may be nil.
 	NewQueue(*procs.Governor, *slog.Logger) Queue
 	// WriteEach makes many writes to the folder's files, in order, as WriteAt would.

@@ -25,6 +25,7 @@ type osFS struct {
 	bound atomic.Pointer[os.File]
 	// hasQuotas spares the others a call that waits while their file system is being frozen or remounted.
 	hasQuotas atomic.Bool
+	bulk      bulkWriters
 }
 
 func (d *osFS) path(name string) string { return filepath.Join(d.dir, name) }

@@ -134,6 +134,9 @@ func (m *Mem) OpenDirect(name string) (Direct, error) {
 	return f.(*memFile), nil
 }
 
+// OpenBulk implements FS.
+func (m *Mem) OpenBulk(name string) (Direct, error) { return m.OpenDirect(name) }
+
 // OpenLog implements FS.
 func (m *Mem) OpenLog(name string) (Direct, error) { return m.OpenDirect(name) }
 

@@ -197,7 +197,7 @@ func (c *committer) openFiles() (err error) {
 			c.forgetWriteError(c.blocks.data[stripe])
 		}
 		c.blocks.uncached[stripe] = openUncached(dataName(stripe))
-		c.blocks.direct[stripe] = openDirect(c.fs.OpenDirect, dataName(stripe))
+		c.blocks.direct[stripe] = openDirect(c.fs.OpenBulk, dataName(stripe))
 	}
 	c.blocks.sums.File, _ = open(sumsName)
 	c.blocks.sums.uncached = openUncached(sumsName)

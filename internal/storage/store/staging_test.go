@@ -20,6 +20,8 @@ type lateDirect struct {
 	armed *atomic.Bool
 }
 
+func (d lateWrite) OpenBulk(name string) (disk.Direct, error) { return d.OpenDirect(name) }
+
 func (d lateWrite) OpenDirect(name string) (disk.Direct, error) {
 	f, err := d.Mem.OpenDirect(name)
 	if name == dataName(1) {

@@ -93,6 +93,8 @@ func (d errorForEach) Open(name string) (disk.File, error) {
 	return seeingFile{f, func() { delete(d.unseen, name) }}, err
 }
 
+func (d errorForEach) OpenBulk(name string) (disk.Direct, error) { return d.OpenDirect(name) }
+
 func (d errorForEach) OpenDirect(name string) (disk.Direct, error) {
 	f, err := d.Mem.OpenDirect(name)
 	if d.unseen[name] {
@@ -136,6 +138,8 @@ func TestReadOfALostWriteHasTheStoreFindOutAtOnce(t *testing.T) {
 type slowToTell struct{ *disk.Mem }
 
 type slowDirect struct{ disk.Direct }
+
+func (d slowToTell) OpenBulk(name string) (disk.Direct, error) { return d.OpenDirect(name) }
 
 func (d slowToTell) OpenDirect(name string) (disk.Direct, error) {
 	f, err := d.Mem.OpenDirect(name)
