@@ -48,8 +48,26 @@ These are µs of servers and gateways for each request, as medians of five alter
 The monitor fell from 11% of a server to 1%. An idle server went from 0.45% of a core to 0.50%.
 With the machine's load at 170, the first row gave only 1.04 for the variable, 1.06 for io_uring and 1.04 for its workers.
 
-## What it costs
+## What the monitor costs
 
 - It rests on a side effect of a documented switch. A Go that drops it loses the gain, and nothing else.
 - Go prints one `SCHED` line every 24 days, and at the start on a machine that has been up for longer. That line is not JSON, and a full pipe would hold the server until it is read.
 - A server that is started by hand lacks the variable. It could execute itself again to set it, but we preferred a line that an operator can see.
+
+## Staged writes without a thread
+
+A staged write gave its processor to another thread. `io_submit` for those had [saved only 3%](store-cost-of-a-write.md#what-did-not-help) on a busy machine, and a profile there shows little.
+But on a quiet machine it gave **1.11** (1.09–1.13) for 1 MiB overwrites, and 1.06 in all, [by switches](work-for-each-core.md#each-lead-alone). The busy Xeon gave 1.09, in one run.
+Probably each hand-over moves the server's loop to a core with cold caches; we did not measure that. A kernel thread now runs the sync, and its time is not counted.
+
+Those figures are the trial's. The product adds three rules, and was not timed there again:
+
+- Such a write can outlive a killed process, so each data file has the lock that the journal has.
+- Only one submission at a time keeps its processor, or a freeze would hold that for 20 ms for each write.
+- A disk that has lately been slow gets threads, as before.
+
+**Writes onto holes gain nothing.** With `RWF_NOWAIT`, ext4 refuses a write that must allocate, and it takes a thread. Without the flag, the server would wait for the allocation.
+Allocating some free slots ahead, in the background, is the next thing to try.
+
+On ext4, 15 rounds of power cuts and 16 of disk errors lost nothing. Two earlier runs ended with the test's file system still read-only after it was mounted again, as one had before this change.
+We take it that another program's mount namespace kept it alive. The clean runs had a namespace of their own.

@@ -52,7 +52,20 @@ So only the plain case is reused: one attempt, no hedge, and every reply in. All
 
 ### A second miss
 
-A block enters the cache at its second miss. That took two new goroutines, whose stacks alone were 6% of a server. It still takes a thread, since only [io_uring](disk-calls.md) can wait for the cache without one.
+A block enters the cache at its second miss. That took two new goroutines, whose stacks alone were 6% of a server. It then still took a thread, since only [io_uring](disk-calls.md) can wait for the cache without one.
+
+But it need not wait: a busy disk ends other reads all the time. So it now looks in the cache after each batch of those.
+It takes a thread if no other read is under way, after three looks, or once none has ended for 5 ms.
+
+| deep 4 KiB reads from disk, [by switches](work-for-each-core.md#each-lead-alone) | for each core | in all |
+| --- | --- | --- |
+| Reusing fetches, their closures and their timers | 1.03 (1.00–1.04) | 1.03 |
+| That, and looking while four other reads are under way | 1.09 (1.04–1.10) | 1.06 |
+| **That, and looking while any is** | **1.17** (1.12–1.19) | 1.10 |
+
+The 5 ms timer was added afterwards, and is not in these figures. The mean wait fell, and a lone read is as it was.
+But a second miss can now end as late as the next other read, or 5 ms late beside a slow sector.
+The load rereads volumes of 256 MiB whose cache is emptied, so it has many second misses. One with none gains only the first row.
 
 | not built | why |
 | --- | --- |

@@ -1,7 +1,7 @@
 # Work for each core: where it stands
 
 The steps have their own entries: [the cipher](vector-cipher.md), [calls to the disk](disk-calls.md), [overwrites](overwrites-once.md), [large buffers](large-buffers.md),
-[small requests](small-requests.md) and [reading ahead](read-ahead.md). **Together they miss every target.** The build below also has the gateway's scheduler, hedged reads and the [cap on clients' segments](client-segments.md). Those were not timed alone here.
+[small requests](small-requests.md) and [reading ahead](read-ahead.md). **Together they missed every target,** and [two later steps](#each-lead-alone) are likely to meet only one. The build below also has the gateway's scheduler, hedged reads and the [cap on clients' segments](client-segments.md). Those were not timed alone here.
 
 ## Beside b302a5a5 and Vitastor
 
@@ -69,6 +69,31 @@ Cached reads are about level again, and no better: before the last two small ste
 Under `qemu-img bench`, iSCSI cost from 0.49 to 1.05 times NBD's CPU, for reads and writes of 4 KiB and 1 MiB, and writes of 256 KiB. Its totals were at most 7% lower, except for the last: 10, 16 and 29%.
 QEMU's 4 KiB requests cost a gateway about twice as much through NBD as through iSCSI. We did not find out why.
 
+## Each lead alone
+
+Two labs of one build differ by up to a tenth, even side by side on the same cores. So one lab under steady fio load changed switches in shared memory every 130 ms, in random order.
+These are ratios of work for each CPU second of servers and gateways: medians and ranges of six runs of 12 s on the quiet EPYC.
+
+| lead | load | ratio | outcome |
+| --- | --- | --- | --- |
+| [Staged writes without a thread](disk-calls.md#staged-writes-without-a-thread) | 1 MiB overwrites | **1.11** (1.09–1.13) | Built |
+| [A second miss without a thread](small-requests.md#a-second-miss), and reused fetches | 4 KiB reads | **1.17** (1.12–1.19) | Built |
+| No mark at all, as a bound | 1 MiB overwrites | 1.02 (1.01–1.04) | Its 12% of a gateway is probably a wait for memory, which the cipher would have instead. |
+| The mark as soon as the data arrives | The same | 1.03 (0.96–1.05) | Within the noise |
+| No checksum, as a bound on fusing it with the cipher | 1 MiB reads | 1.07 (1.02–1.09) | Not built: the arithmetic would stay, and is three quarters of it here. |
+| System calls of 1 MiB, not 256 KiB | 1 MiB reads; overwrites | 1.04 (0.97–1.08); 1.01 | Not built: four times the buffers |
+| Of 96 KiB | 1 MiB reads | 0.98 (0.86–1.00) | Worse |
+| `SO_RCVLOWAT` within a large body | 1 MiB reads; overwrites | 0.99; 1.00 | Nothing, though we had expected most from it |
+| Sockets' buffers on huge pages | The same | 1.00; 1.02 (0.93–1.09) | Nothing |
+| No empty receive after a short one, as a bound | 4 KiB reads | 0.99 (0.97–1.02) | Nothing |
+
+The busy Xeon had three more, in labs side by side under the sparse load. A profile-guided build gave 0.96 (0.93–1.01), and took three CPU minutes to compile.
+Asking for huge pages under the heap gave 1.00 and 1.01, though we did not check that it got them. A private copy of the code on huge pages gave 0.86.
+Prefetching to the second cache took a cold MiB's checksum from 107 to 94 µs, and a hot one's from 20 to 23, and did nothing for the cipher. The assembly is unchanged.
+
+So handing a processor to another thread was dear, and nothing else that we tried was. **The sum was not timed against b302a5a5 on a quiet machine.**
+By multiplying, we expect about 1.5 for 4 KiB reads of these small volumes, and 1.55 for 1 MiB overwrites, which still misses. Large reads and 4 KiB writes are unchanged, and the sparse load nearly so.
+
 ## What stands between each load and its floor
 
 The floor is one bare thread for each node, with real sockets, the same cipher and checksum, and the disk. On this Xeon, at a quieter time, it took 936 µs to read a MiB and 1,751 to write one.
@@ -76,10 +101,11 @@ Causeway then took 1,034 and 2,581: **1.1 and 1.5 times**. The targets came from
 
 | load | what is left | what to try next |
 | --- | --- | --- |
-| Large reads | A gateway is 37% the kernel's copies and 26% the cipher. A server is 21% the cipher, and 14% each the checksum and a copy. | Zero-copy sends, on a real network |
-| Large writes | Of a server, the cipher is 28%, the sockets 27% and the checksum 9%. The mark is 12% of a gateway. The scheduler [cuts them](overwrites-once.md#cutting-undoes-it) for a slow disk too. | Cutting only for a narrow port; passing sealed segments on to the second copy |
+| Large reads | A gateway is 37% the kernel's copies and 26% the cipher. A server is 21% the cipher, and 14% each the checksum and the kernel's copy. | Zero-copy sends, on a real network |
+| Large writes | Of a server, the cipher is 28%, the sockets 27% and the checksum 9%. Writes onto holes still take a thread. | Allocating slots ahead. Passing sealed segments on would [give the gateway the second copy's key](video.md#following-large-reads-further). |
 | 256 KiB overwrites | Only those that arrive together are joined. Random ones are still written twice. | Leaving a chunk split for longer |
-| 4 KiB reads | Five messages, since reads are confirmed. These loads also reread blocks whose cache has been dropped, and such a second miss takes a thread. | Timing volumes too large to be reread |
+| 4 KiB reads | Five messages, since reads are confirmed. These loads also reread blocks whose cache has been dropped, and such a second miss takes a thread if it is alone. | Timing volumes too large to be reread |
 | 4 KiB writes | Each is written twice. Putting it in place and writing it back are 17% of a server. | A longer, indexed journal |
+| The sparse mix | Each message wakes a process. Sockets and polling are 36% of a gateway and 21% of a server, and submitting to the disk 10%. No function of ours is over 2%. | Fewer messages |
 | All small requests | A gateway still looks a unit up in several maps, which is 2% of it. A write, and a piece from `attach`, each allocate a closure. | One record for each unit |
 | One stream | [Its one connection](one-stream.md#why-it-stays-near-23-gib-a-second) | Zero-copy sends |
