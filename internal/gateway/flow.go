@@ -22,7 +22,8 @@ type flow struct {
 	pieces int
 	bytes  int64
 	queue  []*piece // in order of arrival; empty unless pieces > 0
-	// uncounted pieces are not among those. Forwarded ones never queue, so they could keep the flow full for ever. The others await a copy.
+	// uncounted pieces are not among those. Forwarded ones never queue, so they could keep the flow full for ever. The others await a copy,
+	// or are parked.
 	uncounted int
 	// workedAt is the last time at which the unit was known to be slow and yet at work.
 	workedAt time.Time
@@ -62,9 +63,11 @@ func (fs *flows) full(f *flow) bool {
 	return f.pieces >= flowPieces || f.bytes >= flowBytes || f.pieces*fs.busy >= sharedPieces
 }
 
+func (f *flow) halfFull() bool { return f.pieces >= flowPieces/2 || f.bytes >= flowBytes/2 }
+
 func (fs *flows) count(p *piece, n int) {
 	f := p.flow
-	if p.forwarded || p.awaitsCopy {
+	if p.forwarded || p.awaitsCopy || p.parked {
 		f.uncounted += n
 		return
 	}
@@ -73,20 +76,23 @@ func (fs *flows) count(p *piece, n int) {
 	f.bytes += int64(n) * p.size()
 }
 
-// enter reports whether the piece may go now. If not, it has been queued.
-// A forwarded piece has had its turn in its sender's flow.
-func (fs *flows) enter(p *piece) bool {
+func (fs *flows) of(p *piece) *flow {
 	pair := fs.units[p.io.Unit]
 	if pair == nil {
 		pair = new([2]flow)
 		fs.units[p.io.Unit] = pair
 	}
-	f := &pair[0]
 	if p.io.Op.Writes() {
-		f = &pair[1]
+		return &pair[1]
 	}
-	p.flow = f
-	if len(f.queue) == 0 && !fs.full(f) || p.forwarded {
+	return &pair[0]
+}
+
+// enter reports whether the piece may go now. If not, it has been queued.
+// A forwarded piece has had its turn in its sender's flow.
+func (fs *flows) enter(p *piece) bool {
+	f := p.flow
+	if len(f.queue) == 0 && !fs.full(f) || p.forwarded || p.parked {
 		fs.count(p, 1)
 		return true
 	}

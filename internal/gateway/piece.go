@@ -58,6 +58,7 @@ type piece struct {
 	timeouts      int  // how often it has left a gateway that was late
 	probing       bool // a read of its first byte is sent in its place, until one is answered. See feedsTheQueue.
 	awaitsCopy    bool // it has been refused with wire.AwaitsCopy
+	parked        bool // see reread.go
 	parallel      parallel
 	hedging       hedging
 	watch         watch
