@@ -157,7 +157,7 @@ func printApart(a *app, heading string, rows []bench.CutRow) {
 	}
 	w := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
 	_, _ = fmt.Fprintln(w, "\n"+heading+"\tREADS: MEDIAN, WORST ms\tp99.9\tworst second\tWRITES\tp99.9\tworst second\tre-reads\t"+
-		"late frames\thedged\tstolen\tgoal, limit\tRESULT")
+		"all: worst second\tlate frames\thedged\tstolen\tgoal, limit\tRESULT")
 	tail := func(median float64, t bench.Tail) string {
 		return fmt.Sprintf("%.0f, %.0f\t%.0f\t%.0f%%", median, t.Longest, t.P999, t.WorstSecond)
 	}
@@ -166,8 +166,11 @@ func printApart(a *app, heading string, rows []bench.CutRow) {
 		if p.Limit > 0 {
 			targets = fmt.Sprintf("%.0f, %.0f", p.Goal, p.Limit)
 		}
-		_, _ = fmt.Fprintf(w, "%s\t%s\t%s\t%.0f\t%d of %d\t%.1f%%\t%.1f%%\t%s\t%s\n", r.Name, tail(p.ReadMedian, t.Reads),
-			tail(p.WriteMedian, t.Writes), t.Reread, t.LateFrames, t.Frames, t.Hedged, t.Stolen, targets, p.Result)
+		if p.WriteLimit > 0 {
+			targets += fmt.Sprintf("; writes %.0f, %.0f", p.WriteGoal, p.WriteLimit)
+		}
+		_, _ = fmt.Fprintf(w, "%s\t%s\t%s\t%.0f\t%.0f%%\t%d of %d\t%.1f%%\t%.1f%%\t%s\t%s\n", r.Name, tail(p.ReadMedian, t.Reads),
+			tail(p.WriteMedian, t.Writes), t.Reread, t.WorstSecond, t.LateFrames, t.Frames, t.Hedged, t.Stolen, targets, p.Result)
 	}
 	_ = w.Flush()
 }

@@ -10,17 +10,22 @@ import (
 	"causeway/internal/testbed/load"
 )
 
-// The targets for reads: in a partial cut, and beside a server that is slow or gone.
+// apartTarget leaves the writes' zero where they wait for a failover. Those are compared with another build's.
+type apartTarget struct{ reads, writes target }
+
+// The targets in a partial cut, and beside a server that is slow or gone.
 var (
-	readsInACut   = target{30 * time.Millisecond, 60 * time.Millisecond}
-	readsInAFrame = target{30 * time.Millisecond, 42 * time.Millisecond}
+	inACut = apartTarget{
+		reads:  target{30 * time.Millisecond, 60 * time.Millisecond},
+		writes: target{35 * time.Millisecond, 80 * time.Millisecond},
+	}
+	inAFrame = apartTarget{reads: target{30 * time.Millisecond, 42 * time.Millisecond}}
 )
 
-var readTargets = map[string]target{
-	"link": readsInACut, "server-briefly": readsInACut, "gateway": readsInACut, "many-to-many": readsInACut,
-	"server-to-server": readsInACut,
-	"server-killed":    readsInAFrame, "server-isolated": readsInAFrame, "server-paused": readsInAFrame,
-	"server-stutters": readsInAFrame, "rack-paused": readsInAFrame, "hung-disk": readsInAFrame, "tenth-port": readsInAFrame,
+var readTargets = map[string]apartTarget{
+	"link": inACut, "server-briefly": inACut, "gateway": inACut, "many-to-many": inACut, "server-to-server": inACut,
+	"server-killed": inAFrame, "server-isolated": inAFrame, "server-paused": inAFrame, "server-stutters": inAFrame,
+	"rack-paused": inAFrame, "hung-disk": inAFrame, "tenth-port": inAFrame,
 }
 
 const (
@@ -38,6 +43,8 @@ type Apart struct {
 	Writes Tail `json:"writes"`
 	// Reread is the longest of the reads that overlapped a write which their client had in flight. Reads leaves those out.
 	Reread float64 `json:"reread_ms"`
+	// WorstSecond is as in Tail, for all of the editors' requests together.
+	WorstSecond float64 `json:"worst_second_percent"`
 	// LateFrames counts those of the film's Frames that took longer than a frame lasts.
 	Frames       int64   `json:"frames"`
 	LateFrames   int64   `json:"late_frames"`
@@ -72,6 +79,9 @@ type ApartRow struct {
 	Limit       float64 `json:"limit_ms"`
 	ReadMedian  float64 `json:"read_median_ms"`
 	WriteMedian float64 `json:"write_median_ms"`
+	// WriteGoal and WriteLimit are the same for writes.
+	WriteGoal  float64 `json:"write_goal_ms"`
+	WriteLimit float64 `json:"write_limit_ms"`
 	// Worst has the worst of each measure, and the sums of the frames.
 	Worst  Apart  `json:"worst"`
 	Result string `json:"result"`
@@ -80,7 +90,7 @@ type ApartRow struct {
 // summarizeApart returns nil unless the trials have their reads apart.
 func (r row) summarizeApart(trials []Trial) *ApartRow {
 	var reads, writes []float64
-	w := Apart{Reads: Tail{WorstSecond: 100}, Writes: Tail{WorstSecond: 100}}
+	w := Apart{Reads: Tail{WorstSecond: 100}, Writes: Tail{WorstSecond: 100}, WorstSecond: 100}
 	for _, t := range trials {
 		a := t.Apart
 		if a == nil {
@@ -90,7 +100,7 @@ func (r row) summarizeApart(trials []Trial) *ApartRow {
 		w = Apart{
 			Reads: w.Reads.worse(a.Reads), Writes: w.Writes.worse(a.Writes), Reread: max(w.Reread, a.Reread),
 			Frames: w.Frames + a.Frames, LateFrames: w.LateFrames + a.LateFrames, LongestFrame: max(w.LongestFrame, a.LongestFrame),
-			Hedged: max(w.Hedged, a.Hedged), Stolen: max(w.Stolen, a.Stolen),
+			Hedged: max(w.Hedged, a.Hedged), Stolen: max(w.Stolen, a.Stolen), WorstSecond: min(w.WorstSecond, a.WorstSecond),
 		}
 	}
 	if len(reads) == 0 {
@@ -99,16 +109,27 @@ func (r row) summarizeApart(trials []Trial) *ApartRow {
 	slices.Sort(reads)
 	slices.Sort(writes)
 	want := readTargets[r.name]
-	a := &ApartRow{milliseconds(want.goal), milliseconds(want.limit), reads[len(reads)/2], writes[len(writes)/2], w, metGoal}
-	switch {
-	case want == target{}:
-		a.Result = ""
-	case w.Reads.Longest > a.Limit || w.LateFrames > 0 || w.Reads.WorstSecond < leastKept:
-		a.Result = missed
-	case a.ReadMedian > a.Goal:
-		a.Result = withinLimit
+	a := &ApartRow{
+		Goal: milliseconds(want.reads.goal), Limit: milliseconds(want.reads.limit),
+		WriteGoal: milliseconds(want.writes.goal), WriteLimit: milliseconds(want.writes.limit),
+		ReadMedian: reads[len(reads)/2], WriteMedian: writes[len(writes)/2], Worst: w,
 	}
+	a.Result = a.judge()
 	return a
+}
+
+func (a *ApartRow) judge() string {
+	w, judgesWrites := a.Worst, a.WriteLimit > 0
+	tooLong := w.Reads.Longest > a.Limit || judgesWrites && w.Writes.Longest > a.WriteLimit
+	switch {
+	case a.Limit == 0:
+		return ""
+	case tooLong, w.LateFrames > 0, min(w.Reads.WorstSecond, w.WorstSecond) < leastKept:
+		return missed
+	case a.ReadMedian > a.Goal, judgesWrites && a.WriteMedian > a.WriteGoal:
+		return withinLimit
+	}
+	return metGoal
 }
 
 // addFilm gives the lab a viewer, whose volume nobody writes once it is filled.
@@ -150,7 +171,8 @@ func (t *trial) measureApart(began time.Time) (end func()) {
 		a := &Apart{
 			Reads: t.tail(load.Reads, began, now), Writes: t.tail(load.Writes, began, now), Reread: t.tail(load.Rereads, began, now).Longest,
 			Frames: frames.Reads + frames.Errors, LateFrames: frames.Errors, LongestFrame: milliseconds(frames.LongestStall),
-			Stolen: 100 * (stolen - stolenBefore) / max(busy-busyBefore, 1),
+			WorstSecond: t.worstSecond(began, now, load.Reads, load.Rereads, load.Writes),
+			Stolen:      100 * (stolen - stolenBefore) / max(busy-busyBefore, 1),
 		}
 		for latency, n := range frames.Latencies {
 			if latency > frameTime {
@@ -161,27 +183,43 @@ func (t *trial) measureApart(began time.Time) (end func()) {
 	}
 }
 
-func (t *trial) tail(kind load.Kind, began, end time.Time) Tail {
-	const step = 100 * time.Millisecond
+// tailStep is how finely a trial's stalls and seconds are placed.
+const tailStep = 100 * time.Millisecond
+
+// edited leaves the film out.
+func (t *trial) edited(from, to time.Time) load.Stats {
 	var editors []string
 	for _, c := range t.clients {
 		editors = append(editors, c.Group)
 	}
-	in := func(from time.Time, d time.Duration) load.KindStats {
-		return t.run.Window(from, from.Add(d), editors...).Kinds[kind]
-	}
-	whole := in(began, end.Sub(began))
-	tail := Tail{Longest: milliseconds(whole.Longest), P999: milliseconds(whole.P999), WorstSecond: 100}
-	for at := began; at.Before(end); at = at.Add(step) {
-		if in(at, step).Longest == whole.Longest {
+	return t.run.Window(from, to, editors...)
+}
+
+func (t *trial) tail(kind load.Kind, began, end time.Time) Tail {
+	whole := t.edited(began, end).Kinds[kind]
+	tail := Tail{Longest: milliseconds(whole.Longest), P999: milliseconds(whole.P999), WorstSecond: t.worstSecond(began, end, kind)}
+	for at := began; at.Before(end); at = at.Add(tailStep) {
+		if t.edited(at, at.Add(tailStep)).Kinds[kind].Longest == whole.Longest {
 			tail.LongestAt = at.Sub(began).Seconds()
-		}
-		// This second ends at the step, so that one of them ends with a stall's backlog at its deepest.
-		if s := in(at.Add(-time.Second), time.Second); s.Due > 0 {
-			tail.WorstSecond = min(tail.WorstSecond, 100*float64(s.Done)/float64(s.Due))
 		}
 	}
 	return tail
+}
+
+// worstSecond looks at the second that ends at each step, so that one of them ends with a stall's backlog at its deepest.
+func (t *trial) worstSecond(began, end time.Time, kinds ...load.Kind) float64 {
+	worst := 100.0
+	for at := began; at.Before(end); at = at.Add(tailStep) {
+		second := t.edited(at.Add(-time.Second), at)
+		var due, done int64
+		for _, kind := range kinds {
+			due, done = due+second.Kinds[kind].Due, done+second.Kinds[kind].Done
+		}
+		if due > 0 {
+			worst = min(worst, 100*float64(done)/float64(due))
+		}
+	}
+	return worst
 }
 
 // tenthPort narrows a server's port to a tenth of what it sends.

@@ -87,3 +87,26 @@ func TestCutsRefusesBadSettingsBeforeStarting(t *testing.T) {
 		}
 	}
 }
+
+func TestReadsAndWritesAreJudgedApart(t *testing.T) {
+	for _, c := range []struct {
+		row                   string
+		reads, writes, second float64
+		want                  string
+	}{
+		{"link", 30, 35, 90, metGoal},
+		{"link", 31, 35, 90, withinLimit},
+		{"link", 30, 36, 90, withinLimit},
+		{"link", 61, 35, 90, missed},
+		{"link", 30, 81, 90, missed},
+		{"server-paused", 30, 330, 90, metGoal},
+		{"server-paused", 43, 330, 90, missed},
+		{"server-paused", 30, 330, 89, missed},
+	} {
+		r, _ := findRow(c.row)
+		apart := Apart{Reads: Tail{Longest: c.reads, WorstSecond: 100}, Writes: Tail{Longest: c.writes}, WorstSecond: c.second}
+		if got := r.summarizeApart([]Trial{{Apart: &apart}}).Result; got != c.want {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}
