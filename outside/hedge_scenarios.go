@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"regexp"
@@ -22,28 +23,50 @@ var hedgeScenarios = []scenario{
 			resume()
 			t.awaitWhole()
 		}
-		rescued := t.counted("gateway", "causeway_gateway_rescued_reads_total")
+		rescued := t.counted("gateway", rescuedReads)
 		t.note("%.0f reads were answered without a slow copy", rescued)
 		t.expect(rescued >= 25, "only %.0f reads were answered without a slow copy", rescued)
 		t.finish(false, loads...)
 	}},
 }
 
+const rescuedReads = "causeway_gateway_rescued_reads_total"
+
 // counted sums a counter over the nodes of a role.
 func (t *trial) counted(role, metric string) (sum float64) {
 	for _, name := range t.named(role) {
-		request, err := http.NewRequestWithContext(t.ctx, http.MethodGet, "http://"+t.node(name).Health+"/metrics", nil)
+		n, err := t.scrape(t.ctx, name, metric)
 		t.must(err)
-		reply, err := http.DefaultClient.Do(request)
-		t.must(err)
-		page, err := io.ReadAll(reply.Body)
-		t.must(err)
-		t.must(reply.Body.Close())
-		if line := regexp.MustCompile(`(?m)^` + metric + ` (\S+)$`).FindSubmatch(page); line != nil {
-			n, err := strconv.ParseFloat(string(line[1]), 64)
-			t.must(err)
-			sum += n
-		}
+		sum += n
 	}
 	return sum
+}
+
+// countRescued returns at least how many reads did without a slow copy. A gateway that has ended, or is paused, does not tell.
+func (t *trial) countRescued() (sum int) {
+	for _, name := range t.named("gateway") {
+		ctx, cancel := context.WithTimeout(t.ctx, time.Second)
+		n, _ := t.scrape(ctx, name, rescuedReads)
+		cancel()
+		sum += int(n)
+	}
+	return sum
+}
+
+func (t *trial) scrape(ctx context.Context, node, metric string) (float64, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+t.node(node).Health+"/metrics", nil)
+	if err != nil {
+		return 0, err
+	}
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = reply.Body.Close() }()
+	page, err := io.ReadAll(reply.Body)
+	line := regexp.MustCompile(`(?m)^` + metric + ` (\S+)$`).FindSubmatch(page)
+	if err != nil || line == nil {
+		return 0, err
+	}
+	return strconv.ParseFloat(string(line[1]), 64)
 }

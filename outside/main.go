@@ -72,7 +72,7 @@ func refuse(format string, args ...any) {
 func playAll(chosen []scenario, o options, parallel int) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	began, counts, requests := time.Now(), map[outcome]int{}, 0
+	began, counts, requests, rescued := time.Now(), map[outcome]int{}, 0, 0
 	var mu sync.Mutex
 	var playing sync.WaitGroup
 	slots := make(chan struct{}, parallel)
@@ -87,12 +87,13 @@ func playAll(chosen []scenario, o options, parallel int) int {
 			defer mu.Unlock()
 			counts[t.outcome()]++
 			requests += int(t.requests.Load())
+			rescued += t.rescued
 			fmt.Print(t.report())
 		})
 	}
 	playing.Wait()
-	fmt.Printf("%d scenarios, %d requests, %.0f s, seed %d: %d held, %d met a documented limit, %d found a fault, %d could not be played\n",
-		len(chosen), requests, time.Since(began).Seconds(), o.seed, counts[held], counts[limited], counts[faulty], counts[unplayed])
+	fmt.Printf("%d scenarios, %d requests, %d answered by hedges, %.0f s, seed %d: %d held, %d met a documented limit, %d found a fault, %d could not be played\n",
+		len(chosen), requests, rescued, time.Since(began).Seconds(), o.seed, counts[held], counts[limited], counts[faulty], counts[unplayed])
 	switch {
 	case counts[faulty] > 0:
 		return 1

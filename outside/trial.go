@@ -60,6 +60,8 @@ type trial struct {
 	limit limit
 
 	values, requests atomic.Uint64
+	// rescued is set as the scenario ends.
+	rescued int
 
 	mu       sync.Mutex
 	steps    []string
@@ -82,6 +84,7 @@ func play(ctx context.Context, s scenario, o options) *trial {
 		s.play(t)
 	})
 	playing.Wait()
+	t.rescued = t.countRescued()
 	for _, cleanup := range slices.Backward(t.cleanups) {
 		cleanup()
 	}
@@ -194,6 +197,6 @@ func (t *trial) report() string {
 	if t.verbose {
 		lines = append(lines, t.steps...)
 	}
-	head := fmt.Sprintf("%-8s %-36s %3.0f s %8d requests", t.outcome(), t.name, t.took.Seconds(), t.requests.Load())
+	head := fmt.Sprintf("%-8s %-36s %3.0f s %8d requests %6d hedged", t.outcome(), t.name, t.took.Seconds(), t.requests.Load(), t.rescued)
 	return strings.Join(append([]string{head}, lines...), "\n    ") + "\n"
 }
