@@ -48,9 +48,9 @@ Streams were 66 to 132 ms late in eight, and 158, 198, **318 and 764** in the re
 | `flood-attach` | 60–238 | 60–77 |
 | `flood-cut` | 68–140 | 68–83 |
 | `flood-kill` | 57–282 | 68–88 |
-| `flood-many`, two runs of seed 1 | **3,893, 8,691** | **7, 16** |
+| `flood-many`, three runs of seed 1 | **3,893–9,820** | **7–16** |
 
-The last has 120 gateways, and had no error or false decision. Its 129 nodes shared those cores, spent most of their time in the kernel, and logged pauses. So the cause may be the lab, and is not known.
+The last has 120 gateways, and had no error or false decision. Its 129 nodes shared those cores, spent most of their time in the kernel, and logged pauses. So the cause may be the lab, and is not known. One run of 4cb8ab0a gave 5,224 ms and 16%.
 
 ## A quiet volume beside hot writes
 
