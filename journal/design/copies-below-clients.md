@@ -60,4 +60,4 @@ Among 24 servers, on the first build, 12.3 TB took **7 minutes** at full size, a
 
 **A rack of 20 has not been measured.** With 400 servers on 32 quiet cores, creating the model's 70,000 units failed. With 100, the editors' p99 was 14 and 18 s *before* the rebuild began,
 and the lab used about 14 cores. The server then took 34 and 115 minutes, the second with 392 client errors, and a third run, which included the rack, did not end in 230 s. Nor did any of three with fixed rates.
-On four cores the same model had a p99 of 0.27 s before and 8.7 s meanwhile. The causes have [since been found](../bugs/overload/hundred-narrow-ports.md).
+On four cores the same model had a p99 of 0.27 s before and 8.7 s meanwhile. Three causes have [since been found](../bugs/overload/hundred-narrow-ports.md), and one run in two then all but rebuilt a rack of 20. The model can still collapse.

@@ -90,4 +90,7 @@ The first and last rows grow faster than the units. The last is probably the pla
 **1,600 real servers did not get through.** With 24 gateways on 32 quiet cores, all links were up after about 88 s. The bench then gave 512 creations at once, and within 15 s one had timed out. The run averaged 21 busy cores.
 The same burst had timed out on 80 servers and five cores. The bench now gives 32 at a time, and that run has not been repeated. It comes next, and then one with 120 gateways.
 
+640 real servers on 160 machines, with 12 gateways and only 50 volumes, ran twice on a quiet EPYC. Every link was up after 26 and 25 s. Creating 2 TB took a median of 44 and 48 ms, and deleting it 41 and 40.
+With under seven copies each, the fullest server was promised 1.14 and 1.12 times the mean.
+
 The leader refuses servers past 2,000 and gateways past 200. Those leave room for replacements, and were not run.

@@ -1,5 +1,7 @@
 # A hundred capped servers kept light clients waiting for 14 s
 
+It is [not cured](#what-is-left): the lab still drops packets in a burst, and the fleet then stays collapsed.
+
 **How it showed.** In the rebuilds' [scale model](../../design/copies-below-clients.md) with 100 servers, editors that needed a tenth of the ports had a p99 of 14 to 18 s, and got `EIO`.
 That was on 32 quiet cores, and before any rebuild. On four busy ones it hardly showed. We had guessed at the dead server, and at probes among 40 partners.
 
@@ -23,7 +25,29 @@ Now a refusal starts no test while both ends have lately reported their link as 
 
 **We took the third for the whole cause.** Alone it changed nothing on 32 cores, in three runs. Busy cores had hidden the first two, because a node that is late probes less.
 
+## What is left
+
+With all three changes the model ran four times on a quiet EPYC, on two builds that were 17 minutes apart. Each run was stopped at a time limit, so none printed its clients' p99 or read its data back.
+
+| part | before the rebuild | then |
+| --- | --- | --- |
+| A server | Collapsed after 8 s | |
+| A server | Calm, at 28,000 packets a second | Collapsed as the moves began |
+| A rack of 20 | Calm | Collapsed as the moves began |
+| A rack of 20 | Calm | 7,130 of 7,145 units had two copies within 43 s, which is **an hour at full size**. Four links had verdicts for some seconds. |
+
+Each collapse began with drops on `lo`, of 10,000 to 35,000 a second, while no port's own queue dropped any. Our guess is that a device's tasklet hands its packets to its own core's backlog, so that they gather on one core.
+Steering received packets over the cores comes next, or a run on separate machines. Neither was tried.
+
+On five busy cores the model ends, with no error, verdict or approval, and with its data read back. But the rebuild fills the cores, and clients' p99 misses its bound of twice. Each row is one run.
+
+| | at full size, minutes | clients' p99 before and meanwhile, ms |
+| --- | --- | --- |
+| A server among 60 | 5 | 171, **470** |
+| A server among 100 | 11 | 187, **1,109** |
+| A rack of 12 among 60 | 120 | 182, **1,109** |
+
 ## What this says of the product
 
 A fleet whose *shared* network drops packets for every port does not calm down. It offered over twice its usual packets, mostly probes, detours and requests to the leader, for as long as we watched.
-Each has a budget, but those add up to more than 1,000 packets a second for each node. No switch is that slow, but a software bridge or a tunnel may be. Nothing was changed for it.
+That is about 1,000 packets a second for each node. No switch is that slow, but a software bridge or a tunnel may be. Nothing was changed for it.
