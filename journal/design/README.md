@@ -118,6 +118,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Ten petabytes](ten-petabytes.md)
 - [Dropping only the odd one out](the-odd-one-out.md)
 - [A page that names the victim and the cause](the-page.md)
+- [The work of a lost rack](the-work-of-a-lost-rack.md)
 - [Three copies after a power cut](three-copies-after-a-power-cut.md)
 - [Three copies in the managers](three-copies-control.md)
 - [Three copies on real processes](three-copies-timed.md)

@@ -41,6 +41,8 @@ The price is the witnesses' 50 ms of silence in place of 10, when two or more se
 
 ## What is left
 
+[The work of a lost rack](the-work-of-a-lost-rack.md) has what was done about this.
+
 **An isolated rack has regressed, through [forty partners in place of ten](placing-by-bytes.md).** With ten, both trials matched b302a5a5.
 The stalls of 284, 519 and 788 ms came at 0.8 to 1 s, in a second burst. There were 600 to 2,800 handshakes, against 200 to 430 with ten partners in either build.
 Far more survivors each probe a dead partner, ask the leader, and dial the keepers of their receipts. Which of those costs most was not measured, and separate machines would share the work.
