@@ -85,6 +85,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Reading ahead](read-ahead.md)
 - [Read errors](read-errors.md)
 - [What reading found that random faults had not](reading-for-faults.md)
+- [Reads beside stalled writes](reads-beside-stalled-writes.md)
 - [How fast a unit gets its second copy back](rebuild-pace.md)
 - [Releasing a volume, and changing its access](releasing-a-volume.md)
 - [Renaming a volume](rename.md)
