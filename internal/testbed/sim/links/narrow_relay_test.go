@@ -56,7 +56,7 @@ func TestRequestsBehindANarrowRelayOnlyWait(t *testing.T) {
 	})
 }
 
-// Until a detour has answered, only its neighbours can tell the gateway that its probes may be in a queue.
+// Until a detour has answered, only its neighbours' pongs tell the gateway that its probes may be in a queue.
 func TestRequestsWaitForTheFirstRouteThroughANarrowRelay(t *testing.T) {
 	sim.Tell(t, sixUnits, func(s *sim.Story) {
 		c := s.Connect("g1", "g1")
