@@ -57,7 +57,7 @@ What went wrong on the way:
 
 In the simulation a read takes at most 15 ms beside a primary that is paused, unpowered or narrow, or whose disk hangs, even with the leader paused.
 
-[Performance](../../docs/performance.md#reads) has the table, from three trials of `ed8aced4` on a quiet machine, at 3,932 requests a second. The host stole at most 0.5%.
+[Another entry](figures-up-to-599d1b62.md#reads) has the table, from three trials of `ed8aced4` on a quiet machine, at 3,932 requests a second. The host stole at most 0.5%.
 The targets were a median of 30 ms and a worst of 42. The medians are 29 to 34, against 28 with no fault, and one kill took 46.
 Reads kept 98% of their throughput in every second, and writes as little as 78%. With no fault the managers confirmed 0.2% of reads, and under a stutter 5 to 6.5%.
 

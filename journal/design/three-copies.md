@@ -168,7 +168,7 @@ This belongs in the manual once three copies are offered.
 | --- | --- | --- |
 | A server or rack is lost | Writes go to one copy | Writes go to two |
 | Two are lost at once | `EIO` | Writes go to one, if it is current: after a hiccup that takes a resync, and after several up to 30 s |
-| A server is paused or slow | It is dropped once witnesses agree | It is dropped [sooner](../../docs/performance.md#stalls) |
+| A server is paused or slow | It is dropped once witnesses agree | It is dropped [sooner](three-copies-timed.md) |
 | A server stays away after a power cut | Its units [wait for a command](../../docs/runbook.md#after-a-power-cut) | **The same** |
 | Disk, and the servers' work for a write | | Half as much again |
 
