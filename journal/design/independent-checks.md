@@ -88,3 +88,17 @@ Hedged reads are hardly tried: 12 in a run on a real disk. A lab's commands cann
 
 **One price to know.** The short wait for a paused gateway is meant to cost only time, because a client that never writes takes nothing. A claim is a write, though. So a second guest with the same tag,
 such as a live migration's target, takes the volume if it opens it while the first one's gateway has been silent for 0.15 s. The first then gets `EPERM`. The two never both write.
+
+## After three copies, stripes and snapshots
+
+A separate program recorded every request of some 60 NBD clients on 16 volumes, plain and through `attach`, with every command, decision and `status` answer.
+It then judged linearizability, torn blocks, owners, snapshots' instants, approvals, racks, verdicts, and errors where a route existed.
+
+At `22cb47c2`, three runs of two minutes made 449,033 requests and 476 snapshots, under 69 cuts, 24 kills, 8 pauses, 4 stops and 2 wipes. Nothing was lost or wrong,
+and service returned within 1.8 s of each mending. Six requests with a route waited over 30 s under a flood, with every port narrowed to 10 MiB/s.
+
+**This is a small sample, and not of the final code.** The store's staged writes and the gateway's flows changed afterwards. Those runs had no clones, backups, iSCSI, locks, roles,
+upgrades or power cuts, and no unit moved. A long run of all those on the final code comes next.
+
+Every test that had changed since `4cb8ab0a` was read again. No limit, time or seed was loosened. One replacement had dropped a kind of read.
+Two of the scheduler's transcripts were rewritten with worse figures among better ones: a stream's longest wait as disks fill rose from 39 to 69 ms, and that behind a port which narrows from 3.5 to 4.7 s.
