@@ -86,3 +86,8 @@ The product did not shrink: about 185 lines went, and 310 came.
 - While a queue of 0.75 s stands anywhere, a search can choose a path that drops large packets, until the survey finds a sound one.
 - An `attach` whose second gateway fails too leaves it after 70 ms at the soonest.
 - A port of 128 KiB/s is still called `down`. Its first packet takes 125 ms, and a death's verdict 65.
+
+## Passing it on in surveys
+
+`2cbb9e68` also passed the allowance on in the answers to a survey, which cured the narrow relay. About one random seed in thirty then had a request with no route that got no error in time, so it is reverted.
+One such seed failed 3 of 8 runs with it, and 0 of 32 without. The mechanism was not traced. The narrow relay again gives `EIO` in about 2 runs of 30.
