@@ -19,11 +19,14 @@ const Format = byte(cluster.NewestLevel)
 // What an entry does never changes. Later entries name units by epoch, so one old entry with a new outcome
 // would undo moves that have long been made. Nor may it set a new field: a manager whose snapshot
 // already covers the entry would lack that. So every new rule, and every new field, is guarded by this.
-func (t *txn) before(format byte) bool { return t.cmd.format != 0 && t.cmd.format < format }
+func (t *txn) before(format byte) bool { return t.cmd.format < format }
 
 // upgrade brings the state of an earlier release up to date. Each step runs at the first entry of its format or a
 // later one, and not when a snapshot is read, so that all managers do it at the same point of the log.
 func (t *txn) upgrade() {
+	if t.cmd.format == 0 { // it was never in a log, so it gets the level at which it would be written
+		t.cmd.format = byte(t.Level())
+	}
 	if t.cmd.format >= byte(cluster.FirstLevel) { // it may have been proposed just before the level was raised
 		t.cmd.format = max(t.cmd.format, t.p.Format)
 	}

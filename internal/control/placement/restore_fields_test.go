@@ -18,7 +18,7 @@ func (f *fixture) changeEverything() cluster.Volume {
 	f.must(f.start("s5", "r3"))
 	f.must(Command{SetCopies: &SetCopies{Name: "v", Copies: 3}})
 	f.must(Command{SetLimit: &SetLimit{Name: "v", Limit: cluster.Limit{IOPS: 100}}})
-	swap := &txn{State: f.State, cmd: &Command{}}
+	swap := &txn{State: f.State, cmd: &Command{format: Format}}
 	swap.takeBack(f.volumes[before.ID])
 	v := f.volumes[before.ID]
 	v.Parent, v.Inherited, v.Rollback = cluster.Parent{Volume: 9, Snapshot: 1}, before.Size, cluster.Rollback{Epoch: v.Swapped, Snapshot: 2, Units: 1}

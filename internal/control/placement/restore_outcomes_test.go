@@ -41,7 +41,7 @@ var decisionsAboutCopies = map[string]func(*fixture, *Unit) (Command, string){
 	},
 	"give-up": func(f *fixture, u *Unit) (Command, string) {
 		source := f.neighbour(u.Primary)
-		tx := &txn{State: f.State, cmd: &Command{}}
+		tx := &txn{State: f.State, cmd: &Command{format: Format}}
 		tx.edit(u, func() { u.Sources = []cluster.NodeID{source.ID} })
 		tx.close()
 		return Command{Request: 7, GiveUp: &GiveUp{Server: source.Name, Units: []Ref{u.Ref()}}}, source.Name

@@ -7,7 +7,7 @@ import (
 
 // formats has the format that each supported level allows. Whatever a later format
 // adds may be written only once the committer's manifest has that version.
-var formats = map[cluster.Level]uint32{6: 4}
+var formats = map[cluster.Level]uint32{6: 4, 7: 4}
 
 // mayConvert comes before Open's first write to a store that it finds.
 func (c *committer) mayConvert(ask func() error) error {
