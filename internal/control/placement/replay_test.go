@@ -12,7 +12,6 @@ import (
 	"github.com/pmezard/go-difflib/difflib"
 
 	"causeway/internal/cluster"
-	"causeway/internal/cluster/wire"
 )
 
 // recordedLog is a history that a release went through. See testdata/record-logs.
@@ -73,12 +72,17 @@ func replay(t *testing.T, snapshot []byte, entries ...[]byte) (*Replay, []Result
 func described(s *State) []string {
 	p := s.p
 	p.Decisions, p.Answers = nil, nil
-	text, _ := cbor.Diagnose(wire.Marshal(&p))
+	sorted, _ := cbor.EncOptions{Sort: cbor.SortCanonical}.EncMode() // maps have no order
+	encoded, _ := sorted.Marshal(&p)
+	text, err := cbor.Diagnose(encoded)
+	if err != nil {
+		panic(err)
+	}
 	return strings.SplitAfter(strings.ReplaceAll(text, ", ", ",\n"), "\n")
 }
 
 func TestReleasedLogsReplayUnchanged(t *testing.T) {
-	for _, release := range []string{"dfbefa1", "b0dc396", "54d7575", "b302a5a5"} {
+	for _, release := range []string{"dfbefa1", "b0dc396", "54d7575", "b302a5a5", "c42e6f0d"} {
 		for i, log := range recordedLogs(t, release) {
 			t.Run(fmt.Sprint(release, "/", i), func(t *testing.T) {
 				var entries [][]byte
