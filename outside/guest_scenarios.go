@@ -82,8 +82,11 @@ func guestOfADeletedVolume(t *trial) {
 		t.do("volume", "empty-trash", "--yes")
 		return t.create("v", 1, mib)
 	}
-	c := again().connect(alice, "g1")
-	c.works("to a new volume that nobody else had written")
+	blank := again()
+	blank.connect(alice, "g1").shutOut("to a new volume that nobody had written, from the old one's cache")
+	blank.readmit(alice)
+	c := blank.connect(alice, "g1")
+	c.works("to a new volume, after it was readmitted")
 	c.Drop()
 	v := again()
 	v.own(bob, "g2").goodbye()

@@ -74,6 +74,7 @@ func restoreChangedVolumes(t *trial) {
 	t.do("volume", "delete", "trashed", "--yes")
 	t.do("volume", "delete", "name", "--yes")
 	successor := t.create("name", 3, 2*mib)
+	successor.readmit(alice)
 	fill(successor)
 	t.sleep(time.Second)
 	t.restore()

@@ -67,6 +67,7 @@ type Clients struct {
 	Listed   []Remembered `cbor:",omitempty"`
 	Complete bool         `cbor:",omitempty"`
 	// Restricted means that a restore has left a shared volume only to the identities in Vouched.
+	// Of any other volume, from level 7, it means that there are outdated clients, and no last writer.
 	Restricted bool     `cbor:",omitempty"`
 	Vouched    []string `cbor:",omitempty"`
 	// Released is the last generation from which an attach's socket may then not go on either.

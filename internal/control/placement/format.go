@@ -44,8 +44,12 @@ func (t *txn) upgrade() {
 	if skips5 {
 		t.permitEarlierDrops()
 	}
+	reaches7 := t.p.Format < 7 && t.cmd.format >= 7
 	if t.cmd.format >= byte(cluster.FirstLevel) {
 		t.p.Format = t.cmd.format
+	}
+	if reaches7 {
+		t.outdateOnUnwritten()
 	}
 }
 

@@ -52,8 +52,7 @@ func (n *namesTrial) visit(c *namedCache, name string, write bool) bool {
 	}
 	n.steps = append(n.steps, fmt.Sprintf("%+v opens %s (%d), writes: %v\n", *c, name, v.ID, write))
 	upToDate := c.volume == 0 || c.volume == v.ID && c.seen == n.writes[v.ID]
-	blankNamesake := n.inTrash(c.volume) && n.writes[v.ID] == 0
-	if !upToDate && !blankNamesake && n.writes[v.ID]+n.writes[c.volume] > 0 {
+	if !upToDate {
 		n.t.Fatalf("an old cache got a writable export:\n%s", strings.Join(n.steps, ""))
 	}
 	w.Generation = a.Generation

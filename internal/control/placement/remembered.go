@@ -50,6 +50,9 @@ func (s *State) describeClients(v *volume) (d cluster.Clients) {
 		d.Vouched, d.Restricted = s.Vouched(v.ID)
 		d.Released = u.Released
 	}
+	if !v.Shared && v.LastWriter == "" && s.Level() >= 7 { // its copies may be empty, so nothing else would tell a restore
+		d.Restricted = s.hasOutdated(v)
+	}
 	return d
 }
 
@@ -68,7 +71,7 @@ func (r *restoration) recallClients(v *volume, u *unlisted) {
 	if v.Shared {
 		u.Spared, u.Restricted, u.Vouched, u.Released = v.ID, d.Restricted, d.Vouched, d.Released
 	}
-	if v.Shared && d.Restricted {
+	if d.Restricted {
 		u.Written, u.Last = true, ""
 	}
 	// The backup lacks some outdated tags. Only a restore's own rule then keeps them out, so it must spare nobody who may be one.

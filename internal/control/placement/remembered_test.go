@@ -114,7 +114,7 @@ func TestAWriteAfterARestoreOutdatesTheGuestsOfADestroyedNamesake(t *testing.T) 
 		f.freeze(1)
 		f.must(destroy("v"))
 		f.restore(backup, f.disks())
-		f.must(create("v", 1))
+		f.mustAtLevel6(create("v", 1))
 		for range 2 {
 			f.expect("the first writer", f.turn("/vm", writer), 0)
 		}

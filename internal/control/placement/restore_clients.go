@@ -70,7 +70,7 @@ func (r *restoration) doubtClients() {
 // lastWriter checks a volume's recorded writer against its copies. A generation there that the records
 // do not account for may be that of a later writer, of which no catalog had yet heard.
 func (r *restoration) lastWriter(v *volume) *unlisted {
-	o, u := &v.Ownership, &unlisted{Name: v.Name, Written: v.LastWriter != ""}
+	o, u := &v.Ownership, &unlisted{Name: v.Name, Written: v.LastWriter != "" || v.Inherited > 0}
 	var highest, unaccounted cluster.Generation
 	for _, unit := range v.Records {
 		for _, c := range r.copies[unit.ID] {

@@ -112,6 +112,7 @@ func TestDataThatChangesWithoutAnOwnerOutdatesTheLastWriter(t *testing.T) {
 				f.expect("a's write to the older volume", f.session("/a"), 0)
 				f.must(trash("v"))
 				f.must(create("v", 1))
+				f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/a"}})
 				f.expect("a's write", f.session("/a"), 0)
 				for _, c := range change[:restoreAt] {
 					f.must(c)

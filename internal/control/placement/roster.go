@@ -297,21 +297,6 @@ func (t *txn) contested(v *volume, w cluster.Writer) bool {
 	})
 }
 
-// returnToRosters is called as a volume leaves the trash or is renamed. It has data that the clients of other volumes of its
-// new name have not seen. And if that is not its old name, its own clients will not learn of further writes.
-func (t *txn) returnToRosters(v *volume, name string) {
-	for i, e := range t.p.Rosters[name] {
-		if e.Volume != v.ID {
-			t.p.Rosters[name][i].outdate(v.ID)
-		}
-	}
-	for i, e := range t.p.Rosters[v.Name] {
-		if e.Volume == v.ID && name != v.Name {
-			t.p.Rosters[v.Name][i].outdate(v.ID)
-		}
-	}
-}
-
 // roomForRoster refuses a deletion that would leave one roster too many.
 func (t *txn) roomForRoster(name string) error {
 	if t.p.Rosters[name] == nil || len(t.p.Rosters) <= maxOrphanRosters {

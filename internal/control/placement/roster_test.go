@@ -135,11 +135,15 @@ func TestTheRosterOutlastsItsVolume(t *testing.T) {
 			f.must(Command{TrashVolume: &TrashVolume{Name: "v", Force: true, Now: now}})
 			f.must(create("v", 1))
 		}
-		for range 2 {
+		for round := range 2 {
+			if round > 0 {
+				f.must(Command{Readmit: &Readmit{Name: "v", Identity: "a"}})
+			}
 			fio := f.connect("a")
 			f.expect("one machine's run", fio.write(), 0)
 			fio.end(false)
 			again()
+			f.expect("its return to the new volume", f.session("a"), wire.Interrupted)
 		}
 		f.expect("the new volume's owner", f.session("b"), 0)
 		f.expect("the old one's", f.session("a"), wire.Interrupted)

@@ -45,12 +45,8 @@ func (t *txn) setShared(c *SetShared) error {
 		t.edit(u, func() { u.Shared = v.Shared })
 	}
 	if !v.Shared { // the log does not see a shared volume's writes
-		t.editRoster(v.Name, func(r roster) roster {
-			for i := range r {
-				r[i].outdate(v.ID)
-			}
-			return r.forget(func(e visit) bool { return e.Socket })
-		})
+		t.outdateVisits(v.Name, v, func(visit) bool { return true })
+		t.editRoster(v.Name, func(r roster) roster { return r.forget(func(e visit) bool { return e.Socket }) })
 	}
 	t.decideVolume(v, ActionShare, fact.Fact{Kind: fact.SharingSet, On: v.Shared})
 	return nil

@@ -17,7 +17,7 @@ import (
 // unlisted stands for those clients of one volume's name. Like a roster, it outlasts its volume.
 type unlisted struct {
 	Name string
-	// Written is set once anybody has written. Last is who did so last, if that is certain.
+	// Written is set once anybody has written, or other data has come under the name. Last is who did so last, if that is certain.
 	Written bool   `cbor:",omitempty"`
 	Last    string `cbor:",omitempty"`
 	// Cleared lists, in order, the identities that it no longer stands for.
@@ -122,7 +122,7 @@ func (t *txn) noteWriter(v *volume, w cluster.Writer) {
 	u.Written, u.Last = true, ""
 }
 
-// forgetWriter is called when the data under a volume's name may change without a new owner: as a volume is shared or made as a shared one, leaves the trash, or has a copy swapped.
+// forgetWriter is called when the data under a volume's name may change without a new owner: as a volume is made or shared, leaves the trash, or has a copy swapped.
 func (t *txn) forgetWriter(v *volume) {
 	c := t.epoch()
 	v.LastWriter, c.owners = "", append(c.owners, v.ID)

@@ -69,6 +69,8 @@ func TestARestoreRemembersTheClientsOfANameThatItNeverSaw(t *testing.T) {
 	f.must(destroy("v"))
 	f.restore(backup, f.disks())
 	f.must(create("v", 1))
+	f.expect("a's return before anybody has written", f.session("/a"), wire.Unlisted)
+	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/b"}})
 	f.expect("b's write to the new volume", f.session("/b"), 0)
 	f.expect("a's return", f.session("/a"), wire.Unlisted)
 }

@@ -90,6 +90,7 @@ func (t *txn) createVolume(c *CreateVolume) error {
 	t.p.Volumes = append(t.p.Volumes, v)
 	t.enter(v)
 	t.noteClones(v.Parent.Volume)
+	t.outdateOnNew(v)
 	t.decideVolume(v, ActionCreate, created)
 	return nil
 }

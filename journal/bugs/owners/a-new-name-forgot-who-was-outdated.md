@@ -24,7 +24,9 @@ The tests are in `passed_names_test.go`, and `TestARenameAfterARestoreKeepsTheLa
 that a restore's last writer belongs to the namesake, if there is one. After that fix, 6,000 seeds of 80 steps passed.
 A recovered volume now needs `readmit` or `release --no-bar`, as any with no last writer does.
 
-## Left as it is: delete, then create
+## Left as it was: delete, then create
+
+This has [since been mended](old-caches-wrote-to-a-new-volume.md).
 
 A client of a deleted volume may still be the first to write to a new one of its name, unless that is shared. The simulation shows it, across a restore too.
 That is deliberate: `TestTheRosterOutlastsItsVolume` and a scenario in `outside` require it, so that a script can make a volume again and rerun its tool or guest.

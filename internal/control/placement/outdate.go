@@ -1,0 +1,73 @@
+package placement
+
+import "slices"
+
+// Clients return by name, with their caches. So whenever other data comes under a name, whoever may have cached
+// what it had before is outdated in the same entry. The kind of data makes no difference: a cache fits the zeros of a new
+// volume no better than a clone's blocks, or a snapshot's.
+//
+// The log knows a name's clients in three ways, and all are covered. The roster's visits are marked. Those that a restore has
+// forgotten lose their last writer (unlisted.go). Hashed tags are outdated on every volume of their name already.
+
+// outdateCaches is called when a volume's name comes to mean other data, with no new owner. Stale picks the visits that have not seen it.
+func (t *txn) outdateCaches(v *volume, stale func(visit) bool) {
+	t.outdateVisits(v.Name, v, stale)
+	t.forgetWriter(v)
+}
+
+// outdateVisits marks some of a name's visits as outdated on a volume.
+func (t *txn) outdateVisits(name string, v *volume, stale func(visit) bool) {
+	r := t.p.Rosters[name]
+	for i := range r {
+		if stale(r[i]) {
+			r[i].outdate(v.ID)
+		}
+	}
+}
+
+// openedBy reports whether a visit is to this volume, and unseenBy whether it is to another of its name.
+func (v *volume) openedBy(e visit) bool { return e.Volume == v.ID }
+func (v *volume) unseenBy(e visit) bool { return e.Volume != v.ID }
+
+// outdateOnNew keeps the clients of a name's earlier volumes off one that has just been made.
+//
+// An attach keeps its own old processes off it, even across a restart. To mark one would shut that socket's new
+// processes out too, and only guards against a relay. So that is done where there is data to harm, or the process was outdated already.
+func (t *txn) outdateOnNew(v *volume) {
+	if t.before(7) || !t.hasClients(v.Name) {
+		return
+	}
+	t.outdateCaches(v, func(e visit) bool {
+		leftToAttach := e.Process && e.current() && v.Inherited == 0
+		return v.unseenBy(e) && !leftToAttach
+	})
+}
+
+// outdateOnUnwritten does that, at the upgrade to level 7, for the volumes that were made before. A first write has done it for the others.
+func (t *txn) outdateOnUnwritten() {
+	for _, v := range t.p.Volumes {
+		if v.Trash != nil || v.Shared || v.LastWriter != "" {
+			continue
+		}
+		// A restore doubts the clients of every name. Those of an empty volume that it found have seen no other data.
+		foundEmpty := v.Inherited == 0 && v.Records[0].Born <= t.p.Restored
+		if !foundEmpty || slices.ContainsFunc(t.p.Rosters[v.Name], v.unseenBy) {
+			t.outdateOnNew(v)
+		}
+	}
+	t.close()
+}
+
+// returnToRosters is called as a volume leaves the trash or is renamed. It has data that the clients of other volumes of its
+// new name have not seen. And if that is not its old name, its own clients will not learn of further writes.
+func (t *txn) returnToRosters(v *volume, name string) {
+	t.outdateVisits(name, v, v.unseenBy)
+	if name != v.Name {
+		t.outdateVisits(v.Name, v, v.openedBy)
+	}
+}
+
+// hasOutdated reports whether any client is outdated on a volume, or may be.
+func (s *State) hasOutdated(v *volume) bool {
+	return slices.ContainsFunc(s.p.Rosters[v.Name], v.outdates) || len(s.p.Hashed[v.Name].Tags) > 0 || s.keepsUnlistedOut(v)
+}
