@@ -32,13 +32,13 @@ func (v *volume) unseenBy(e visit) bool { return e.Volume != v.ID }
 // outdateOnNew keeps the clients of a name's earlier volumes off one that has just been made.
 //
 // An attach keeps its own old processes off it, even across a restart. To mark one would shut that socket's new
-// processes out too, and only guards against a relay. So that is done where there is data to harm, or the process was outdated already.
+// processes out too, and only guards against a relay. So that is done only for a clone, which has data to harm.
 func (t *txn) outdateOnNew(v *volume) {
 	if t.before(7) || !t.hasClients(v.Name) {
 		return
 	}
 	t.outdateCaches(v, func(e visit) bool {
-		leftToAttach := e.Process && e.current() && v.Inherited == 0
+		leftToAttach := e.Process && v.Inherited == 0
 		return v.unseenBy(e) && !leftToAttach
 	})
 }

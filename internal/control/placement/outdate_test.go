@@ -136,3 +136,13 @@ func TestAnEmptyVolumeTakesANewProcessOnAnOldSocket(t *testing.T) {
 		f.expect("a new process", f.turn("desk", process), want)
 	}
 }
+
+func TestAnEmptyVolumeTakesANewProcessAfterTheOldOneLeftTheTrash(t *testing.T) {
+	f := withVolume(t, false, 1)
+	process := func(q *wire.Register) { asProcess(q); q.Boot = 1 }
+	f.expect("the old process", f.arrive("desk", process).write(), 0)
+	f.must(Command{TrashVolume: &TrashVolume{Name: "v", Force: true}})
+	f.must(Command{Undelete: &Undelete{Name: "v", As: "w"}})
+	f.must(create("v", 1))
+	f.expect("a new process", f.turn("desk", process), 0)
+}
