@@ -29,6 +29,7 @@ An entry describes the code of its day, and is not kept up to date. The [manual]
 | [Links](bugs/links/README.md) | Detours, lossy links and verdicts |
 | [Overload](bugs/overload/README.md) | Queues, memory and narrow ports |
 | [Operators](bugs/operators/README.md) | Commands, the API, credentials, membership and checks |
+| [Backups](bugs/backups/README.md) | Volumes' backups: sweeps, their order, and commands that stop or overlap |
 | [Workstations](bugs/workstations/README.md) | Devices, mounts and systemd units |
 
 Begin a new entry with a `# Title` line. `go run ./internal/testbed/manual` adds it to its folder's list.

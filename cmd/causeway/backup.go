@@ -121,10 +121,6 @@ func (a *app) backupCreate() *cobra.Command {
 	var full, noReadBack bool
 	cmd := a.backupCommand("create VOLUME[@SNAPSHOT] --to PLACE", "Back up a volume, copying only what has changed since its last backup there",
 		"to", cobra.ExactArgs(1), func(ctx context.Context, r *backupRun) error {
-			if folder, ok := r.place.(place.Folder); ok {
-				folder.NoReadBack = noReadBack
-				r.place = folder
-			}
 			archive, err := r.archive()
 			if err != nil {
 				return err
@@ -137,9 +133,19 @@ func (a *app) backupCreate() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			folder, isFolder := r.place.(*place.Folder)
+			if isFolder {
+				folder.NoReadBack = noReadBack
+				if err := folder.Make(); err != nil {
+					return fmt.Errorf("cannot store backups in %s: %w", folder.Path, err)
+				}
+			}
 			r.showProgress(ctx, "copied")
 			b, err := archive.Create(ctx, source, backup.Options{Snapshot: r.which, Full: full})
 			r.quiet()
+			if err == nil && isFolder {
+				err = folder.CheckPath()
+			}
 			if err != nil {
 				return err
 			}

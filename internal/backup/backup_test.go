@@ -42,7 +42,7 @@ func TestRandomHistoriesRestoreExactly(t *testing.T) {
 			}
 			r.restores(r.create(v), v.live)
 			_, err := r.Delete(t.Context(), r.all())
-			if err != nil || len(r.objects) > 0 {
+			if err != nil || len(r.contents()) > 0 {
 				t.Fatalf("deleting every backup left %v (%v)", r.keys(""), err)
 			}
 		})
@@ -238,7 +238,8 @@ func TestEveryDamagedObjectIsNamed(t *testing.T) {
 		b := r.create(v.write(2, 1))
 		_, err := r.Delete(t.Context(), []Backup{base})
 		r.must(err)
-		for key, intact := range maps.Clone(r.objects) {
+		for _, key := range r.contents() {
+			intact := r.objects[key]
 			r.objects[key] = damage(intact)
 			checked, err := r.Verify(t.Context(), r.all())
 			r.must(err)
@@ -284,7 +285,7 @@ func TestNothingIsDeletedThatDamageMayLeaveNeeded(t *testing.T) {
 		r.restores(second, v.live)
 	}
 	_, err := r.Delete(t.Context(), r.all())
-	if left := r.keys(""); err != nil || !slices.Equal(left, []string{"masters/data/0/notes.txt"}) {
+	if left := r.contents(); err != nil || !slices.Equal(left, []string{"masters/data/0/notes.txt"}) {
 		t.Fatalf("%v are left (%v)", left, err)
 	}
 }
@@ -373,7 +374,7 @@ func TestAnInterruptedPruneGoesOn(t *testing.T) {
 		stopped, reached := r.stoppingAt(n)
 		_ = stopped.prune(1)
 		r.must(r.prune(1))
-		if left := r.keys(""); len(left) != 4 {
+		if left := r.contents(); len(left) != 4 {
 			t.Fatalf("after a stop at call %d, %v are left", n, left)
 		}
 		r.restores(r.all()[0], v.live)

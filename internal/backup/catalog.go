@@ -35,14 +35,21 @@ type Backup struct {
 	Faults []string `json:"faults,omitempty"`
 	// record is its manifest, or else its begun record, or else empty.
 	record record
+	// doubt is why a record could not be read, if that may be the fault of the way to it.
+	doubt error
 }
 
 // Ref is how a command names exactly this backup.
 func (b Backup) Ref() string { return b.Volume + "@" + b.ID }
 
 // number is higher than that of every backup which had begun before. Those that begin together may have the same.
-func (b Backup) number() int {
-	digits, _, _ := strings.Cut(b.ID, "-")
+func (b Backup) number() int { return numberOf(b.ID) }
+
+// unknown reports whether neither record could be read, so that it may be of any volume and any snapshot.
+func (b Backup) unknown() bool { return b.record.Version == 0 }
+
+func numberOf(id string) int {
+	digits, _, _ := strings.Cut(id, "-")
 	n, _ := strconv.Atoi(digits)
 	return n
 }
@@ -51,12 +58,23 @@ func describe(r *record, state State) Backup {
 	return Backup{Description: r.Description, State: state, Data: r.Data, Added: r.Added, record: *r}
 }
 
+var errListed = errors.New("it is listed, but was not found")
+
 // load reads a backup's records. The error is fs.ErrNotExist if it has neither.
-func (a *Archive) load(ctx context.Context, id string) (Backup, error) {
-	manifest, noManifest := a.readRecord(ctx, id, manifestSuffix)
-	begun, noBegun := a.readRecord(ctx, id, begunSuffix)
+// A record that cannot be read makes the backup damaged, and so does one that is among the listed names and is not found.
+func (a *Archive) load(ctx context.Context, id string, listed map[string]int64) (Backup, error) {
+	read := func(suffix string) (*record, error) {
+		r, err := a.readRecord(ctx, id, suffix)
+		_, isListed := listed[id+suffix]
+		if isListed && errors.Is(err, fs.ErrNotExist) {
+			err = a.bad(a.recordKey(id, suffix), errListed)
+		}
+		return r, err
+	}
+	manifest, noManifest := read(manifestSuffix)
+	begun, noBegun := read(begunSuffix)
 	for _, err := range []error{noManifest, noBegun} {
-		if err != nil && !isDamage(err) {
+		if errors.Is(err, errLater) || err != nil && ctx.Err() != nil {
 			return Backup{}, err
 		}
 	}
@@ -74,6 +92,9 @@ func (a *Archive) load(ctx context.Context, id string) (Backup, error) {
 		if err != nil {
 			b.Faults = append(b.Faults, err.Error())
 		}
+		if !isDamage(err) {
+			b.doubt = cmp.Or(b.doubt, err)
+		}
 	}
 	return b, nil
 }
@@ -82,6 +103,12 @@ func (a *Archive) load(ctx context.Context, id string) (Backup, error) {
 type catalog struct {
 	names   map[string]int64
 	backups []Backup
+}
+
+func (c *catalog) has(id string) bool {
+	_, begun := c.names[id+begunSuffix]
+	_, finished := c.names[id+manifestSuffix]
+	return begun || finished
 }
 
 // refresh brings a catalog up to date. A listing is not of one instant, so it goes on until two in a row agree.
@@ -100,32 +127,50 @@ func (a *Archive) refresh(ctx context.Context, c *catalog) error {
 		ids := slices.Sorted(maps.Keys(found))
 		backups := make([]Backup, len(ids))
 		err = each(ctx, len(ids), questionsAtOnce, func(ctx context.Context, i int) (err error) {
-			backups[i], err = a.load(ctx, ids[i])
-			if errors.Is(err, fs.ErrNotExist) { // so the next listing differs
-				return nil
-			}
+			backups[i], err = a.load(ctx, ids[i], names)
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		*c = catalog{names, slices.DeleteFunc(backups, func(b Backup) bool { return b.ID == "" })}
+		a.findLostManifests(backups)
+		*c = catalog{names, backups}
+	}
+}
+
+// findLostManifests marks as damaged each backup that looks unfinished, though a later one found it whole.
+func (a *Archive) findLostManifests(backups []Backup) {
+	wasWhole := map[string]bool{}
+	for _, b := range backups {
+		wasWhole[b.Base], wasWhole[b.record.Follows] = true, true
+	}
+	for i, b := range backups {
+		if b.State == Unfinished && wasWhole[b.ID] {
+			lost := a.bad(a.recordKey(b.ID, manifestSuffix), fs.ErrNotExist)
+			backups[i].State, backups[i].Faults = Damaged, []string{lost.Error()}
+		}
 	}
 }
 
 // List returns the backups, oldest first. Those of one origin are together, in the order of their snapshots.
+// Origins are in the order in which their last whole backups began.
 func (a *Archive) List(ctx context.Context) ([]Backup, error) {
 	var c catalog
 	err := a.refresh(ctx, &c)
-	last := map[Origin]string{}
+	last := map[Origin]Backup{}
 	for _, b := range c.backups {
-		last[b.Origin] = b.ID
+		if b.State == Whole || last[b.Origin].State != Whole {
+			last[b.Origin] = b
+		}
 	}
 	slices.SortStableFunc(c.backups, func(x, y Backup) int {
-		return cmp.Or(cmp.Compare(last[x.Origin], last[y.Origin]), compareAge(x, y))
+		return cmp.Or(cmp.Compare(last[x.Origin].ID, last[y.Origin].ID), compareAge(x, y))
 	})
 	return c.backups, err
 }
+
+// ErrNoBackup means that a place lists no backup of that name.
+var ErrNoBackup = errors.New("no backup")
 
 // Named returns the backups that have an ID, or else a snapshot's name. Without a name it returns all. It fails if there is none.
 func (a *Archive) Named(ctx context.Context, name string) ([]Backup, error) {
@@ -133,6 +178,10 @@ func (a *Archive) Named(ctx context.Context, name string) ([]Backup, error) {
 	if err != nil {
 		return nil, err
 	}
+	return a.named(all, name)
+}
+
+func (a *Archive) named(all []Backup, name string) ([]Backup, error) {
 	found := filter(all, func(b Backup) bool { return name == "" || b.ID == name })
 	if len(found) == 0 {
 		found = filter(all, func(b Backup) bool { return b.Snapshot.Name == name })
@@ -144,13 +193,17 @@ func (a *Archive) Named(ctx context.Context, name string) ([]Backup, error) {
 	if name != "" {
 		wanted += "@" + name
 	}
-	return nil, fmt.Errorf("%s has no backup of %s: `causeway backup list` shows what it has", a.place.Name(""), wanted)
+	return nil, fmt.Errorf("%s has %w of %s: `causeway backup list` shows what it has", a.place.Name(""), ErrNoBackup, wanted)
 }
 
 // Choose returns the backup to restore into a cluster: the latest whole one of those that Named finds.
 // Where that may not be the one that the user means, it asks for an ID.
 func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup, error) {
-	found, err := a.Named(ctx, name)
+	all, err := a.List(ctx)
+	if err != nil {
+		return Backup{}, err
+	}
+	found, err := a.named(all, name)
 	if err != nil {
 		return Backup{}, err
 	}
@@ -162,6 +215,10 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 		}
 		return describe(manifest, Damaged), nil
 	}
+	bySnapshot := name != "" && found[0].ID != name
+	if bySnapshot {
+		found = append(found, filter(all, Backup.unknown)...)
+	}
 	var chosen Backup
 	for _, b := range found {
 		if b.State == Whole {
@@ -172,7 +229,9 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 	for _, b := range slices.Backward(found) {
 		otherVolume := b.Origin != chosen.Origin
 		notOlder := !otherVolume && b.ID != chosen.ID && !b.precedes(chosen)
-		mayBeLater := b.number() >= chosen.number() || notOlder
+		mayBeLater := b.number() >= chosen.number() || notOlder || b.unknown() && !chosen.fresh()
+		// A volume that gets its name back may copy a snapshot from before the other volume's time.
+		nameReturned := otherVolume && b.Cluster == chosen.Cluster && (mayBeLater || b.VolumeID > chosen.VolumeID && !chosen.fresh())
 		otherCluster := b.Cluster != chosen.Cluster && chosen.Cluster != intoCluster
 		switch {
 		case b.State == Damaged && mayBeLater:
@@ -181,7 +240,7 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 			a.Notef("Backup %s is unfinished: there is no %s.", b.Ref(), a.place.Name(a.recordKey(b.ID, manifestSuffix)))
 		case b.State == Whole && (otherCluster || otherVolume && name != ""):
 			return Backup{}, fmt.Errorf("%s and %s are backups of different volumes with one name: %s", b.Ref(), chosen.Ref(), remedy)
-		case b.State == Whole && notOlder:
+		case b.State == Whole && (notOlder || nameReturned):
 			return Backup{}, fmt.Errorf("nothing shows which of %s and %s has the later data: %s", b.Ref(), chosen.Ref(), remedy)
 		}
 	}

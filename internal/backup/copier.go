@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"reflect"
@@ -56,7 +57,7 @@ func (c *copier) copyAll(ctx context.Context) (*record, error) {
 	manifest := c.begun
 	manifest.Indexes = map[int64]string{}
 	if c.since == nil {
-		manifest.Base = ""
+		manifest.Base, manifest.Follows = "", cmp.Or(c.begun.Follows, c.begun.Base)
 	}
 	err = each(ctx, len(used), segmentsAtOnce, func(ctx context.Context, i int) error {
 		name, x, err := c.copySegment(ctx, used[i], costs[used[i]])
@@ -119,7 +120,7 @@ func (c *copier) copySegment(ctx context.Context, segment, counted int64) (strin
 	if c.since != nil {
 		old, err = c.readIndex(ctx, segment, c.begun.Indexes[segment])
 	}
-	if isDamage(err) {
+	if err != nil && ctx.Err() == nil { // S3 answers for a rotten object as for a passing fault
 		c.Notef("%v. This backup does without it, but earlier ones cannot.", err)
 		found.changed = found.data
 	} else if err != nil {
@@ -152,13 +153,15 @@ func (c *copier) copySegment(ctx context.Context, segment, counted int64) (strin
 }
 
 // copiedEarlier returns the index that an interrupted run stored for a segment, if all its packs are there.
+// That run may have had a base which this one lacks. A backup without a base is called full, and so must share nothing.
 func (c *copier) copiedEarlier(ctx context.Context, segment int64, present map[string]int64) (string, index) {
+	unusable := func(p pack) bool { return present[p.Name] != p.Size || c.since == nil && !c.made(p.Name) }
 	for name := range present {
 		if !c.made(name) || !strings.HasSuffix(name, indexSuffix) {
 			continue
 		}
 		x, err := c.readIndex(ctx, segment, name)
-		if err == nil && !slices.ContainsFunc(x, func(p pack) bool { return present[p.Name] != p.Size }) {
+		if err == nil && !slices.ContainsFunc(x, unusable) {
 			return name, x
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -53,7 +52,7 @@ func (p pack) pieces(memory []byte) (all []Piece) {
 type Options struct {
 	// Snapshot names one that exists. Without it Create takes one, which it keeps as the next backup's base.
 	Snapshot string
-	// Full shares nothing with earlier backups.
+	// Full shares nothing with the backups that were finished before.
 	Full bool
 }
 
@@ -63,6 +62,11 @@ func (a *Archive) Create(ctx context.Context, source Source, o Options) (Backup,
 	c.origin, c.shape = source.Describe()
 	if err := c.look(ctx); err != nil {
 		return Backup{}, err
+	}
+	// A place that serves no record at all is more likely out of order than rotten, and must not cause a full copy each night.
+	unserved := filter(c.backups, func(b Backup) bool { return b.unknown() && b.doubt != nil })
+	if len(unserved) > 0 && len(unserved) == len(c.backups) && !o.Full {
+		return Backup{}, fmt.Errorf("%w, nor can any other record: run the command again, or start afresh with --full", unserved[0].doubt)
 	}
 	for _, b := range c.usable(Unfinished) {
 		if o.Snapshot != "" && b.Snapshot.Name != o.Snapshot {
@@ -79,6 +83,9 @@ func (a *Archive) Create(ctx context.Context, source Source, o Options) (Backup,
 		}
 		if o.Snapshot != "" && (!o.Full || done.Base == "") {
 			return done, nil
+		}
+		if done.Base == "" {
+			c.finishedFull = done.ID
 		}
 	}
 	begun, err := c.begin(ctx, o)
@@ -97,6 +104,9 @@ type creation struct {
 	// What the place and the cluster had at the last look:
 	backups   []Backup
 	snapshots []Snapshot
+	claims    map[string]int64
+	// finishedFull is the ID of an interrupted backup that this call has finished, and that shares nothing.
+	finishedFull string
 	// unreadable is the ID of the first unfinished backup whose snapshot has lost data.
 	unreadable string
 }
@@ -117,33 +127,31 @@ func (c *creation) passOver(ctx context.Context, b Backup, cause error) {
 	}
 }
 
-// took reports whether a snapshot was taken for this place.
-func (c *creation) took(s Snapshot) bool {
-	return slices.ContainsFunc(c.backups, func(b Backup) bool {
-		return b.Origin == c.origin && strings.HasPrefix(s.Name, snapshotPrefix(b.record.Series))
-	})
-}
-
 func (c *creation) look(ctx context.Context) error {
 	backups, err := c.List(ctx)
 	if err != nil {
 		return err
 	}
 	snapshots, err := c.source.Snapshots(ctx)
+	if err != nil {
+		return err
+	}
+	claims, err := list(ctx, c.place, c.claimsDir())
 	if err == nil {
-		c.backups, c.snapshots = backups, snapshots
+		c.backups, c.snapshots, c.claims = backups, snapshots, claims
 	}
 	return err
 }
 
 // usable returns this volume's backups in a state, whose snapshots it still has.
 func (c *creation) usable(state State) []Backup {
-	return filter(c.backups, func(b Backup) bool {
-		return b.Origin == c.origin && b.State == state && slices.ContainsFunc(c.snapshots, b.Snapshot.is)
-	})
+	return filter(c.backups, func(b Backup) bool { return b.State == state && c.holds(b) })
 }
 
-func snapshotPrefix(series string) string { return "backup-" + series + "-" }
+// holds reports whether the volume still has a backup's snapshot.
+func (c *creation) holds(b Backup) bool {
+	return b.Origin == c.origin && slices.ContainsFunc(c.snapshots, b.Snapshot.is)
+}
 
 func randomWord() string { return fmt.Sprintf("%08x", rand.Uint32()) }
 
@@ -154,8 +162,8 @@ func (c *creation) begin(ctx context.Context, o Options) (record, error) {
 	number, hadOne := 0, false
 	for _, b := range c.backups {
 		number = max(number, b.number())
-		if b.Origin == c.origin {
-			r.Series, hadOne = b.record.Series, hadOne || b.State == Whole
+		if b.State == Whole {
+			r.Follows, hadOne = max(r.Follows, b.ID), hadOne || b.Origin == c.origin
 		}
 	}
 	r.ID = fmt.Sprintf("%08d-%s", number+1, randomWord())
@@ -164,7 +172,7 @@ func (c *creation) begin(ctx context.Context, o Options) (record, error) {
 	named := slices.IndexFunc(c.snapshots, func(s Snapshot) bool { return s.Name == o.Snapshot })
 	switch {
 	case o.Snapshot == "":
-		r.Snapshot, err = c.source.Take(ctx, snapshotPrefix(r.Series)+r.ID)
+		r.Snapshot, err = c.take(ctx, snapshotPrefix(r.Series)+r.ID)
 	case named < 0:
 		err = fmt.Errorf("volume %s has no snapshot %q: `causeway snapshot list %[1]s` shows them", c.volume, o.Snapshot)
 	default:
@@ -176,9 +184,16 @@ func (c *creation) begin(ctx context.Context, o Options) (record, error) {
 	c.rank(&r, o.Snapshot == "")
 
 	for _, b := range c.usable(Whole) {
-		if !o.Full && b.Snapshot.ID <= r.Snapshot.ID {
+		mayShare := !o.Full || b.ID == c.finishedFull
+		if mayShare && b.Snapshot.ID <= r.Snapshot.ID {
 			r.Base, r.Indexes = b.ID, b.record.Indexes
 		}
+	}
+	if r.Follows == r.Base {
+		r.Follows = ""
+	}
+	if o.Full && r.Base != "" {
+		c.Notef("Finished the full backup %s@%s. An incremental on it adds what has changed since it began.", c.volume, r.Base)
 	}
 	if hadOne && r.Base == "" && !o.Full {
 		c.Notef("The volume has no earlier snapshot with a backup here, so this one is full.")
@@ -204,9 +219,9 @@ func (c *creation) finish(ctx context.Context, begun record, o Options) (Backup,
 		return done, nil
 	}
 	// A run that overtakes this one deletes its snapshot. That run's backup has all that this one was to have.
-	for _, b := range slices.Backward(c.usable(Whole)) {
-		later := o.Snapshot == "" && !o.Full && b.Snapshot.ID > begun.Snapshot.ID
-		if b.ID == begun.ID || later {
+	for _, b := range slices.Backward(c.backups) {
+		later := o.Snapshot == "" && !o.Full && b.Snapshot.ID > begun.Snapshot.ID && c.holds(b)
+		if b.State == Whole && (b.ID == begun.ID || later) {
 			c.Notef("Another run has made backup %s meanwhile.", b.Ref())
 			return b, nil
 		}
@@ -223,9 +238,13 @@ func (c *creation) copyAndCommit(ctx context.Context, begun record) (Backup, err
 	defer device.Close()
 	run := copier{Archive: c.Archive, device: device, begun: begun}
 	if begun.Base != "" { // rule 2
-		base, err := c.load(ctx, begun.Base)
+		base, err := c.load(ctx, begun.Base, nil)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return Backup{}, err
+		}
+		wasWhole := slices.ContainsFunc(c.backups, func(b Backup) bool { return b.ID == begun.Base && b.State == Whole })
+		if wasWhole && base.doubt != nil { // probably a passing fault, which is no reason to copy everything
+			return Backup{}, base.doubt
 		}
 		if base.State == Whole {
 			run.since = &base.Snapshot
@@ -235,36 +254,5 @@ func (c *creation) copyAndCommit(ctx context.Context, begun record) (Backup, err
 	if err != nil {
 		return Backup{}, err
 	}
-	stored, err := c.load(ctx, begun.ID)
-	if err == nil && stored.State == Unfinished {
-		err = c.writeRecord(ctx, manifest, manifestSuffix)
-		if err != nil {
-			return Backup{}, err
-		}
-		stored, err = c.load(ctx, begun.ID)
-	}
-	if err == nil && stored.State != Whole {
-		err = fmt.Errorf("the backup is %s (%s)", stored.State, strings.Join(stored.Faults, "; "))
-	}
-	return stored, err
-}
-
-// dropSuperseded deletes the snapshots that were taken for this place before a backup's.
-func (c *creation) dropSuperseded(ctx context.Context, done Backup) {
-	for _, s := range c.snapshots {
-		needed := slices.ContainsFunc(c.usable(Unfinished), func(other Backup) bool {
-			isBase := func(b Backup) bool { return b.ID == other.Base && b.Snapshot.is(s) }
-			goesOn := other.Snapshot.ID > done.Snapshot.ID || other.ID == c.unreadable
-			return goesOn && (other.Snapshot.is(s) || slices.ContainsFunc(c.backups, isBase))
-		})
-		if c.took(s) && s.ID < done.Snapshot.ID && !needed {
-			c.drop(ctx, s)
-		}
-	}
-}
-
-func (c *creation) drop(ctx context.Context, s Snapshot) {
-	if err := c.source.Drop(ctx, s); err != nil {
-		c.Notef("No backup needs snapshot %s any more, but it stays: %v.", s.Name, err)
-	}
+	return c.commit(ctx, manifest)
 }

@@ -22,13 +22,16 @@ const (
 
 	begunSuffix    = ".begun"
 	manifestSuffix = ".manifest"
+	proposalSuffix = ".proposal"
 	indexSuffix    = ".index"
 	packSuffix     = ".pack"
 )
 
 var (
-	recordName = regexp.MustCompile(`^(\d{8}-[0-9a-f]{8})\.(?:begun|manifest)$`)
-	objectName = regexp.MustCompile(`^(\d{8}-[0-9a-f]{8})(?:-\d+)?-([0-9a-f]{32})\.(?:index|pack)(?:\.\d+\.partial)?$`)
+	recordName   = regexp.MustCompile(`^(\d{8}-[0-9a-f]{8})\.(?:begun|manifest)$`)
+	proposalName = regexp.MustCompile(`^(\d{8}-[0-9a-f]{8})-[0-9a-f]{8}\.proposal$`)
+	claimName    = regexp.MustCompile(`^backup-[0-9a-f]{8}-(\d{8}-[0-9a-f]{8})$`)
+	objectName   = regexp.MustCompile(`^(\d{8}-[0-9a-f]{8})(?:-\d+)?-([0-9a-f]{32})\.(?:index|pack)(?:\.\d+\.partial)?$`)
 )
 
 // Origin tells apart the volumes that have had one name, in any cluster.
@@ -77,8 +80,10 @@ type Description struct {
 type record struct {
 	Version int `json:"version"`
 	Description
-	// Series is in the names of the snapshots that are taken for this place.
+	// Series is in the name of the snapshot, if that was taken for this backup.
 	Series string `json:"series"`
+	// Follows is the last backup that was whole when this one began, unless that is its base. So the loss of that one's manifest shows.
+	Follows string `json:"follows,omitempty"`
 	// History counts how often its cluster has been found to have gone back. Snapshots' IDs rise only within one history.
 	History int `json:"history,omitempty"`
 	// Unordered has the IDs of the backups that were there when it began, and may be either older or newer.

@@ -20,8 +20,19 @@ func (b Backup) precedes(o Backup) bool {
 	return b.Origin == o.Origin && compareAge(b, o) < 0 && !unordered
 }
 
+// disputed reports whether two backups are of different histories, and a later one could not place itself after either.
+// The cluster may then have returned to the earlier history.
+func disputed(x, y Backup, later []Backup) bool {
+	return x.record.History != y.record.History && slices.ContainsFunc(later, func(b Backup) bool {
+		return slices.Contains(b.record.Unordered, x.ID) && slices.Contains(b.record.Unordered, y.ID)
+	})
+}
+
 // rank sets a new record's History and Unordered. fresh means that its snapshot was taken after the last look.
 func (c *creation) rank(r *record, fresh bool) {
+	for _, b := range filter(c.backups, Backup.unknown) { // its records may come back, and show any history
+		r.Unordered = append(r.Unordered, b.ID)
+	}
 	seen := filter(c.backups, func(b Backup) bool { return b.Origin == c.origin })
 	if len(seen) == 0 {
 		return
@@ -30,7 +41,7 @@ func (c *creation) rank(r *record, fresh bool) {
 	r.History = last.record.History
 	switch {
 	case !fresh:
-		r.Unordered = c.unordered(describe(r, Unfinished), seen)
+		r.Unordered = append(r.Unordered, c.unordered(describe(r, Unfinished), seen)...)
 	case r.Snapshot.ID <= last.Snapshot.ID: // it is the latest, whatever its ID
 		c.Notef("The cluster has gone back since backup %s, which may have writes that the volume lacks.", last.Ref())
 		r.History++
@@ -39,14 +50,25 @@ func (c *creation) rank(r *record, fresh bool) {
 
 // unordered returns the IDs of the backups that may be either older or newer than a new one of an existing snapshot.
 //
-// One that began earlier and has a lower ID is older, and so is all that precedes it. A higher ID proves nothing,
-// since it may be of a history that was lost, unless the volume still has that snapshot too.
+// One that began earlier and has a lower ID is older, unless the cluster has left its history for an earlier one.
+// A higher ID proves nothing, since it may be of a history that was lost, unless the volume still has that snapshot too.
+// Such a backup is older if it precedes an older one, and nothing speaks against that. Times only ever add doubt.
 func (c *creation) unordered(next Backup, seen []Backup) (ids []string) {
-	isOlder := func(b Backup) bool { return b.Snapshot.ID < next.Snapshot.ID || b.Snapshot.is(next.Snapshot) }
+	held := filter(seen, c.holds)
+	abandoned := func(b Backup) bool {
+		return !c.holds(b) && slices.ContainsFunc(held, func(h Backup) bool {
+			return h.record.History < b.record.History && h.Snapshot.ID >= b.Snapshot.ID
+		})
+	}
+	isOlder := func(b Backup) bool {
+		return b.Snapshot.ID < next.Snapshot.ID && !abandoned(b) || b.Snapshot.is(next.Snapshot)
+	}
 	older := filter(seen, isOlder)
 	for _, b := range seen {
-		isNewer := compareAge(next, b) < 0 && slices.ContainsFunc(c.snapshots, b.Snapshot.is)
-		if !isNewer && !isOlder(b) && !slices.ContainsFunc(older, b.precedes) {
+		isNewer := compareAge(next, b) < 0 && c.holds(b)
+		looksNewer := c.holds(b) || b.Snapshot.Taken.After(next.Snapshot.Taken)
+		precedesOlder := !looksNewer && slices.ContainsFunc(older, b.precedes)
+		if !isNewer && !isOlder(b) && !precedesOlder {
 			ids = append(ids, b.ID)
 		}
 	}

@@ -4,13 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
-	"strconv"
-	"strings"
-
-	"causeway/internal/backup/place"
-	"causeway/internal/base/words"
 )
 
 // Surplus returns the backups that are known to be older than so many whole ones, and the unfinished ones that a whole one
@@ -23,7 +19,7 @@ func (a *Archive) Surplus(ctx context.Context, keep int) (surplus []Backup, _ er
 	}
 	var kept, latest []Backup
 	for _, b := range slices.Backward(all) {
-		newer := filter(kept, b.precedes)
+		newer := filter(kept, func(o Backup) bool { return b.precedes(o) && !disputed(b, o, kept) })
 		tooOld := b.State != Unfinished && len(newer) >= keep // a deletion that was interrupted leaves a damaged one
 		superseded := b.State == Unfinished && slices.ContainsFunc(newer, func(o Backup) bool { return b.number() < o.number() })
 		if tooOld || superseded {
@@ -71,81 +67,65 @@ func (a *Archive) checkPresent(ctx context.Context, b Backup) error {
 // Delete removes some backups, and then every object that no other needs, even those that earlier deletions left.
 // It returns how many bytes that freed.
 func (a *Archive) Delete(ctx context.Context, doomed []Backup) (freed int64, _ error) {
+	s, err := a.newSweep(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, b := range doomed {
+		if b.State == Unfinished && s.guarded[b.ID].State == Whole {
+			return 0, fmt.Errorf("nothing was deleted, since %s has been finished meanwhile: run the command again", b.Ref())
+		}
+	}
 	for _, b := range doomed {
 		for _, suffix := range []string{begunSuffix, manifestSuffix} { // rule 1
 			if err := a.remove(ctx, a.recordKey(b.ID, suffix)); err != nil {
 				return 0, err
 			}
 		}
+		delete(s.guarded, b.ID)
 	}
-	folders, err := list(ctx, a.place, a.dataDir())
-	if err != nil {
+	if err := s.look(ctx); err != nil {
 		return 0, err
 	}
-	var known catalog
-	for folder := range folders {
-		segment, err := strconv.ParseInt(strings.TrimSuffix(folder, "/"), 10, 64)
-		if err != nil {
-			continue
-		}
-		unused, err := a.unused(ctx, segment, &known)
-		if isDamage(err) {
-			a.Notef("%v, so nothing beside it is freed. Delete the backups that `causeway backup verify` names.", err)
-			continue
-		} else if err != nil {
-			return freed, err
-		}
+	err = s.run(ctx, func(segment int64, unused map[string]int64) error {
 		names := slices.Collect(maps.Keys(unused))
-		err = each(ctx, len(names), questionsAtOnce, func(ctx context.Context, i int) error {
+		err := each(ctx, len(names), questionsAtOnce, func(ctx context.Context, i int) error {
 			a.Done.Add(unused[names[i]])
 			return a.remove(ctx, a.objectKey(segment, names[i]))
 		})
 		if err != nil {
-			return freed, err
+			return err
 		}
 		for _, size := range unused {
 			freed += size
 		}
+		return nil
+	})
+	if err != nil {
+		return freed, err
 	}
-	return freed, nil
+	for _, b := range s.guarded {
+		if !s.listed.has(b.ID) {
+			a.Notef("Backup %s has gone meanwhile. The next `causeway backup prune` frees any data that it has left.", b.Ref())
+		}
+	}
+	for _, b := range doomed {
+		if s.listed.has(b.ID) {
+			return freed, fmt.Errorf("%s still has a record of %s: run the command again", a.place.Name(a.recordsDir()), b.Ref())
+		}
+	}
+	return freed, s.removeProposals(ctx)
 }
 
-// ErrNotFreed means that backups were deleted, but that their objects stay, since a damaged one may need any.
-var ErrNotFreed = errors.New("no room can be freed")
-
-// unused returns the objects of a segment that rule 3 lets a sweep delete. A file with a foreign name is never among them.
-func (a *Archive) unused(ctx context.Context, segment int64, known *catalog) (map[string]int64, error) {
-	objects, err := list(ctx, a.place, a.segmentDir(segment))
+// HasLeftovers reports whether an interrupted deletion has left objects, which a Delete of no backups would free.
+func (a *Archive) HasLeftovers(ctx context.Context) (bool, error) {
+	s, err := a.newSweep(ctx)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	if err := a.refresh(ctx, known); err != nil {
-		return nil, err
+	err = s.run(ctx, func(int64, map[string]int64) error { return fs.SkipAll })
+	if errors.Is(err, fs.SkipAll) {
+		return true, nil
 	}
-	states, indexes := map[string]State{}, map[string]bool{}
-	for _, b := range known.backups {
-		if b.State == Damaged {
-			return nil, fmt.Errorf("%w, since %s: put that back, or run `causeway backup delete %s`",
-				ErrNotFreed, words.And(b.Faults), b.Ref())
-		}
-		states[b.ID], indexes[b.record.Indexes[segment]] = b.State, true
-	}
-	maps.DeleteFunc(objects, func(name string, _ int64) bool {
-		maker, _ := splitName(name)
-		leftOver := states[maker] == Whole && strings.HasSuffix(name, place.Partial)
-		return maker == "" || indexes[name] || states[maker] != "" && !leftOver
-	})
-	for name := range indexes {
-		if len(objects) == 0 {
-			break
-		}
-		x, err := a.readIndex(ctx, segment, name)
-		if err != nil {
-			return nil, err
-		}
-		for _, p := range x {
-			delete(objects, p.Name)
-		}
-	}
-	return objects, nil
+	return false, err
 }

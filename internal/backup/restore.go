@@ -29,6 +29,15 @@ func (a *Archive) Restore(ctx context.Context, b Backup, to Device) error {
 	})
 }
 
+// EarlierAlike returns the backups that are known to be older than one, and whose restored volumes have its layout.
+func (a *Archive) EarlierAlike(ctx context.Context, b Backup) ([]Backup, error) {
+	all, err := a.List(ctx)
+	return filter(all, func(e Backup) bool {
+		sameUnits := e.UnitSize == b.UnitSize && e.Stripe == b.Stripe && e.StripeWidth == b.StripeWidth
+		return e.precedes(b) && sameUnits && e.Copies == b.Copies && e.Shared == b.Shared
+	}), err
+}
+
 func (a *Archive) restorePack(ctx context.Context, segment int64, p pack, memory []byte, to Device, written Ranges) error {
 	live := p.ranges()
 	defer a.Done.Add(live.bytes())

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -49,6 +50,16 @@ func (m memory) do(call, key string, f func()) error {
 
 func (m memory) Put(_ context.Context, key string, data []byte) error {
 	return m.do("put", key, func() { m.objects[key] = bytes.Clone(data) })
+}
+
+func (m memory) PutNew(_ context.Context, key string, data []byte) error {
+	taken := fs.ErrExist
+	err := m.do("put", key, func() {
+		if m.objects[key] == nil {
+			m.objects[key], taken = bytes.Clone(data), nil
+		}
+	})
+	return cmp.Or(err, taken)
 }
 
 func (m memory) Delete(_ context.Context, key string) error {
@@ -355,6 +366,11 @@ func (r rig) check(v *volume) {
 
 func (r rig) keys(suffix string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.objects)), func(key string) bool { return !strings.HasSuffix(key, suffix) })
+}
+
+// contents returns every key but the claims to snapshots, which must outlast the backups.
+func (r rig) contents() []string {
+	return slices.DeleteFunc(r.keys(""), func(key string) bool { return strings.HasPrefix(key, "masters/snapshots/") && len(r.objects[key]) == 0 })
 }
 
 func (r rig) stored(suffix string) (n int64) {

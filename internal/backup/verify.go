@@ -2,12 +2,15 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
 )
 
 // Verify reads every object that some finished backups need, each once. It returns them with their faults, and Damaged if they have any.
+// One that is deleted meanwhile may be left out.
 func (a *Archive) Verify(ctx context.Context, backups []Backup) ([]Backup, error) {
 	backups = slices.Clone(backups)
 	users := map[int64]map[string][]int{} // of each index of each segment
@@ -39,7 +42,32 @@ func (a *Archive) Verify(ctx context.Context, backups []Backup) ([]Backup, error
 	for _, b := range backups {
 		slices.Sort(b.Faults)
 	}
-	return backups, err
+	if err != nil {
+		return nil, err
+	}
+	return a.withoutDeleted(ctx, backups)
+}
+
+// withoutDeleted leaves out the damaged backups that another command has deleted, as both a listing and a question by name must show.
+func (a *Archive) withoutDeleted(ctx context.Context, backups []Backup) ([]Backup, error) {
+	if !slices.ContainsFunc(backups, func(b Backup) bool { return b.State == Damaged }) {
+		return backups, nil
+	}
+	var now catalog
+	if err := a.refresh(ctx, &now); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(backups, func(b Backup) bool {
+		if b.State != Damaged || now.has(b.ID) {
+			return false
+		}
+		_, err := a.load(ctx, b.ID, nil)
+		deleted := errors.Is(err, fs.ErrNotExist)
+		if deleted {
+			a.Notef("Backup %s has been deleted meanwhile.", b.Ref())
+		}
+		return deleted
+	}), nil
 }
 
 // verifySegment returns the faults that each index has or leads to.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"path"
 	"strings"
@@ -49,9 +50,13 @@ func openBucket(address string, s Server) (Place, error) {
 	if s.AccessKey == "" || s.SecretKey == "" {
 		return nil, errors.New("the S3 server needs keys: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
+	transport, err := minio.DefaultTransport(u.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.NewCore(u.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(s.AccessKey, s.SecretKey, s.SessionToken),
-		Secure: u.Scheme == "https", Region: s.Region,
+		Secure: u.Scheme == "https", Region: s.Region, Transport: onlyS3{transport},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: correct AWS_ENDPOINT_URL", err)
@@ -63,13 +68,31 @@ func (b *bucket) object(key string) string { return path.Join("/", b.prefix, key
 
 func (b *bucket) Name(key string) string { return "s3://" + path.Join(b.name, b.object(key)) }
 
-// Put has the server check the object against its MD5 before it stores it.
 func (b *bucket) Put(ctx context.Context, key string, data []byte) error {
+	return b.put(ctx, key, data, minio.PutObjectOptions{})
+}
+
+func (b *bucket) PutNew(ctx context.Context, key string, data []byte) error {
+	var ifNone minio.PutObjectOptions
+	ifNone.SetMatchETagExcept("*")
+	err := b.put(ctx, key, data, ifNone)
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusPreconditionFailed:
+		return fs.ErrExist
+	case http.StatusNotImplemented:
+		return b.Put(ctx, key, data)
+	}
+	return err
+}
+
+// put has the server check the object against its MD5 before it stores it.
+func (b *bucket) put(ctx context.Context, key string, data []byte, o minio.PutObjectOptions) error {
+	o.DisableContentSha256 = true
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	sum := md5.Sum(data)
 	_, err := b.client.PutObject(ctx, b.name, b.object(key), bytes.NewReader(data), int64(len(data)),
-		base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
+		base64.StdEncoding.EncodeToString(sum[:]), "", o)
 	return err
 }
 
@@ -129,5 +152,9 @@ func (b *bucket) List(ctx context.Context, dir string) (map[string]int64, error)
 func (b *bucket) Delete(ctx context.Context, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	return b.client.RemoveObject(ctx, b.name, b.object(key), minio.RemoveObjectOptions{})
+	err := b.client.RemoveObject(ctx, b.name, b.object(key), minio.RemoveObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil
+	}
+	return err
 }

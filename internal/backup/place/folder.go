@@ -2,15 +2,18 @@ package place
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,52 +33,110 @@ type Folder struct {
 	// no faster than it writes (journal/design/backup.md). It is off because a disk that loses writes would be found only by a restore.
 	// Turn it on if the backup must fit in a night, and a verification follows.
 	NoReadBack bool
+
+	mu     sync.Mutex
+	looked bool
+	opened handle
 }
 
 // Name implements Place.
-func (f Folder) Name(key string) string { return filepath.Join(f.Path, key) }
+func (f *Folder) Name(key string) string { return filepath.Join(f.Path, key) }
+
+// Make makes the folder if it is missing. Whoever will write calls it first, so that what it reads is of the same folder.
+func (f *Folder) Make() error {
+	_, err := f.open(true)
+	return err
+}
+
+// CheckPath fails if the path no longer leads to the folder that Make found, and so to what was stored there.
+func (f *Folder) CheckPath() error {
+	h, err := f.open(false)
+	if err != nil {
+		return err
+	}
+	used, err := h.dir.Stat()
+	if err != nil {
+		return err
+	}
+	now, err := os.Stat(filepath.Clean(f.Path))
+	if err != nil || !os.SameFile(used, now) {
+		return fmt.Errorf("%s no longer leads to the folder that was written to: mount the right disk, and run the command again", f.Path)
+	}
+	return nil
+}
+
+// open looks up the path once. So no command sees a disk at one moment, and its bare mount point at another.
+func (f *Folder) open(create bool) (handle, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.opened.dir != nil || f.looked && !create {
+		return f.opened, nil
+	}
+	made := false
+	if create {
+		err := os.Mkdir(filepath.Clean(f.Path), 0o700)
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return handle{}, err
+		}
+		made = err == nil
+	}
+	dir, err := os.OpenFile(filepath.Clean(f.Path), os.O_RDONLY|unix.O_DIRECTORY, 0)
+	readsAsEmpty := errors.Is(err, fs.ErrNotExist) && !create
+	if err != nil && !readsAsEmpty {
+		return handle{}, err
+	}
+	f.looked, f.opened = true, handle{dir}
+	if made {
+		return f.opened, f.opened.sync("..")
+	}
+	return f.opened, nil
+}
 
 // Put implements Place.
-func (f Folder) Put(ctx context.Context, key string, data []byte) error {
-	if err := ctx.Err(); err != nil {
+func (f *Folder) Put(ctx context.Context, key string, data []byte) error {
+	return f.put(ctx, key, data, handle.rename)
+}
+
+// PutNew implements Place.
+func (f *Folder) PutNew(ctx context.Context, key string, data []byte) error {
+	return f.put(ctx, key, data, handle.renameIfFree)
+}
+
+func (f *Folder) put(ctx context.Context, key string, data []byte, rename func(h handle, from, to string) error) error {
+	h, err := f.open(true)
+	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return err
 	}
-	if err := f.makeFolders(key); err != nil {
+	if err := makeFolders(h, key); err != nil {
 		return err
 	}
-	path := f.Name(key)
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+Partial)
+	partial := fmt.Sprint(key, ".", rand.Uint64(), Partial)
+	file, err := h.open(partial, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL)
 	if err != nil {
 		return err
 	}
 	err = errors.Join(f.write(file, data), file.Close())
 	if err == nil {
-		err = os.Rename(file.Name(), path)
+		err = rename(h, partial, key)
 	}
 	if err != nil {
-		_ = os.Remove(file.Name())
-		return err
-	}
-	return syncFolder(filepath.Dir(path))
-}
-
-// makeFolders syncs even those that exist, since whoever made them may not have yet.
-func (f Folder) makeFolders(key string) error {
-	dir := filepath.Clean(f.Path)
-	err := os.Mkdir(dir, 0o700)
-	if err == nil {
-		err = syncFolder(filepath.Dir(dir))
+		_ = h.remove(partial)
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	names := strings.Split(key, "/")
+	return cmp.Or(h.sync(filepath.Dir(key)), err) // whoever was first may not have synced yet
+}
+
+// makeFolders syncs even those that exist, since whoever made them may not have yet.
+func makeFolders(h handle, key string) error {
+	dir, names := "", strings.Split(key, "/")
 	for _, name := range names[:len(names)-1] {
 		dir = filepath.Join(dir, name)
-		if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := h.mkdir(dir); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
-		if err := syncFolder(filepath.Dir(dir)); err != nil {
+		if err := h.sync(filepath.Dir(dir)); err != nil {
 			return err
 		}
 	}
@@ -83,7 +144,7 @@ func (f Folder) makeFolders(key string) error {
 }
 
 // write reads the data back from the disk, and leaves none of it in the page cache.
-func (f Folder) write(file *os.File, data []byte) error {
+func (f *Folder) write(file *os.File, data []byte) error {
 	bypassCache(file, data)
 	uncache := func() error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
 	if _, err := file.WriteAt(data, 0); err != nil {
@@ -113,20 +174,13 @@ func bypassCache(file *os.File, data []byte) {
 	}
 }
 
-func syncFolder(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
 // Get implements Place.
-func (f Folder) Get(ctx context.Context, key string, into []byte) ([]byte, error) {
-	if err := ctx.Err(); err != nil {
+func (f *Folder) Get(ctx context.Context, key string, into []byte) ([]byte, error) {
+	h, err := f.open(false)
+	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return nil, err
 	}
-	file, err := os.Open(f.Name(key))
+	file, err := h.open(key, unix.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -145,35 +199,49 @@ func (f Folder) Get(ctx context.Context, key string, into []byte) ([]byte, error
 }
 
 // List implements Place.
-func (f Folder) List(ctx context.Context, dir string) (map[string]int64, error) {
-	entries, err := os.ReadDir(f.Name(dir))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (f *Folder) List(ctx context.Context, dir string) (map[string]int64, error) {
+	h, err := f.open(false)
+	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return nil, err
 	}
 	sizes := map[string]int64{}
-	for _, entry := range entries {
-		info, err := os.Stat(filepath.Join(f.Name(dir), entry.Name()))
+	folder, err := h.open(dir, unix.O_RDONLY|unix.O_DIRECTORY)
+	if errors.Is(err, fs.ErrNotExist) {
+		return sizes, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { _ = folder.Close() }()
+	names, err := folder.Readdirnames(0)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		info, err := h.stat(filepath.Join(dir, name))
 		switch {
 		case errors.Is(err, fs.ErrNotExist): // it has just been renamed or deleted
-		case err != nil:
+		case err != nil && dir == "": // it may be a volume's folder, whose backups would go unmentioned
 			return nil, err
-		case info.IsDir():
-			sizes[entry.Name()+"/"] = 0
+		case err != nil: // one bad inode must not hide the rest, and whoever needs this file will find it unusable
+			sizes[name] = 0
+		case info.Mode&unix.S_IFMT == unix.S_IFDIR:
+			sizes[name+"/"] = 0
 		default:
-			sizes[entry.Name()] = info.Size()
+			sizes[name] = info.Size
 		}
 	}
 	return sizes, ctx.Err()
 }
 
 // Delete implements Place.
-func (f Folder) Delete(ctx context.Context, key string) error {
-	if err := ctx.Err(); err != nil {
+func (f *Folder) Delete(ctx context.Context, key string) error {
+	h, err := f.open(false)
+	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return err
 	}
-	err := os.Remove(f.Name(key))
+	err = h.remove(key)
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = syncFolder(filepath.Dir(f.Name(key)))
+		err = h.sync(filepath.Dir(key))
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -12,6 +12,9 @@ import (
 type Place interface {
 	// Put stores an object whole or not at all. It returns once that is durable, and known to have arrived intact.
 	Put(ctx context.Context, key string, data []byte) error
+	// PutNew is Put, but leaves an object that is already there, however late it arrives. The error is then fs.ErrExist.
+	// In a place that cannot make sure of that, it is always just Put.
+	PutNew(ctx context.Context, key string, data []byte) error
 	// Get returns an object, in into's memory if it fits there. The error is fs.ErrNotExist if there is none.
 	Get(ctx context.Context, key string, into []byte) ([]byte, error)
 	// List returns the size of each object directly under dir, by its name. A name with more beneath it ends with a slash.
@@ -36,7 +39,7 @@ func Open(address string, server Server) (Place, error) {
 	case address == "", strings.Contains(address, "://"), strings.HasPrefix(address, "s3:"):
 		return nil, fmt.Errorf("%q is no place for backups: give a folder, or s3://BUCKET/PREFIX", address)
 	}
-	return Folder{Path: address}, nil
+	return &Folder{Path: address}, nil
 }
 
 // sized returns n bytes, from memory if that has the room.

@@ -49,8 +49,11 @@ func checkContract(t *testing.T, p place.Place) {
 	large := bytes.Repeat([]byte("seven.."), 1<<20)
 	must(t, p.Put(ctx, "a/b/one", []byte("old")))
 	must(t, p.Put(ctx, "a/b/one", large))
-	must(t, p.Put(ctx, "a/two", []byte("22")))
+	must(t, p.PutNew(ctx, "a/two", []byte("22")))
 	must(t, p.Put(ctx, "ab/three", []byte("333")))
+	if err := p.PutNew(ctx, "a/two", []byte("late")); !errors.Is(err, fs.ErrExist) {
+		t.Fatalf("a second object of one name gives %v", err)
+	}
 	lists("", map[string]int64{"a/": 0, "ab/": 0})
 	lists("a", map[string]int64{"b/": 0, "two": 2})
 	if got, err := p.Get(ctx, "a/b/one", make([]byte, 10)); err != nil || !bytes.Equal(got, large) {
@@ -72,7 +75,7 @@ func checkContract(t *testing.T, p place.Place) {
 
 func TestAFolder(t *testing.T) {
 	checkContract(t, open(t, filepath.Join(t.TempDir(), "new é"), place.Server{}))
-	checkContract(t, place.Folder{Path: t.TempDir(), NoReadBack: true})
+	checkContract(t, &place.Folder{Path: t.TempDir(), NoReadBack: true})
 	if open(t, filepath.Join(t.TempDir(), "unmounted/backups"), place.Server{}).Put(t.Context(), "a/b", nil) == nil {
 		t.Fatal("a missing parent was made")
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"causeway/internal/backup"
 	"causeway/internal/control/admin"
@@ -18,6 +20,13 @@ type Target struct {
 	Open             bool
 }
 
+func (t Target) unfinishedPrefix() string { return fmt.Sprintf("%.100s.restoring-", t.Name) }
+
+// unfinished returns what the volume is called while a backup is restored into it.
+func (t Target) unfinished(b backup.Backup) string {
+	return fmt.Sprintf("%s%08x", t.unfinishedPrefix(), uint32(gateway.NonceFor(t.Name+" "+b.Cluster+" "+b.Ref())))
+}
+
 // Restore makes a new volume from a backup.
 //
 // Until it is whole it has another name, and only this client may open it. That name follows from the backup and the
@@ -29,10 +38,16 @@ func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Ba
 	if err := c.checkFree(ctx, t.Name); err != nil {
 		return admin.Volume{}, err
 	}
-	name := fmt.Sprintf("%.100s.restoring-%08x", t.Name, uint32(gateway.NonceFor(t.Name+" "+b.Cluster+" "+b.Ref())))
+	if err := c.admin.CheckLists(ctx, t.Readers, t.Writers); err != nil {
+		return admin.Volume{}, err
+	}
+	if err := c.adopt(ctx, from, b, t); err != nil {
+		return admin.Volume{}, err
+	}
+	name := t.unfinished(b)
 	v, err := c.takeOver(ctx, name)
 	if hasCode(err, admin.NotFound) {
-		v, err = c.create(ctx, name, b, t, from.Watcher)
+		v, err = c.create(ctx, name, b, from.Watcher)
 	} else if err == nil {
 		from.Notef("Going on with the unfinished volume %s.", name)
 	}
@@ -62,6 +77,43 @@ func (c *Cluster) checkFree(ctx context.Context, name string) error {
 	return cmp.Or(err, fmt.Errorf("volume %s exists, and a restore overwrites nothing: give a free name with --as", name))
 }
 
+// adopt renames for this restore the volume that one of an earlier backup has left, and notes any others.
+//
+// That restore may still be running. It can publish the volume only under the name that it knows, and a volume passes only
+// to later backups, so it never has that name again. Thus no restore publishes what another has written.
+func (c *Cluster) adopt(ctx context.Context, from *backup.Archive, b backup.Backup, t Target) error {
+	left, err := c.admin.Volumes(ctx)
+	if err != nil {
+		return err
+	}
+	own := t.unfinished(b)
+	hasOwn := slices.ContainsFunc(left, func(v admin.Volume) bool { return v.Name == own })
+	left = slices.DeleteFunc(left, func(v admin.Volume) bool { return v.Name == own || !strings.HasPrefix(v.Name, t.unfinishedPrefix()) })
+	if len(left) == 0 {
+		return nil
+	}
+	earlier, err := from.EarlierAlike(ctx, b)
+	if err != nil {
+		return err
+	}
+	for _, v := range left {
+		fits := v.Size == b.Snapshot.Size && slices.ContainsFunc(earlier, func(e backup.Backup) bool { return t.unfinished(e) == v.Name })
+		if hasOwn || !fits {
+			from.Notef("Volume %s is of another restore. Unless that is running, delete it with `causeway volume delete %[1]s --now --force`.", v.Name)
+			continue
+		}
+		if _, err := c.takeOver(ctx, v.Name); err != nil {
+			return err
+		}
+		_, err := c.admin.RenameVolume(ctx, admin.Renaming{Name: v.Name, ID: v.ID, To: own, Force: true})
+		if logged(err) != nil {
+			return err
+		}
+		hasOwn = true
+	}
+	return nil
+}
+
 // takeOver returns the volume that an interrupted restore left. Any restore that is still writing to it is fenced.
 func (c *Cluster) takeOver(ctx context.Context, name string) (admin.Volume, error) {
 	v, err := c.admin.Volume(ctx, name)
@@ -73,8 +125,8 @@ func (c *Cluster) takeOver(ctx context.Context, name string) (admin.Volume, erro
 }
 
 // create keeps as much of the backup's shape as the cluster allows.
-func (c *Cluster) create(ctx context.Context, name string, b backup.Backup, t Target, w *backup.Watcher) (v admin.Volume, err error) {
-	spec := admin.NewVolume{Name: name, Size: b.Snapshot.Size, Shared: b.Shared, Readers: t.Readers, Writers: t.Writers, Open: t.Open,
+func (c *Cluster) create(ctx context.Context, name string, b backup.Backup, w *backup.Watcher) (v admin.Volume, err error) {
+	spec := admin.NewVolume{Name: name, Size: b.Snapshot.Size, Shared: b.Shared, Writers: []string{c.client},
 		Striping: admin.Striping{Stripe: cmp.Or(b.Stripe, admin.NoStripe), StripeWidth: b.StripeWidth}}
 	var first error
 	for _, spec.UnitSize = range []int64{b.UnitSize, 0} {
@@ -96,7 +148,7 @@ func (c *Cluster) fill(ctx context.Context, v admin.Volume, from *backup.Archive
 	if v.Size != b.Snapshot.Size {
 		return fmt.Errorf("%s has been resized", v.Name)
 	}
-	// It was created with its final lists only so that a mistake in them is refused before the work.
+	// An earlier release, or an operator, may have left it open to others.
 	_, err := c.admin.SetAccess(ctx, admin.Access{Name: v.Name, Writers: []string{c.client}, Force: true})
 	if logged(err) != nil {
 		return err

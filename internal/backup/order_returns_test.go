@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"testing"
+	"time"
+)
+
+// The cluster is put back, backed up, and put forward again. Then a snapshot from before all that is copied.
+func TestAnOldSnapshotIsNotTheLatestAfterTheClusterReturns(t *testing.T) {
+	for _, fridayStays := range []bool{true, false} {
+		r, v := newRig(t), newVolume("a", 1)
+		for _, name := range []string{"sunday", "monday"} {
+			_, _ = v.write(0, 1).Take(t.Context(), name)
+		}
+		friday := r.create(v.write(0, 1))
+		putBack := r.create(newVolume("a", 1))
+		if !fridayStays { // so only the times are left to speak against the order
+			r.must(v.Drop(t.Context(), friday.Snapshot))
+			v.snapshots[1].Taken = friday.Snapshot.Taken.Add(-time.Hour)
+		}
+		monday := r.createOf(v, "monday")
+		_, err := r.Choose(t.Context(), "", "a")
+		r.refused(err, "nothing shows which")
+		r.must(r.prune(1))
+		if fridayStays {
+			r.has(friday, putBack, monday)
+		} else {
+			r.has(friday, monday)
+		}
+		fresh := r.create(v)
+		r.must(r.prune(1))
+		r.has(fresh)
+	}
+}
+
+func TestAVolumeThatGetsItsNameBackPassesNoLaterBackup(t *testing.T) {
+	r, first, second := newRig(t), newVolume("a", 1), newVolume("a", 2)
+	chooses := func(want *volume) {
+		t.Helper()
+		b, err := r.Choose(t.Context(), "", "a")
+		r.must(err)
+		r.restores(b, want.live)
+	}
+	r.create(first.write(0, 1))
+	_, _ = first.Take(t.Context(), "january")
+	r.create(second.write(0, 1))
+	r.interrupt(first, Options{})
+	chooses(second)
+	r.createOf(first, "january")
+	_, err := r.Choose(t.Context(), "", "a")
+	r.refused(err, "nothing shows which")
+	r.create(first)
+	chooses(first)
+}
+
+func TestABackupIsNotRankedBelowOneThatItCouldNotRead(t *testing.T) {
+	r, v := newRig(t), newVolume("a", 1)
+	r.create(newVolume("a", 1))
+	unread := r.create(v) // the cluster has gone back
+	latest := r.failing("get", unread.ID).create(v.write(0, 1))
+	r.must(r.prune(1))
+	r.has(latest, unread)
+}

@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"causeway/internal/backup"
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/lab"
+)
+
+func (v vault) files(pattern string) []string {
+	v.Helper()
+	found, err := filepath.Glob(filepath.Join(v.address, pattern))
+	v.must(err)
+	return found
+}
+
+func (v vault) halfRestored() []admin.Volume {
+	v.Helper()
+	all, err := v.Admin.Volumes(v.Context())
+	v.must(err)
+	return slices.DeleteFunc(all, func(half admin.Volume) bool { return !strings.Contains(half.Name, ".restoring-") })
+}
+
+func TestInterruptedBackupCommandsGoOn(t *testing.T) {
+	r := newRigWith(t, lab.Options{Managers: 1, Servers: 3, Gateways: 1})
+	v := vault{rig: r, address: t.TempDir()}
+	r.do("volume create masters --size 2MiB")
+	r.scribble("masters", 0, 2<<20)
+	first := backupAnswer[backup.Backup](v, "create masters")
+
+	// A restore stops at a missing pack, and another backup is made before it is run again.
+	pack := v.files("masters/data/0/*.pack")[0]
+	r.must(os.Rename(pack, pack+"~"))
+	v.refuses("restore masters --as back", "run the command again")
+	r.must(os.Rename(pack+"~", pack))
+	half := v.halfRestored()[0]
+	r.scribble("masters", 1<<20, 4096)
+	second := backupAnswer[backup.Backup](v, "create masters")
+	got := backupAnswer[admin.Volume](v, "restore masters --as back")
+	if got.ID != half.ID || !bytes.Equal(r.wholeExport("back"), r.wholeExport("masters")) {
+		t.Errorf("volume %d was half restored, and volume %d is the result, or differs", half.ID, got.ID)
+	}
+
+	// The last backup's deletion stops once its records are gone.
+	backupAnswer[any](v, "delete --yes "+first.Ref())
+	for _, again := range []string{"delete " + second.Ref(), "prune masters --keep 1"} {
+		for _, record := range v.files("masters/backups/*") {
+			r.must(os.Remove(record))
+		}
+		v.refuses(again, "--yes")
+		backupAnswer[any](v, again+" --yes")
+		if left := v.files("masters/data/*/*"); len(left) > 0 {
+			t.Fatalf("%s left %v", again, left)
+		}
+		v.refuses(again+" --yes", "has no backup of")
+		backupAnswer[any](v, "create masters")
+	}
+}
+
+// The paused gateway holds the restore up just after it has made its volume.
+func TestAHalfRestoredVolumeIsClosedFromItsBirth(t *testing.T) {
+	r := newRigWith(t, lab.Options{Managers: 1, Servers: 3, Gateways: 2})
+	v := vault{rig: r, address: t.TempDir()}
+	r.do("volume create masters --size 1MiB")
+	backupAnswer[any](v, "create masters")
+	for _, mistake := range []string{"10.0.0.1", "@nobodies", "::ffff:10.0.0.0/104"} {
+		v.refuses("restore masters --as back --writers "+mistake, strings.TrimPrefix(mistake, "@"))
+		if made := v.halfRestored(); len(made) > 0 {
+			t.Fatalf("%s was refused only after %s was made", mistake, made[0].Name)
+		}
+	}
+	r.do("lab pause g2")
+	ended := make(chan error, 1)
+	go func() {
+		_, err := v.try(t.Context(), "restore masters --as back")
+		ended <- err
+	}()
+	var made []admin.Volume
+	r.until("the new volume", func() bool {
+		made = v.halfRestored()
+		return len(made)+len(ended) > 0
+	})
+	r.do("lab resume g2")
+	r.must(<-ended)
+	for _, half := range made {
+		if len(half.Readers) > 0 || !slices.Equal(half.Writers, []string{"client"}) {
+			t.Fatalf("its readers were %v, and its writers %v", half.Readers, half.Writers)
+		}
+	}
+}

@@ -1,0 +1,26 @@
+# Bugs in volumes' backups
+
+- **"Not found" was taken for "deleted".** A [404, an empty listing or a missing disk](sweep-believed-an-absence.md) let a sweep destroy what it was to keep. A [lost manifest](lost-manifest-passed-for-unfinished.md) was taken for one not yet written.
+- **A label was not checked against the objects.** A backup was called [whole](whole-though-its-disk-was-away.md) or [full](full-backup-shared-a-pack.md) because of what the run had meant to do.
+- **Two runs were taken to do the same.** Their [manifests can differ](late-manifest-replaced-a-good-one.md), and a [repeated restore](restore-started-over.md) can choose another backup.
+- **An order was guessed,** across [histories](old-snapshot-passed-for-the-latest.md) and across [volumes of one name](unfinished-backup-changed-the-latest.md).
+- **What a later command needed went with the records:** [that there is data to free](interrupted-delete-did-not-go-on.md), and [whose a snapshot is](whose-snapshot-is-it.md).
+
+## Entries
+
+<!-- generated: titles -->
+- [`create --full` copied twice, or failed though its backup was whole](full-backup-did-not-go-on.md)
+- [A backup that was called full shared a rotten pack](full-backup-shared-a-pack.md)
+- [A half-restored volume was open to others](half-restored-volume-was-open.md)
+- [An interrupted `delete` did not go on](interrupted-delete-did-not-go-on.md)
+- [A late manifest replaced a good one](late-manifest-replaced-a-good-one.md)
+- [A lost manifest passed `verify`](lost-manifest-passed-for-unfinished.md)
+- [An old snapshot's backup passed for the latest](old-snapshot-passed-for-the-latest.md)
+- [One rotten record on S3 blocked every backup of its volume](one-rotten-record-blocked-all.md)
+- [An interrupted restore started over after a new backup](restore-started-over.md)
+- [A prune destroyed the backups that it kept](sweep-believed-an-absence.md)
+- [An unfinished backup made `restore` take an older one](unfinished-backup-changed-the-latest.md)
+- [`verify` called a pruned backup damaged](verify-reported-a-pruned-backup.md)
+- [A backup was called whole though packs went past its disk](whole-though-its-disk-was-away.md)
+- [A place deleted another's snapshots, and forgot its own](whose-snapshot-is-it.md)
+<!-- end -->
