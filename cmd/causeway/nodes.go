@@ -192,24 +192,31 @@ func (a *app) nodeDiskLost() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			loss := fmt.Sprintf("this gives up %s's copies of %s, each of which has a current copy elsewhere", name, words.Count(n.Copies, "unit"))
-			if len(risks) > 0 {
-				loss = fmt.Sprintf("no other working server has a current copy of %s, so this may give up the last one", describeRisks(risks))
-			}
-			if !n.Reporting {
-				loss += fmt.Sprintf(". Without %s, nothing can show that a restarted partner's disk was put back by a few seconds, and such a one would serve old data. "+
-					"%[1]s's current copies are set aside: if its disk turns up with later writes, those units stop until you choose", name)
-			}
-			if n.Unheard {
-				loss += fmt.Sprintf(". %s has not been heard since most managers restarted: if their disks were put back, "+
-					"it may have the only copy of later writes, even of units that are not counted here", name)
-			}
+			loss := diskLoss(n, risks)
 			if err := a.confirm(ctx, yes, loss, riskLines(risks)...); err != nil {
 				return err
 			}
 			done, err := c.DiskLost(ctx, name, risks)
 			return a.committed(done, err, "The disk of %s is declared lost. Watch the rebuild with `causeway moves list`.", name)
 		}), &yes)
+}
+
+// diskLoss says what giving up a server's disk may cost.
+func diskLoss(n admin.Node, onlyCopies []admin.Risk) string {
+	loss := fmt.Sprintf("this gives up %s's copies of %s, each of which has a current copy elsewhere", n.Name, words.Count(n.Copies, "unit"))
+	if len(onlyCopies) > 0 {
+		loss = fmt.Sprintf("no other working server has a current copy of %s, so this may give up the last one", describeRisks(onlyCopies))
+	}
+	if n.Aside > 0 {
+		loss += fmt.Sprintf(". Its disk also has copies of %s set aside, which may have writes and snapshots that no other copy has", words.Count(n.Aside, "unit"))
+	}
+	loss += fmt.Sprintf(". Without %s, nothing can show that a restarted partner's disk was put back by a few seconds, and such a one would serve old data. "+
+		"%[1]s's current copies are set aside: if its disk turns up with later writes, those units stop until you choose", n.Name)
+	if n.Unheard {
+		loss += fmt.Sprintf(". %s has not been heard since most managers restarted: if their disks were put back, "+
+			"it may have the only copy of later writes, even of units that are not counted here", n.Name)
+	}
+	return loss
 }
 
 func describeRisks(risks []admin.Risk) string {

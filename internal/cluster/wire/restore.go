@@ -118,6 +118,9 @@ type Holding struct {
 	Chunks, End int64 `cbor:",omitempty"`
 	// Snapshot is the newest that the copy has begun or deleted.
 	Snapshot cluster.SnapshotID `cbor:",omitempty"`
+	// Snapshots are those that it has, if Listed is set. Only KindHolding lists them, and not on a release without level 7.
+	Snapshots []cluster.SnapshotID `cbor:",omitempty" json:",omitempty"`
+	Listed    bool                 `cbor:",omitempty" json:",omitempty"`
 	// RolledBack is its layer table's.
 	RolledBack cluster.Epoch `cbor:",omitempty" json:",omitempty"`
 	// Incomplete is set unless the server knows that the unit was not, when a record last covered this copy. An Inventory lacks it.

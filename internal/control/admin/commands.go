@@ -35,9 +35,6 @@ func (s *Service) handleCommands() {
 	commit(s, opPauseMoves, func(t toggle) cmd { return cmd{PauseMoves: flip(t)} })
 	commit(s, opApproveRack, func(t toggle) cmd { return cmd{ApproveRack: flip(t)} })
 	handle(s, opRemove, s.remove)
-	commit(s, opDiskLost, func(a acceptance) cmd {
-		return cmd{DiskLost: a.Name, Confirmed: &placement.Confirmed{Units: a.units(), KeepCopies: s.absent(a.Name)}}
-	})
 
 	handle(s, opSet, s.set)
 	s.handleLosses()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
@@ -67,11 +66,8 @@ func (s *Service) handleLosses() {
 	handle(s, opAside, s.aside)
 	handle(s, opAcceptLoss, func(ctx context.Context, c Call, a acceptance) (Done, error) { return s.accept(ctx, c, a, stuck) })
 	handle(s, opUseAside, s.useAside)
-	handle(s, opDiscardAside, func(ctx context.Context, c Call, a acceptance) (Done, error) {
-		discard := &placement.Discard{Server: a.Name, Units: a.units(), Whole: s.wholeAndGuarded(ctx, a.units())}
-		result, err := s.commit(ctx, c, placement.Command{Discard: discard})
-		return Done{result.Epoch}, err
-	})
+	handle(s, opDiscardAside, s.discardAside)
+	handle(s, opDiskLost, s.diskLost)
 	handle(s, opRecoverVolume, s.recoverVolume)
 }
 
@@ -84,14 +80,6 @@ func stuck(e manager.Evidence, server cluster.NodeID) []cluster.UnitID {
 
 func setAside(e manager.Evidence, server cluster.NodeID) []cluster.UnitID {
 	return each(e.State.SetAside(server), func(u *placement.Unit) cluster.UnitID { return u.ID })
-}
-
-func (s *Service) absent(server string) (absent bool) {
-	s.manager.Inspect(func(e manager.Evidence) {
-		n := e.State.Named(server)
-		absent = n != nil && e.Planner != nil && e.Planner.Absent(n)
-	})
-	return absent
 }
 
 // aboutServer shows f the leader's evidence.
@@ -125,6 +113,8 @@ func (s *Service) risks(ctx context.Context, c Call, server string, offered offe
 		for i, r := range risks {
 			aside := e.State.Unit(r.Unit).AsideOn(id)
 			risks[i].Second = aside != nil && aside.Second
+			risks[i].Loss += hiddenSnapshots(e.State, id, held[r.Unit])
+			risks[i].Digest = digestOf(risks[i].Loss)
 		}
 	})
 	return risks, held, err
@@ -175,25 +165,63 @@ func (s *Service) agreedCopies(ctx context.Context, c Call, a acceptance, offere
 	if err != nil {
 		return nil, err
 	}
-	now := map[cluster.UnitID]Risk{}
-	for _, r := range risks {
-		now[r.Unit] = r
+	for _, r := range a.Risks {
+		h := held[r.Unit]
+		h.Unit, h.Snapshots, h.Listed = r.Unit, nil, false // no entry has the list
+		copies = append(copies, h)
 	}
+	return copies, a.checkAgainst(risks, s.unchanged(a.Risks))
+}
+
+// unchanged leaves out the risks whose units have a new epoch. The log refuses those by itself.
+func (s *Service) unchanged(risks []Risk) (same []Risk) {
 	s.manager.View(func(state *placement.State) {
-		for _, r := range a.Risks {
-			switch u := state.Unit(r.Unit); {
-			case u == nil || u.Epoch != r.Epoch:
-			case now[r.Unit].Epoch != r.Epoch:
-				err = fmt.Errorf("unit %s no longer waits for a decision about %s's copy, so nothing was done: see `causeway status`", r.Unit, a.Name)
-			case r.agreed() != "" && r.agreed() != now[r.Unit].Digest:
-				err = fmt.Errorf("%s's copy of unit %s has changed since the risks were listed, so nothing was done: run the command again", a.Name, r.Unit)
-			}
-			h := held[r.Unit]
-			h.Unit = r.Unit
-			copies = append(copies, h)
-		}
+		same = slices.DeleteFunc(slices.Clone(risks), func(r Risk) bool {
+			u := state.Unit(r.Unit)
+			return u == nil || u.Epoch != r.Epoch
+		})
 	})
-	return copies, err
+	return same
+}
+
+// diskLost always has the server's copies set aside. That it has just reported does not show that its partners
+// have compared heads with it, and one of them may be on an old disk.
+func (s *Service) diskLost(ctx context.Context, c Call, a acceptance) (Done, error) {
+	if a.Name != "" && !s.repeated(c) {
+		risks, err := s.onlyCopies(ctx, c, named{a.Name})
+		if err == nil {
+			err = a.checkAgainst(risks, stillListed(a.Risks, risks))
+		}
+		if err == nil {
+			err = s.guardDisk(ctx, a.Name)
+		}
+		if err != nil {
+			return Done{}, err
+		}
+	}
+	result, err := s.commit(ctx, c, placement.Command{DiskLost: a.Name, Confirmed: &placement.Confirmed{Units: a.units(), KeepCopies: true}})
+	return Done{result.Epoch}, err
+}
+
+func (s *Service) discardAside(ctx context.Context, c Call, a acceptance) (Done, error) {
+	discard := &placement.Discard{Server: a.Name, Units: a.units()}
+	if !s.repeated(c) {
+		risks, err := s.aside(ctx, c, named{a.Name})
+		if err == nil {
+			err = a.checkAgainst(risks, a.Risks)
+		}
+		if err == nil {
+			discard.Whole, err = s.guardDiscard(ctx, a.Name, each(a.Risks, func(r Risk) cluster.UnitID { return r.Unit }))
+		}
+		if err == nil {
+			s.manager.View(func(state *placement.State) { err = state.CheckNotShownSince(discard) })
+		}
+		if err != nil {
+			return Done{}, err
+		}
+	}
+	result, err := s.commit(ctx, c, placement.Command{Discard: discard})
+	return Done{result.Epoch}, err
 }
 
 // aside answers even if the server does not, since its copies must be discarded before it can be removed.
@@ -222,34 +250,17 @@ func (s *Service) useAside(ctx context.Context, c Call, a acceptance) (Done, err
 }
 
 func (s *Service) onlyCopies(ctx context.Context, c Call, n named) (risks []Risk, _ error) {
-	type holder struct {
-		id   cluster.NodeID
-		name string
-	}
-	stale := map[holder][]cluster.UnitID{}
+	stale := map[cluster.NodeID][]cluster.UnitID{}
 	if err := s.aboutServer(c, n.Name, func(e manager.Evidence, id cluster.NodeID) {
 		for _, r := range e.State.OnlyCopies(id, nil) {
 			for _, other := range e.State.Unit(r.Unit).StaleCopies() {
-				if h := (holder{other, e.State.Name(other)}); !e.State.Node(other).Down {
-					stale[h] = append(stale[h], r.Unit)
-				}
+				stale[other] = append(stale[other], r.Unit)
 			}
 		}
 	}); err != nil {
 		return nil, err
 	}
-	copies := placement.Copies{}
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for h, ids := range stale {
-		asking.Go(func() {
-			held, _ := s.manager.Holdings(ctx, h.name, ids) // the risk says so if there is no answer
-			mu.Lock()
-			defer mu.Unlock()
-			copies[h.id] = held
-		})
-	}
-	asking.Wait()
+	copies := s.manager.HoldingsOfEach(ctx, stale) // the risk says so if there is no answer
 	err := s.aboutServer(c, n.Name, func(e manager.Evidence, id cluster.NodeID) {
 		risks = each(e.State.OnlyCopies(id, copies), describeRisk(e.State))
 	})

@@ -45,9 +45,22 @@ func (c *Client) GiveUp(ctx context.Context, server string, risks []Risk) (Done,
 
 func (s *Service) handleMissing() {
 	inspect(s, opSources, sources)
-	commit(s, opGiveUp, func(a acceptance) placement.Command {
-		return placement.Command{GiveUp: &placement.GiveUp{Server: a.Name, Units: a.units()}}
-	})
+	handle(s, opGiveUp, s.giveUp)
+}
+
+func (s *Service) giveUp(ctx context.Context, c Call, a acceptance) (_ Done, err error) {
+	if !s.repeated(c) {
+		var risks []Risk
+		s.manager.Inspect(func(e manager.Evidence) { risks, err = sources(evidence{Evidence: e}, named{a.Name}) })
+		if err == nil {
+			err = a.checkAgainst(risks, s.unchanged(a.Risks))
+		}
+		if err != nil {
+			return Done{}, err
+		}
+	}
+	result, err := s.commit(ctx, c, placement.Command{GiveUp: &placement.GiveUp{Server: a.Name, Units: a.units()}})
+	return Done{result.Epoch}, err
 }
 
 func sources(e evidence, n named) ([]Risk, error) {

@@ -196,34 +196,3 @@ func (s *Service) describeSchedule(volume string) (Schedule, error) {
 	}
 	return d, err
 }
-
-// wholeAndGuarded returns the locked or cloned snapshots, of some units' volumes, that every unit serves whole.
-func (s *Service) wholeAndGuarded(ctx context.Context, units []placement.Ref) (whole []cluster.SnapshotID) {
-	unitsOfGuarded := map[cluster.VolumeID]map[cluster.SnapshotID]int{}
-	s.manager.View(func(state *placement.State) {
-		for _, ref := range units {
-			v := state.Volume(ref.Unit.Volume())
-			if v == nil || unitsOfGuarded[v.ID] != nil {
-				continue
-			}
-			unitsOfGuarded[v.ID] = map[cluster.SnapshotID]int{}
-			for _, p := range state.SnapshotsOf(v.ID).List {
-				if p.LockedUntil != 0 || p.Cloned {
-					unitsOfGuarded[v.ID][p.ID] = v.Layout().Units(p.Size)
-				}
-			}
-		}
-	})
-	for volume, guarded := range unitsOfGuarded {
-		if len(guarded) == 0 {
-			continue
-		}
-		rooms, _ := s.manager.SnapshotRoom(ctx, volume)
-		for id, count := range guarded {
-			if rooms[id].Whole == count {
-				whole = append(whole, id)
-			}
-		}
-	}
-	return whole
-}

@@ -3,10 +3,12 @@ package manager
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
 	"causeway/internal/transport/link"
 )
 
@@ -26,4 +28,32 @@ func (m *Manager) Holdings(ctx context.Context, server string, units []cluster.U
 		byUnit[h.Unit] = h
 	}
 	return byUnit, nil
+}
+
+// HoldingsOfEach asks several servers at once. It leaves out those that are down, or do not answer.
+func (m *Manager) HoldingsOfEach(ctx context.Context, units map[cluster.NodeID][]cluster.UnitID) placement.Copies {
+	names := map[cluster.NodeID]string{}
+	m.View(func(s *placement.State) {
+		for id := range units {
+			if n := s.Node(id); !n.Down {
+				names[id] = n.Name
+			}
+		}
+	})
+	copies := placement.Copies{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for id, name := range names {
+		asking.Go(func() {
+			held, err := m.Holdings(ctx, name, units[id])
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			copies[id] = held
+		})
+	}
+	asking.Wait()
+	return copies
 }

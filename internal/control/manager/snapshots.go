@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -198,27 +197,4 @@ func (k *snapshotter) pruneQuestions(id cluster.VolumeID) (set snapshots.Set, un
 		}
 	})
 	return set, units, questions
-}
-
-// SnapshotRoom asks the primaries what some volumes' snapshots hold. silent counts the units whose servers did not say.
-func (m *Manager) SnapshotRoom(ctx context.Context, volumes ...cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
-	type rooms = map[cluster.SnapshotID]wire.SnapshotRoom
-	questions, sums := map[string][]cluster.UnitID{}, rooms{}
-	m.View(func(s *placement.State) {
-		for _, id := range volumes {
-			for _, u := range s.UnitsOf(id) {
-				silent++
-				if n := s.Node(u.Primary); !n.Down && !u.Lost && !u.Lacking {
-					questions[n.Name] = append(questions[n.Name], u.ID)
-				}
-			}
-		}
-	})
-	for server, answer := range askEach[[]cluster.UnitID, rooms](ctx, m, wire.KindSnapshotRoom, questions) {
-		silent -= len(questions[server])
-		for snapshot, room := range answer {
-			sums[snapshot] = sums[snapshot].Plus(room)
-		}
-	}
-	return sums, silent
 }

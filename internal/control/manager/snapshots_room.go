@@ -30,3 +30,41 @@ func (m *Manager) AllSnapshotsRoom(ctx context.Context) (bytes int64, partial bo
 	}
 	return bytes, partial
 }
+
+// SnapshotRoom asks the primaries what some volumes' snapshots hold. silent counts the units whose servers did not say.
+func (m *Manager) SnapshotRoom(ctx context.Context, volumes ...cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
+	var units []cluster.UnitID
+	m.View(func(s *placement.State) {
+		for _, id := range volumes {
+			for _, u := range s.UnitsOf(id) {
+				units = append(units, u.ID)
+			}
+		}
+	})
+	return m.SnapshotRoomIn(ctx, units)
+}
+
+// SnapshotRoomIn is SnapshotRoom for single units.
+func (m *Manager) SnapshotRoomIn(ctx context.Context, units []cluster.UnitID) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
+	type rooms = map[cluster.SnapshotID]wire.SnapshotRoom
+	questions, sums := map[string][]cluster.UnitID{}, rooms{}
+	m.View(func(s *placement.State) {
+		for _, id := range units {
+			u := s.Unit(id)
+			if u == nil || u.Lost || u.Lacking {
+				continue
+			}
+			if n := s.Node(u.Primary); !n.Down {
+				questions[n.Name] = append(questions[n.Name], id)
+			}
+		}
+	})
+	silent = len(units)
+	for server, answer := range askEach[[]cluster.UnitID, rooms](ctx, m, wire.KindSnapshotRoom, questions) {
+		silent -= len(questions[server])
+		for snapshot, room := range answer {
+			sums[snapshot] = sums[snapshot].Plus(room)
+		}
+	}
+	return sums, silent
+}

@@ -157,6 +157,22 @@ func (s *State) Unasked(server cluster.NodeID, units []cluster.UnitID) (risks []
 	return risks
 }
 
+// CheckNotShownSince refuses a Discard if one of its copies has shown its head since the dry run.
+// The operator then chose without knowing that the copy may have writes which its unit lacks.
+func (s *State) CheckNotShownSince(c *Discard) error {
+	n := s.Named(c.Server)
+	for _, ref := range c.Units {
+		u := s.Unit(ref.Unit)
+		if n == nil || u == nil {
+			continue
+		}
+		if aside := u.AsideOn(n.ID); aside != nil && aside.Shown > ref.Epoch {
+			return errChanged(ref.Unit)
+		}
+	}
+	return nil
+}
+
 func (s *State) acceptable(u *Unit, server cluster.NodeID) error {
 	n := s.Node(server)
 	switch {
@@ -191,7 +207,7 @@ func (t *txn) accept(a *Accept) error {
 	}
 	ids = distinct(ids)
 	volumes := t.volumesOfUnits(ids)
-	if err := t.guardAccept(a, n.ID); err != nil {
+	if err := t.guardAccept6(a, n.ID); err != nil {
 		return err
 	}
 	if a.Closed {
@@ -278,6 +294,7 @@ func (t *txn) declareDiskLost(name string) error {
 		if t.cmd.Confirmed != nil && !confirmed[r.Ref] {
 			return errChanged(r.Unit)
 		}
+		// Only an earlier release's leader leaves KeepCopies out. A later one has asked the copies, and refused by itself.
 		running := t.cmd.Confirmed != nil && !t.cmd.Confirmed.KeepCopies && !n.Failed
 		if err := t.guardVolume(t.volumes[r.Unit.Volume()]); err != nil && running {
 			return err

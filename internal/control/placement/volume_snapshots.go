@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -120,48 +119,6 @@ func (t *txn) changeSnapshots(c *snapshots.Command) error {
 func (t *txn) setSnapshots(v *volume, set snapshots.Set) {
 	c := t.epoch()
 	v.Snapshots, c.snapshots = set, append(c.snapshots, v.ID)
-}
-
-// Why no command destroys a locked snapshot.
-//
-// Data goes only with its volume, or with a copy that was set aside. So the volume cannot be deleted, and no copy can
-// be discarded that was passed over after the snapshot, unless the copies that serve have all of that.
-// Nor can a unit be made to do without it, unless its servers are really gone.
-// Accepting a loss stays possible, since it only sets copies aside, and a unit may serve nothing without it.
-
-// guardVolume refuses to delete a volume that has a locked or cloned snapshot.
-func (s *State) guardVolume(v *volume) error {
-	return s.guardSnapshots(v, func(cluster.SnapshotID) bool { return true })
-}
-
-func (s *State) guardSnapshots(v *volume, harms func(cluster.SnapshotID) bool) error {
-	return cmp.Or(v.Snapshots.Guard(v.Name, s.p.Clock.Now, harms), s.guardClones(v, harms))
-}
-
-// guardAside refuses to discard what may be the last copy of a locked or cloned snapshot.
-func (s *State) guardAside(u *Unit, whole []cluster.SnapshotID) error {
-	v := s.volumes[u.ID.Volume()]
-	return s.guardSnapshots(v, func(id cluster.SnapshotID) bool {
-		return u.inDoubt() || cluster.Epoch(id) <= u.Accepted && !slices.Contains(whole, id)
-	})
-}
-
-// guardAccept refuses to take a unit that serves a locked or cloned snapshot back to a copy that would not.
-func (s *State) guardAccept(a *Accept, server cluster.NodeID) error {
-	for _, h := range a.Copies {
-		u, v := s.Unit(h.Unit), s.volumes[h.Unit.Volume()]
-		if !a.Closed || u == nil || u.Lost || u.Outrun() != 0 {
-			continue
-		}
-		then := cluster.Unit{Incomplete: u.incompleteWith(server, h), LostAt: s.lostAt(u, server, h), Accepted: s.p.Epoch}
-		err := s.guardSnapshots(v, func(id cluster.SnapshotID) bool {
-			return !u.LostSnapshot(id) && (id > h.Snapshot || then.LostSnapshot(id))
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // doubtSnapshots follows an accepted loss. The copy may have snapshots that were deleted, and lack the cut of a pending one.
