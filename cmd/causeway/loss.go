@@ -73,6 +73,9 @@ func (a *app) chooseCopies(choice copyChoice) *cobra.Command {
 		lines := []string{fmt.Sprintf(choice.done, name, describeRisks(risks))}
 		if choice.undo != nil {
 			lines = append(lines, choice.undo(risks)...)
+			if admin.IsPending(err) { // it has acted, and nothing else tells the way back
+				a.notef("%s\n", strings.Join(lines[1:], "\n"))
+			}
 		}
 		return a.committed(done, err, "%s", strings.Join(lines, "\n"))
 	})

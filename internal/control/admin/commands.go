@@ -104,8 +104,12 @@ func changeVolume[Args any](s *Service, o op[Args, Volume], word func(Args) plac
 	})
 }
 
+// commitVolume commits a change to one volume, which is pending for as long as the volume may still be served as it was.
 func (s *Service) commitVolume(ctx context.Context, c Call, cmd placement.Command) (Volume, error) {
 	result, err := s.commitForGateways(ctx, c, cmd)
+	if err == nil && !result.Completed && !onlyAdds(&cmd) {
+		err = s.awaitInForce(ctx, &cmd, result)
+	}
 	if err != nil && !IsPending(err) {
 		return Volume{}, err
 	}
@@ -152,17 +156,6 @@ func (s *Service) commitForGateways(ctx context.Context, c Call, cmd placement.C
 	return result, ctx.Err()
 }
 
-// repeated reports whether the log has had a call. The log then gives it its first outcome, so no check may come before that.
-func (s *Service) repeated(c Call) bool {
-	_, found := s.answered(c)
-	return found
-}
-
-func (s *Service) answered(c Call) (first placement.Result, found bool) {
-	s.manager.View(func(state *placement.State) { first, found = state.Answered(c.ID) })
-	return first, found
-}
-
 // changeManagers makes a change of membership once. Those are Raft's own entries, which carry no call's ID, so an
 // empty command follows with it. Until that commits the call has no answer, and a repeat finds nothing left to do.
 func (s *Service) changeManagers(ctx context.Context, c Call, change func() error) (Done, error) {
@@ -172,7 +165,7 @@ func (s *Service) changeManagers(ctx context.Context, c Call, change func() erro
 		}
 	}
 	result, err := s.manager.Propose(ctx, &placement.Command{Operator: c.Operator, Request: c.ID, RequestKey: c.Key})
-	if result.Err != nil && result.Err.Error() == placement.ErrRestoring.Error() { // a restore refuses every command, but the call has been noted
+	if notedInRestore(result) {
 		err = nil
 	}
 	return Done{result.Epoch}, err

@@ -39,6 +39,25 @@ func notInForce(change string, behind []string, volume string) error {
 		"stop that workstation, or wait until `causeway volume show %s` lists no unfenced units", change, someOf(behind), volume)
 }
 
+// onlyAdds reports whether a command takes nothing from any client. A node that has not heard of it serves less, but nothing wrong.
+func onlyAdds(c *placement.Command) bool {
+	return c.CreateVolume != nil || c.ResizeVolume != nil || c.Undelete != nil || c.StateSizes != nil || c.Readmit != nil || c.SetCopies != nil
+}
+
+// awaitInForce returns nil once no client can be served as before a command that has changed a volume.
+func (s *Service) awaitInForce(ctx context.Context, c *placement.Command, result placement.Result) error {
+	v := result.Volume // by the time of a repeat, the name that the command gave may be another's
+	if c.Release != nil {
+		return notInForce("the release of "+v.Name, s.lackingFence(ctx, v.ID), v.Name)
+	}
+	behind := await(ctx, func() []string { return s.uninformed(v.ID, result.Epoch) })
+	if len(behind) == 0 {
+		return nil
+	}
+	return pendingf("the change to %s is committed, but has not reached %s, where the volume may still be served as it was: "+
+		"bring those servers back in reach, or stop its clients", v.Name, someOf(behind))
+}
+
 // await gives a list of servers until fenceWait to become empty, and returns it as it last was.
 func await(ctx context.Context, behind func() []string) []string {
 	const lookEvery = 50 * time.Millisecond

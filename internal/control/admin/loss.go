@@ -145,10 +145,12 @@ func (s *Service) awaitEviction(ctx context.Context, units []placement.Ref, epoc
 	for _, ref := range units {
 		volumes[ref.Unit.Volume()] = true
 	}
+	ids := each(units, func(ref placement.Ref) cluster.UnitID { return ref.Unit })
 	behind := await(ctx, func() (servers []string) {
 		for id := range volumes {
 			servers = append(servers, s.uninformed(id, epoch)...)
 		}
+		servers = append(servers, s.manager.UninformedAside(ids, epoch)...)
 		slices.Sort(servers)
 		return slices.Compact(servers)
 	})
@@ -156,7 +158,7 @@ func (s *Service) awaitEviction(ctx context.Context, units []placement.Ref, epoc
 		return nil
 	}
 	return pendingf("the copies are accepted, but neither %s nor every gateway has heard, so a client from before may still be served: "+
-		"bring those back in reach, or stop the volume's clients", someOf(behind))
+		"bring those back in reach, remove a gateway that is stopped, or stop the volume's clients", someOf(behind))
 }
 
 // agreedCopies returns what the server holds of each unit, unless that is no longer what the operator agreed to.

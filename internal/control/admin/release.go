@@ -63,23 +63,14 @@ func (c *Client) Unfenced(ctx context.Context, volume string) ([]string, error) 
 func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume, error) {
 	cmd := placement.Command{Release: &placement.Release{Name: r.Name, Owner: r.Owner, NoBar: r.NoBar, Checked: r.Shown != nil, Shown: r.Shown}}
 	id, before := s.ownership(r.Name)
-	first, repeated := s.answered(c)
-	if first.Completed {
-		return s.commitVolume(ctx, c, cmd)
-	}
 	meant := func(w cluster.Writer) bool { return r.Owner == "" || r.Owner == w.Identity }
-	if !r.Force && !repeated && (before.Owner != nil && meant(*before.Owner) || slices.ContainsFunc(before.Writers, meant)) {
+	if !r.Force && !s.repeated(c) && (before.Owner != nil && meant(*before.Owner) || slices.ContainsFunc(before.Writers, meant)) {
 		if away := s.awaitFence(ctx, id, 0); len(away) > 0 {
 			return Volume{}, fmt.Errorf("%s cannot be reached, and could go on taking the old owner's writes to %s, so nothing was done: "+
 				"bring those servers back, or stop that workstation and add --force", someOf(away), r.Name)
 		}
 	}
-	v, err := s.commitVolume(ctx, c, cmd)
-	if err != nil {
-		return Volume{}, err
-	}
-	// The log says which volume was released. By the time of a repeat, its name may be another's, or nobody's.
-	return v, notInForce("the release of "+r.Name, s.lackingFence(ctx, v.ID), r.Name)
+	return s.commitVolume(ctx, c, cmd)
 }
 
 func (s *Service) unfenced(ctx context.Context, _ Call, n named) ([]string, error) {

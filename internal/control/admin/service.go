@@ -17,7 +17,6 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/consensus"
 	"causeway/internal/control/manager"
-	"causeway/internal/control/placement"
 	"causeway/internal/transport/link"
 )
 
@@ -88,15 +87,6 @@ func handle[Args, Result any](s *Service, o op[Args, Result], f func(context.Con
 		return text
 	}
 	s.handlers[o.name] = handler{o.kind, run, canonical}
-}
-
-// checkRequest turns away a command that is neither new nor a repeat, or of which the log cannot yet tell.
-func (s *Service) checkRequest(c Call) (err error) {
-	if s.awaitsRestore(c) {
-		return &errRestoring
-	}
-	s.manager.View(func(state *placement.State) { err = state.CheckKey(c.Key, c.ID) })
-	return err
 }
 
 func decodeArgs[Args any](op string, text []byte) (args Args, err error) {
@@ -192,27 +182,6 @@ func (s *Service) asLeader(ctx context.Context, c Call) Reply {
 		return s.completed(ctx, c, s.saved(ctx, c, s.runOnce(ctx, c))), nil
 	})
 	return reply.(Reply)
-}
-
-// runOnce runs a command whose repeats must get the same outcome. So the log also hears of a refusal that came before it,
-// and no refusal stands against a success in the log.
-func (s *Service) runOnce(ctx context.Context, c Call) Reply {
-	reply := s.run(ctx, c)
-	if reply.Error == nil || reply.Error.Code != Refused {
-		return reply
-	}
-	first, found := s.answered(c)
-	if !found {
-		var err error
-		first, err = s.manager.Propose(ctx, &placement.Command{Operator: c.Operator, Request: c.ID, RequestKey: c.Key, Refusal: reply.Error.Message})
-		if first.Err == nil && err != nil {
-			return s.failed(s.noLeader())
-		}
-	}
-	if first.Err == nil { // an earlier leader's entry for the call has committed meanwhile
-		return s.run(ctx, c)
-	}
-	return reply
 }
 
 func (s *Service) noLeader() *Error {

@@ -29,7 +29,7 @@ func (s *State) Apply(c *Command) Result {
 	if c.Request != 0 && s.p.Cluster != 0 && !errors.Is(t.result.Err, ErrPlacedTooEarly) {
 		a := answer{Request: c.Request, Key: c.RequestKey, Epoch: s.p.Epoch, Volume: t.result.Volume, FencedOn: t.result.Fenced}
 		if t.result.Err != nil {
-			a.Refusal = t.result.Err.Error()
+			a.Refusal, a.RefusalCode = t.result.Err.Error(), c.RefusalCode
 		}
 		if !t.before(5) {
 			a.Refusal = fmt.Sprintf("%.*s", keptRefusal, a.Refusal)
@@ -45,14 +45,15 @@ const keptAnswers, keptRefusal = cluster.KeptRequests, 1024
 
 // answer is what an operator's request came to.
 type answer struct {
-	Request   cluster.Nonce
-	Key       cluster.Nonce `cbor:",omitempty"`
-	Epoch     cluster.Epoch
-	Refusal   string `cbor:",omitempty"`
-	Volume    cluster.Volume
-	Completed bool               `cbor:"Fenced,omitempty"`
-	Loss      *cluster.Loss      `cbor:",omitempty"`
-	FencedOn  []cluster.VolumeID `cbor:",omitempty" json:",omitempty"`
+	Request     cluster.Nonce
+	Key         cluster.Nonce `cbor:",omitempty"`
+	Epoch       cluster.Epoch
+	Refusal     string `cbor:",omitempty"`
+	RefusalCode string `cbor:",omitempty" json:",omitempty"`
+	Volume      cluster.Volume
+	Completed   bool               `cbor:"Fenced,omitempty"`
+	Loss        *cluster.Loss      `cbor:",omitempty"`
+	FencedOn    []cluster.VolumeID `cbor:",omitempty" json:",omitempty"`
 }
 
 // Answered returns what an operator's request came to, if the log has had it.
@@ -77,7 +78,7 @@ func (s *State) repeat(a *answer) Result {
 		r.Volume.Readers, r.Volume.Writers, r.Volume.Given, r.ListsUnknown = nil, nil, nil, true
 	}
 	if a.Refusal != "" {
-		r.Err = errors.New(a.Refusal)
+		r.Err, r.RefusalCode = errors.New(a.Refusal), a.RefusalCode
 	}
 	return r
 }

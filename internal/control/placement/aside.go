@@ -18,7 +18,7 @@ import (
 type Discard struct {
 	Server string
 	Units  []Ref
-	// Whole lists the locked snapshots that the leader has since found whole without those copies.
+	// Whole lists the guarded snapshots that the leader has since found not to need those copies (guards.go).
 	Whole []cluster.SnapshotID `cbor:",omitempty"`
 }
 
@@ -96,6 +96,9 @@ func (t *txn) discard(c *Discard) error {
 	}
 	if len(c.Units) == 0 {
 		return fmt.Errorf("%s has no such copy set aside: see `causeway status`", n.Name)
+	}
+	if err := t.CheckNotShownSince(c); err != nil && !t.before(7) {
+		return err
 	}
 	var ids []cluster.UnitID
 	for _, ref := range c.Units {

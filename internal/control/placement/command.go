@@ -53,6 +53,8 @@ type Command struct {
 	RequestKey cluster.Nonce `cbor:",omitempty"`
 	// Refusal, in a command with nothing else, is what the leader refused Request with before it came to the log.
 	Refusal string `cbor:",omitempty"`
+	// RefusalCode is the API's code for it, unless that is "refused". Entries before format 7 have none.
+	RefusalCode string `cbor:",omitempty"`
 	// Completed, in a command with nothing else, names a request whose effect holds and is saved.
 	Completed cluster.Nonce `cbor:"Fenced,omitempty"`
 	// Confirmed, if set, guards TrashVolume, DeleteVolume and DiskLost.
@@ -284,6 +286,8 @@ type Accept struct {
 type Result struct {
 	// Err is a refusal, worded for the operator. A refused command changes nothing.
 	Err error
+	// RefusalCode is the Command's, for the repeat of a request that the leader refused.
+	RefusalCode string
 	// Epoch is the state's epoch after the command.
 	Epoch     cluster.Epoch
 	Decisions []*Decision
