@@ -39,6 +39,7 @@ func completer[T any](a *app, list func(*admin.Client, context.Context) ([]T, er
 		if c, err := admin.Open(a.dir); err == nil && len(args) == 0 {
 			ctx, cancel := context.WithTimeout(cmd.Context(), 2*time.Second)
 			defer cancel()
+			c.AcceptStale = true
 			items, _ := list(c, ctx)
 			for _, item := range items {
 				names = append(names, name(item))

@@ -11,7 +11,7 @@ import (
 func init() {
 	register(func(a *app) *cobra.Command {
 		var f admin.DecisionFilter
-		cmd := a.operate("decisions", "List what the managers decided and why, oldest first", cobra.ExactArgs(0),
+		cmd := a.inspect("decisions", "List what the managers decided and why, oldest first", cobra.ExactArgs(0),
 			func(ctx context.Context, c *admin.Client, _ []string) error {
 				decisions, err := c.Decisions(ctx, f)
 				if err != nil {

@@ -14,7 +14,7 @@ import (
 
 func init() {
 	register(func(a *app) *cobra.Command {
-		return a.operate("explain EPOCH", "Show the evidence behind a decision, and what it turned down", cobra.ExactArgs(1),
+		return a.inspect("explain EPOCH", "Show the evidence behind a decision, and what it turned down", cobra.ExactArgs(1),
 			func(ctx context.Context, c *admin.Client, args []string) error {
 				epoch, err := strconv.ParseUint(args[0], 10, 64)
 				if err != nil {

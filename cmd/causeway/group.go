@@ -68,7 +68,7 @@ func (a *app) groupChange(use, short string, leastArgs int, change memberChange)
 }
 
 func (a *app) groupList() *cobra.Command {
-	return a.operate("list", "List the groups", cobra.ExactArgs(0), func(ctx context.Context, c *admin.Client, _ []string) error {
+	return a.inspect("list", "List the groups", cobra.ExactArgs(0), func(ctx context.Context, c *admin.Client, _ []string) error {
 		groups, err := c.Groups(ctx)
 		if err != nil {
 			return err
@@ -84,7 +84,7 @@ func (a *app) groupList() *cobra.Command {
 }
 
 func (a *app) groupShow() *cobra.Command {
-	return a.operate("show NAME", "Show a group's members, and the volumes that name it", cobra.ExactArgs(1),
+	return a.inspect("show NAME", "Show a group's members, and the volumes that name it", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			groups, err := c.Groups(ctx)
 			if err != nil {

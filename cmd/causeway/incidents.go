@@ -21,7 +21,7 @@ func init() {
 		var f admin.IncidentFilter
 		var since time.Duration
 		var cmd *cobra.Command
-		cmd = a.operate("incidents [ID]", "List what went wrong and who was hurt, oldest first, or show one incident", cobra.MaximumNArgs(1),
+		cmd = a.inspect("incidents [ID]", "List what went wrong and who was hurt, oldest first, or show one incident", cobra.MaximumNArgs(1),
 			func(ctx context.Context, c *admin.Client, args []string) (err error) {
 				if len(args) > 0 {
 					f.ID, err = strconv.ParseUint(args[0], 10, 64)

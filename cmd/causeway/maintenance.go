@@ -116,5 +116,5 @@ func recoveryProgress(ctx context.Context, c *admin.Client, server string) (prog
 	if s.Units.TwoOfThree > 0 {
 		lacking = "all their copies"
 	}
-	return words.Count(weak, "unit") + " still without " + lacking, weak == 0 && !s.Stale, err
+	return words.Count(weak, "unit") + " still without " + lacking, weak == 0, err
 }

@@ -28,7 +28,7 @@ func init() {
 }
 
 func (a *app) managersList() *cobra.Command {
-	return a.operate("list", "List the managers", cobra.ExactArgs(0),
+	return a.inspect("list", "List the managers", cobra.ExactArgs(0),
 		func(ctx context.Context, c *admin.Client, _ []string) error {
 			s, err := c.Status(ctx)
 			if err != nil {
@@ -77,6 +77,7 @@ func (a *app) managersRelease() *cobra.Command {
 	var yes bool
 	return yesFlag(a.operate("release", "Let restarted managers and servers go on without the managers that are silent", cobra.ExactArgs(0),
 		func(ctx context.Context, c *admin.Client, _ []string) error {
+			a.acceptStale(c) // it is for when there is no leader
 			s, err := c.Status(ctx)
 			if err != nil {
 				return err
@@ -104,7 +105,7 @@ func (a *app) managersRelease() *cobra.Command {
 }
 
 func (a *app) managersBackup() *cobra.Command {
-	return a.operate("backup FILE", "Save the managers' state: volumes, placement and settings, but no volume's data", cobra.ExactArgs(1),
+	return a.inspect("backup FILE", "Save the managers' state: volumes, placement and settings, but no volume's data", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			if _, err := os.Lstat(args[0]); err == nil {
 				return fmt.Errorf("%s exists: name a new file", args[0])

@@ -12,7 +12,7 @@ import (
 func init() {
 	register(func(a *app) *cobra.Command {
 		var all bool
-		cmd := a.operate("matrix", "Show the state of every link between a server and a gateway", cobra.ExactArgs(0),
+		cmd := a.inspect("matrix", "Show the state of every link between a server and a gateway", cobra.ExactArgs(0),
 			func(ctx context.Context, c *admin.Client, _ []string) error {
 				m, err := c.Matrix(ctx)
 				if err != nil {

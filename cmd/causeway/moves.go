@@ -29,7 +29,7 @@ func init() {
 }
 
 func (a *app) movesList() *cobra.Command {
-	return a.operate("list", "List moves and resyncs, with their progress", cobra.ExactArgs(0),
+	return a.inspect("list", "List moves and resyncs, with their progress", cobra.ExactArgs(0),
 		func(ctx context.Context, c *admin.Client, _ []string) error {
 			s, err := c.Status(ctx)
 			if err != nil {

@@ -26,7 +26,7 @@ func init() {
 }
 
 func (a *app) nodeList() *cobra.Command {
-	return a.operate("list", "List the servers and gateways", cobra.ExactArgs(0),
+	return a.inspect("list", "List the servers and gateways", cobra.ExactArgs(0),
 		func(ctx context.Context, c *admin.Client, _ []string) error {
 			nodes, err := c.Nodes(ctx)
 			if err != nil {
@@ -127,13 +127,16 @@ func drainProgress(ctx context.Context, c *admin.Client, name string) (progress 
 
 // givenUpProgress is the last step of a drain, once a server has no units, spares or sources.
 func givenUpProgress(n admin.Node) (progress string, done bool, err error) {
-	saving := n.GivenUp && n.Reporting && !strings.Contains(n.State, "disk-failed")
+	saving := n.GivenUp && !strings.Contains(n.State, "disk-failed")
 	switch {
 	case n.Undecided > 0, saving && n.Aside > 0: // no wait would empty its disk
 		return "", false, fmt.Errorf("%s has copies of %s set aside, so its drain cannot finish: %s; then drain it again",
 			n.Name, words.Count(n.Aside, "unit"), placement.AsideChoice(n.Name))
 	case !saving:
 		return "", true, nil
+	case !n.Reporting:
+		return fmt.Sprintf("%s does not answer, and may still have blocks to save from the copies that were given up: "+
+			"if it is gone for good, run `causeway node disk-lost %[1]s`", n.Name), false, nil
 	}
 	return fmt.Sprintf("%s keeps the copies that were given up until their blocks are saved, which needs their units on two copies: see `causeway status`", n.Name), false, nil
 }

@@ -12,17 +12,16 @@ import (
 	"causeway/internal/control/admin"
 )
 
-// client returns a client of the managers that --dir names. It warns, once, of a stale answer.
-func (a *app) client() (*admin.Client, error) {
-	c, err := admin.Open(a.dir)
-	if err != nil {
-		return nil, err
-	}
+// client returns a client of the managers that --dir names. It takes only the leader's answers.
+func (a *app) client() (*admin.Client, error) { return admin.Open(a.dir) }
+
+// acceptStale lets a client settle for what a manager last knew, and warns of that once.
+func (a *app) acceptStale(c *admin.Client) {
 	var once sync.Once
+	c.AcceptStale = true
 	c.OnStale = func(manager string) {
 		once.Do(func() { a.notef("warning: no leader is in reach; this is what %s last knew\n", manager) })
 	}
-	return c, nil
 }
 
 // operation is the body of a command that talks to the managers.
@@ -40,6 +39,14 @@ func (a *app) operate(use, short string, args cobra.PositionalArgs, f operation)
 			return f(cmd.Context(), c, args)
 		},
 	}
+}
+
+// inspect is operate for a command that changes nothing in the cluster, and so may show a stale answer.
+func (a *app) inspect(use, short string, args cobra.PositionalArgs, f operation) *cobra.Command {
+	return a.operate(use, short, args, func(ctx context.Context, c *admin.Client, args []string) error {
+		a.acceptStale(c)
+		return f(ctx, c, args)
+	})
 }
 
 func commandGroup(use, short string, subcommands ...*cobra.Command) *cobra.Command {
@@ -61,6 +68,9 @@ func (a *app) committed(done admin.Done, err error, format string, args ...any) 
 func (a *app) follow(ctx context.Context, step func() (progress string, done bool, err error)) error {
 	for last := ""; ; {
 		progress, done, err := step()
+		if e, ok := errors.AsType[*admin.Error](err); ok && e.Code == admin.Unavailable {
+			progress, done, err = "waiting for the managers: "+e.Message, false, nil
+		}
 		switch {
 		case ctx.Err() != nil:
 			return errors.New("stopped watching, but the cluster carries on: see `causeway status`")

@@ -14,7 +14,7 @@ func init() {
 	register(func(a *app) *cobra.Command {
 		var volume string
 		var all bool
-		cmd := a.operate("placement", "Show which servers hold each unit", cobra.ExactArgs(0),
+		cmd := a.inspect("placement", "Show which servers hold each unit", cobra.ExactArgs(0),
 			func(ctx context.Context, c *admin.Client, _ []string) error {
 				units, err := c.Placement(ctx, volume)
 				if err != nil {

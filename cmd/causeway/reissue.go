@@ -37,7 +37,7 @@ func (a *app) lastRevoked(ctx context.Context) func(name string, had cluster.Cre
 	logged, stale := map[string]cluster.RevokedName{}, false
 	if c, err := admin.Open(a.dir); err == nil {
 		c.Timeout, c.Patience = 2*time.Second, time.Second
-		c.OnStale = func(string) { stale = true }
+		c.AcceptStale, c.OnStale = true, func(string) { stale = true }
 		names, err := c.RevokedNames(ctx)
 		if err != nil {
 			a.notef("note: the managers could not be asked. If a name was revoked from another folder, renew it once they answer.\n")

@@ -26,7 +26,7 @@ func init() {
 	})
 	registerUnder("credential", func(a *app) *cobra.Command {
 		var byName bool
-		cmd := a.operate("revoked", "List the serial numbers, or the names, of revoked credentials", cobra.ExactArgs(0),
+		cmd := a.inspect("revoked", "List the serial numbers, or the names, of revoked credentials", cobra.ExactArgs(0),
 			func(ctx context.Context, c *admin.Client, _ []string) error { return a.listRevoked(ctx, c, byName) })
 		cmd.Flags().BoolVar(&byName, "names", false, "list the names that were revoked, each with the epoch at which it last was")
 		return cmd
@@ -106,7 +106,10 @@ func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bo
 		warnings = append(warnings, fmt.Sprintf("%s has no record of the serial number %s, so check its digits: a mistyped one revokes nothing",
 			a.dir, some(strange)))
 	}
-	volumes, _ := c.Volumes(ctx) // a failure here is no reason to leave anybody in
+	volumes, err := c.Volumes(ctx)
+	if err != nil { // that is no reason to leave anybody in
+		a.notef("warning: this may cut off a writer, since the volumes could not be listed: %v\n", err)
+	}
 	if err := a.confirmRevocation(ctx, yes, warnings, writtenBy(volumes, r.Names)); err != nil {
 		return err
 	}

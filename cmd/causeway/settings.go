@@ -19,7 +19,7 @@ func init() {
 }
 
 func (a *app) settingsGet() *cobra.Command {
-	cmd := a.operate("get [NAME]", "Show every setting, or one's value", cobra.MaximumNArgs(1),
+	cmd := a.inspect("get [NAME]", "Show every setting, or one's value", cobra.MaximumNArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			settings, err := c.Settings(ctx)
 			if err != nil {

@@ -44,7 +44,7 @@ func (a *app) snapshotCreate() *cobra.Command {
 }
 
 func (a *app) snapshotList() *cobra.Command {
-	return a.operate("list VOLUME", "List a volume's snapshots, and the room that each holds", cobra.ExactArgs(1),
+	return a.inspect("list VOLUME", "List a volume's snapshots, and the room that each holds", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			list, err := c.Snapshots(ctx, args[0])
 			if err != nil {
@@ -133,6 +133,9 @@ func (a *app) snapshotSchedule() *cobra.Command {
 			if given && off {
 				return errors.New("--off ends the schedule, so it goes with no other choice: give one or the other")
 			}
+			if !given && !off {
+				a.acceptStale(c)
+			}
 			schedule, err := c.SnapshotSchedule(ctx, args[0])
 			if err == nil && (given || off) {
 				asked.Volume, asked.LockSeconds = args[0], lock.Seconds()
@@ -157,27 +160,18 @@ func (a *app) replaceSchedule(ctx context.Context, c *admin.Client, r admin.Rete
 	if err != nil {
 		return admin.Schedule{}, err
 	}
-	var doomed []string
-	places := map[string]int{"hourly": r.Hourly, "daily": r.Daily, "weekly": r.Weekly}
-	for _, s := range slices.Backward(list) {
-		if s.State != admin.SnapshotReady || len(s.Periods) == 0 {
-			continue
-		}
-		if !slices.ContainsFunc(s.Periods, func(period string) bool { return places[period] > 0 }) {
-			doomed = append(doomed, s.Name)
-		}
-		for _, period := range s.Periods {
-			places[period]--
-		}
-	}
-	if len(doomed) > 0 && max(r.Hourly, r.Daily, r.Weekly) > 0 {
+	doomed := r.Destroys(list)
+	if len(doomed) > 0 {
 		loss := fmt.Sprintf("this schedule destroys %s (%s) for good, each once it has no lock or clone",
 			words.Count(len(doomed), "snapshot"), some(doomed))
 		if err := a.confirm(ctx, yes, loss); err != nil {
 			return admin.Schedule{}, err
 		}
 	}
-	return c.ScheduleSnapshots(ctx, r)
+	if yes {
+		return c.ScheduleSnapshots(ctx, r)
+	}
+	return c.ScheduleSnapshotsAsAgreed(ctx, r, doomed)
 }
 
 func (a *app) printSchedule(s admin.Schedule) {

@@ -15,7 +15,7 @@ import (
 
 func init() {
 	register(func(a *app) *cobra.Command {
-		return a.operate("status", "Show the verdicts that stand, and what needs attention", cobra.ExactArgs(0),
+		return a.inspect("status", "Show the verdicts that stand, and what needs attention", cobra.ExactArgs(0),
 			func(ctx context.Context, c *admin.Client, _ []string) error {
 				s, err := c.Status(ctx)
 				if err != nil {

@@ -23,7 +23,7 @@ func init() {
 		var f admin.TopFilter
 		var once bool
 		var cmd *cobra.Command
-		cmd = a.operate("top", "Show what each client gets, busiest first; live on a terminal", cobra.ExactArgs(0),
+		cmd = a.inspect("top", "Show what each client gets, busiest first; live on a terminal", cobra.ExactArgs(0),
 			func(ctx context.Context, c *admin.Client, _ []string) error {
 				if !a.json && !cmd.Flags().Changed("limit") {
 					f.Limit = topRows

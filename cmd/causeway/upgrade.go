@@ -11,7 +11,7 @@ import (
 
 func init() {
 	register(func(a *app) *cobra.Command {
-		status := a.operate("status", "Show who runs which release, and the next step", cobra.ExactArgs(0),
+		status := a.inspect("status", "Show who runs which release, and the next step", cobra.ExactArgs(0),
 			func(ctx context.Context, c *admin.Client, _ []string) error {
 				u, err := c.Upgrade(ctx)
 				if err != nil {

@@ -67,7 +67,7 @@ func (a *app) volumeCreate() *cobra.Command {
 
 func (a *app) volumeList() *cobra.Command {
 	var trash bool
-	cmd := a.operate("list", "List the volumes", cobra.ExactArgs(0),
+	cmd := a.inspect("list", "List the volumes", cobra.ExactArgs(0),
 		func(ctx context.Context, c *admin.Client, _ []string) error {
 			if trash {
 				return a.listTrash(ctx, c)
@@ -105,7 +105,7 @@ func describeAccess(v admin.Volume) string {
 }
 
 func (a *app) volumeShow() *cobra.Command {
-	return a.operate("show NAME", "Show a volume, its owner and where its units are", cobra.ExactArgs(1),
+	return a.inspect("show NAME", "Show a volume, its owner and where its units are", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			v, err := c.Volume(ctx, args[0])
 			if err != nil {

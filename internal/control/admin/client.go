@@ -26,7 +26,10 @@ const (
 type Client struct {
 	// Timeout bounds each call.
 	Timeout time.Duration
-	// Patience is how long a question waits for the leader's answer before it settles for a stale one.
+	// AcceptStale lets a question settle for what some manager last knew. It is only for showing things:
+	// whoever acts on an answer, or on what it lacks, needs the leader's.
+	AcceptStale bool
+	// Patience is how long such a question first waits for the leader's answer.
 	Patience time.Duration
 	// OnStale, if set, is told of each stale answer before it is returned.
 	OnStale func(manager string)
@@ -117,6 +120,8 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 				pending = &a.reply
 			case a.reply.Error != nil && a.reply.Error.Code == Unavailable && *a.reply.Error != errRestoring: // only an operator ends a restore
 				cause = a.reply.Error
+			case a.reply.Stale && !c.AcceptStale:
+				cause = errorf(Unavailable, "no leader is in reach, and only it has the answer: see `causeway status`")
 			case a.reply.Stale:
 				stale = &a.reply
 			default:

@@ -52,7 +52,7 @@ func TestClientFindsTheBestAnswer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c, warned, start := NewClient(test.endpoints...), false, time.Now()
-				c.OnStale = func(string) { warned = true }
+				c.AcceptStale, c.OnStale = true, func(string) { warned = true }
 				s, err := c.Status(t.Context())
 				if s.AnsweredBy != test.want && (err == nil || !strings.Contains(err.Error(), test.want)) {
 					t.Errorf("got %q, %v; want %q", s.AnsweredBy, err, test.want)

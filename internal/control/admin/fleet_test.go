@@ -51,6 +51,7 @@ func simulate(t *testing.T, test func(*testing.T, *fleet)) {
 			f.stops, endpoints = append(f.stops, m.Close), append(endpoints, f.services[a.Name])
 		}
 		f.Client = NewClient(endpoints...)
+		f.AcceptStale = true
 		for i := range 9 {
 			a := address(fmt.Sprint("g", i-5), cluster.Gateway)
 			if i < 6 {

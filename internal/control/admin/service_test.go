@@ -102,6 +102,7 @@ func TestDeposedLeaderNeverPassesForFresh(t *testing.T) {
 		old, follower := f.roles()
 		f.cut(old, f.names...)
 		alone := NewClient(f.services[old])
+		alone.AcceptStale = true
 		if s := must(alone.Status(t.Context()))(t); !s.Stale || s.Leader != "" || s.AnsweredBy != old {
 			t.Errorf("status from the isolated leader: %+v", s)
 		}

@@ -168,31 +168,3 @@ func (s *Service) findSnapshot(ref SnapshotRef) (volumeSnapshots, cluster.Snapsh
 func NoSnapshot(volume, name string) error {
 	return errorf(NotFound, "volume %s has no snapshot %q: `causeway snapshot list %[1]s` shows them", volume, name)
 }
-
-func (s *Service) scheduleSnapshots(ctx context.Context, c Call, r Retention) (Schedule, error) {
-	if first, found := s.answered(c); found {
-		return Schedule{Retention: r}, first.Err
-	}
-	v, err := s.snapshotsOf(r.Volume)
-	if err != nil {
-		return Schedule{}, err
-	}
-	asked := cluster.Retention{Keep: [...]int{r.Hourly, r.Daily, r.Weekly}, Lock: lockOf(r.LockSeconds)}
-	if _, err := s.commit(ctx, c, placement.Command{Snapshots: &snapshots.Command{Volume: v.volume.ID, Schedule: &asked}}); err != nil {
-		return Schedule{}, err
-	}
-	return s.describeSchedule(r.Volume)
-}
-
-func (s *Service) describeSchedule(volume string) (Schedule, error) {
-	v, err := s.snapshotsOf(volume)
-	keep, wall := v.Schedule.Keep, time.Now().UnixNano()
-	d := Schedule{
-		Retention: Retention{volume, keep[cluster.Hourly], keep[cluster.Daily], keep[cluster.Weekly], v.Schedule.Lock.Seconds()},
-		Last:      timeOfDay(v.Schedule.Last), Missed: v.Schedule.Missed + v.Skipped(wall),
-	}
-	if overdue := s.manager.SnapshotTrouble(v.volume.ID).Overdue; overdue != nil && v.Due(wall) != nil {
-		d.Overdue = overdue.Error()
-	}
-	return d, err
-}

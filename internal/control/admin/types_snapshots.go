@@ -13,7 +13,7 @@ var (
 	opDeleteSnapshot    = op[SnapshotRef, Done]{"delete-snapshot", command}
 	opLockSnapshot      = op[SnapshotLock, Done]{"lock-snapshot", command}
 	opSnapshotSchedule  = op[ofVolume, Schedule]{"snapshot-schedule", question}
-	opScheduleSnapshots = op[Retention, Schedule]{"schedule-snapshots", command}
+	opScheduleSnapshots = op[scheduling, Schedule]{"schedule-snapshots", command}
 )
 
 type ofVolume struct {
@@ -116,5 +116,5 @@ func (c *Client) SnapshotSchedule(ctx context.Context, volume string) (Schedule,
 
 // ScheduleSnapshots replaces a volume's schedule. One that keeps fewer deletes the rest, but none at all keeps them.
 func (c *Client) ScheduleSnapshots(ctx context.Context, r Retention) (Schedule, error) {
-	return do(ctx, c, opScheduleSnapshots, r)
+	return do(ctx, c, opScheduleSnapshots, scheduling{Retention: r})
 }

@@ -94,10 +94,11 @@ func (t *txn) changeSnapshots(c *snapshots.Command) error {
 		return err
 	}
 	outcome, err := v.Snapshots.Apply(c, snapshots.Entry{
-		Moment: snapshots.Moment{Now: t.p.Clock.Now, Wall: t.cmd.Stamp.Wall},
-		Epoch:  t.p.Epoch + 1 + t.p.Skip,
-		Volume: &v.Volume,
-		Issued: func(e cluster.Epoch) bool { return e > t.p.Restored && t.Knows(e) },
+		Moment:  snapshots.Moment{Now: t.p.Clock.Now, Wall: t.cmd.Stamp.Wall},
+		Epoch:   t.p.Epoch + 1 + t.p.Skip,
+		Volume:  &v.Volume,
+		Issued:  func(e cluster.Epoch) bool { return e > t.p.Restored && t.Knows(e) },
+		Before7: t.before(7),
 	})
 	if err != nil {
 		return err

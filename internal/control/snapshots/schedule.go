@@ -81,15 +81,15 @@ func (s *Set) schedule(r cluster.Retention, e Entry) (fact.Fact, error) {
 }
 
 // Due returns what the schedule asks for at a time of day, or nil. One snapshot serves every period that has begun.
+// A schedule that has replaced another also asks for the periods that the other's snapshots do not serve.
 func (s Set) Due(wall int64) *Request {
 	last := s.Schedule.Last
 	slightlyBehind := wall <= last && last-wall < int64(time.Hour) // as a new leader's clock may be
-	if slightlyBehind {
-		return nil
-	}
+	changed := last < s.Schedule.Since && s.Schedule.Since <= wall
 	var periods []cluster.Period
 	for p := range cluster.Periods {
-		if s.Schedule.Keep[p] > 0 && !start(p, wall).Equal(start(p, last)) {
+		begun := !slightlyBehind && !start(p, wall).Equal(start(p, last))
+		if s.Schedule.Keep[p] > 0 && (begun || changed && !s.served(p, wall)) {
 			periods = append(periods, p)
 		}
 	}
@@ -98,6 +98,15 @@ func (s Set) Due(wall int64) *Request {
 	}
 	name := s.freeName(time.Unix(0, wall).UTC().Format("auto-20060102-1504"))
 	return &Request{Name: name, Lock: s.Schedule.Lock, Periods: periods, Due: wall}
+}
+
+// served reports whether the period that has a time of day has its snapshot, with a lock if the schedule sets one.
+func (s Set) served(p cluster.Period, wall int64) bool {
+	return slices.ContainsFunc(s.List, func(taken cluster.Snapshot) bool {
+		lacksLock := s.Schedule.Lock > 0 && taken.LockedUntil == 0
+		inPeriod := !start(p, taken.Wall).Before(start(p, wall))
+		return taken.State == cluster.SnapshotReady && slices.Contains(taken.Periods, p) && inPeriod && !lacksLock
+	})
 }
 
 // Skipped counts the schedule's shortest periods that have ended without a snapshot, since its last one.
@@ -126,7 +135,20 @@ func (s *Set) scheduled(q *Request, e Entry) fact.Fact {
 }
 
 // expired reports whether the schedule is done with the snapshot at a place in the list.
-func (s Set) expired(at int, now time.Duration) bool {
+// It deletes none until it has one to keep, so that no change of schedule leaves a volume with none.
+func (s Set) expired(at int, now time.Duration) bool { return s.surplus(at, now) && s.keepsAny() }
+
+func (s Set) keepsAny() bool {
+	for p := range cluster.Periods {
+		if s.Schedule.Keep[p] > 0 && countOf(s.List, p) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// surplus reports whether the schedule has no place for the snapshot at a place in the list.
+func (s Set) surplus(at int, now time.Duration) bool {
 	old := &s.List[at]
 	if !s.Scheduled() || old.State != cluster.SnapshotReady || len(old.Periods) == 0 || old.LockedUntil > now || old.Cloned {
 		return false

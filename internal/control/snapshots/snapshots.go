@@ -62,6 +62,8 @@ type Entry struct {
 	Volume *cluster.Volume
 	// Issued reports whether an epoch is of this log's own history, since its last restore.
 	Issued func(cluster.Epoch) bool
+	// Before7 is set for an entry that is older than format 7.
+	Before7 bool
 }
 
 // Set is one volume's snapshots.
@@ -98,7 +100,7 @@ func (s Set) Apply(c *Command, e Entry) (Outcome, error) {
 	default:
 		s = s.GiveUpPending()
 	}
-	s.expire(e.Now)
+	s.expire(e)
 	return Outcome{s, f}, err
 }
 
@@ -186,12 +188,12 @@ func (s Set) WantsUpkeep(now time.Duration) bool {
 	return false
 }
 
-func (s *Set) expire(now time.Duration) {
+func (s *Set) expire(e Entry) {
 	for i := range s.List {
-		if s.List[i].LockedUntil <= now {
+		if s.List[i].LockedUntil <= e.Now {
 			s.List[i].LockedUntil = 0
 		}
-		if s.expired(i, now) {
+		if s.expired(i, e.Now) || e.Before7 && s.surplus(i, e.Now) {
 			s.List[i].State = cluster.SnapshotDeleting
 		}
 	}

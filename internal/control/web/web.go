@@ -52,6 +52,7 @@ func Handler(cfg Config) http.Handler {
 	if err != nil {
 		panic(err)
 	}
+	cfg.Client.AcceptStale = true // the page only shows things, and says when they are stale
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
 	serveLists(mux, cfg.Client)

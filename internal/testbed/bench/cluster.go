@@ -53,6 +53,7 @@ func (c *Cluster) connect() (err error) {
 	if c.Admin, err = admin.Open(c.Lab.Dir()); err != nil {
 		return err
 	}
+	c.Admin.AcceptStale = true
 	c.Gateways, err = c.Lab.Select("gateways")
 	return err
 }

@@ -52,7 +52,9 @@ func (c *Cluster) Admin() *admin.Client {
 	for _, p := range c.RunningManagers() {
 		endpoints = append(endpoints, p.Service)
 	}
-	return admin.NewClient(endpoints...)
+	client := admin.NewClient(endpoints...)
+	client.AcceptStale = true // stories also look at a cluster that has no leader
+	return client
 }
 
 // View shows f the state of the running manager that has applied the most.
