@@ -21,22 +21,28 @@
 - [An attach went on using a revoked gateway whose spare was revoked too](attach-used-two-revoked-gateways.md)
 - [Requests through `attach` were in no metric](attach-was-in-no-metric.md)
 - [One unreadable sector kept a manager from starting](bad-sector-stopped-a-manager.md)
+- [`discard-aside` took risks that had changed](changed-risks-were-taken.md)
+- [A changed schedule left a volume with no snapshot](changed-schedule-took-no-snapshot.md)
+- [A rename, rollback or `use-aside` succeeded before it held](changes-to-a-volume-succeeded-before-they-held.md)
 - [`lab chaos` failed P4 on busy cores](chaos-failed-on-its-own-backlog.md)
 - [The check from outside blamed an old owner's last write during a release](check-blamed-a-last-write-during-a-release.md)
 - [The check from outside ran out of moments, and blamed a release](check-ran-out-of-moments.md)
 - [A new volume was open to every admitted client](closed-by-default.md)
 - [A process died when its log's reader went away](closed-log-kills-the-process.md)
+- [Commands acted on stale answers](commands-acted-on-stale-answers.md)
 - [Commands succeeded before their effect held](commands-succeeded-before-they-held.md)
 - [Connections outlasted their certificates](connections-outlasted-their-certificates.md)
 - [A deleted volume gave `EPERM`](deleted-volume-error.md)
 - [An unforced deletion went ahead while a gateway was down](deletion-under-a-silent-gateway.md)
 - [A draining gateway refused an attach that reached no other](drain-refuses-a-cut-off-attach.md)
 - [A gateway was called drained during a handshake](drained-during-a-handshake.md)
+- [An early `disk-lost` erased the only right copy](early-disk-lost-erased-the-right-copy.md)
 - [An empty list let everybody in](empty-lists-let-everybody-in.md)
 - [`--volume ""` meant every volume](empty-volume-flag.md)
 - [A failed `managers add` held up the next restart](failed-manager-add.md)
 - [A server that is cloned together with a gateway serves beside its original](gateway-was-cloned-with-its-server.md)
 - [A gateway that restarted was no witness for a volume in the trash](gateway-was-no-witness-for-the-trash.md)
+- [Locks guessed what a copy holds](guards-guessed-what-a-copy-holds.md)
 - [A crash left `kept-*.tmp` for good](half-written-kept-files.md)
 - [A move's target stopped a sound unit while the managers' disks hung](hung-log-passed-for-a-leader.md)
 - [Managers that could decide nothing looked healthy](hung-managers-looked-healthy.md)
@@ -68,6 +74,7 @@
 - [A removed gateway stayed healthy, and served the wrong volume](removed-gateway-served-on.md)
 - [Removing an awaited gateway asked nothing](removing-a-gateway-asked-nothing.md)
 - [Revoking a renewed attach's old serial gave an error](renewal-during-an-outage.md)
+- [A repeated key acted after a 404](repeat-acted-after-a-404.md)
 - [A repeated key acted after a refusal](repeat-acted-after-a-refusal.md)
 - [A repeated key acted after 4,096 other commands](repeat-acted-after-many-commands.md)
 - [The repeat of a call that had succeeded was refused](repeat-refused-by-an-early-check.md)

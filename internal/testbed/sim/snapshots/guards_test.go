@@ -23,6 +23,17 @@ func passOverALockedSnapshot(o *operator, meanwhile func()) {
 	o.Whole()
 }
 
+// expectOnlyHiddenByB goes from A's copy to B's, which lacks a locked snapshot, and back.
+func expectOnlyHiddenByB(o *operator, snapshot string, image []byte) {
+	o.Helper()
+	risks, err := o.Admin().Aside(o.Context(), o.B)
+	o.ExpectRisk(risks, err, "would give I/O errors here: v@"+snapshot+".")
+	o.Must(o.UseAside(o.B))
+	o.ExpectRefusal(discardAside(o.Story, o.A), "v@"+snapshot+" is locked")
+	o.Must(o.UseAside(o.A))
+	o.expect(snapshot, image)
+}
+
 func TestALockRefusesToGiveUpTheDiskOfItsLastCopyThoughThatIsSetAside(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
 		passOverALockedSnapshot(&operator{Story: s}, func() {})

@@ -59,7 +59,7 @@ func TestAnAcceptedOlderCopyHasExactlyItsOwnSnapshots(t *testing.T) {
 		s.Must(s.UseAside(s.A))
 		o.expect("locked", newest)
 		s.Whole()
-		o.expectRefusal(s.UseAside(s.B), "v@locked is locked")
+		expectOnlyHiddenByB(o, "locked", newest)
 	})
 }
 
@@ -300,7 +300,7 @@ func TestASecondAcceptedLossKeepsTheSnapshotsThatItsCopyHas(t *testing.T) {
 }
 
 // A half-filled copy has the whole layer table, so that does not show it to have a snapshot.
-func TestALockRefusesToGoBackToAHalfFilledCopy(t *testing.T) {
+func TestALockedSnapshotOutlastsGoingBackToAHalfFilledCopy(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
 		o, e := &operator{Story: s}, newEditor(s)
 		image := acceptHalfFilled(o, e, 3600)
@@ -309,8 +309,7 @@ func TestALockRefusesToGoBackToAHalfFilledCopy(t *testing.T) {
 		o.expectRefusal(discardAside(s, s.A), "v@before is locked")
 		s.Must(s.UseAside(s.A))
 		s.Whole()
-		o.expectRefusal(s.UseAside(s.B), "v@before is locked")
-		o.expect("before", image)
+		expectOnlyHiddenByB(o, "before", image)
 	})
 }
 
