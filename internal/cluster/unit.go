@@ -104,6 +104,8 @@ type Aside struct {
 	Spare bool `cbor:",omitempty"`
 	// Second is set if an operator went back to another copy, and this one was set aside beside the primary's.
 	Second bool `cbor:",omitempty"`
+	// NotServing is set, from level 7, if it was not current when another copy was accepted. Its server need not hear of that to stop.
+	NotServing bool `cbor:",omitempty" json:",omitempty"`
 	// Written is the epoch of its last write, if a Join or a restore has shown that.
 	Written Epoch `cbor:",omitempty"`
 }

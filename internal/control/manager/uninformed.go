@@ -43,7 +43,8 @@ func (m *Manager) UninformedAside(units []cluster.UnitID, epoch cluster.Epoch) (
 			return
 		}
 		for _, n := range m.lacking(s, cluster.Server, epoch) {
-			keeps := func(id cluster.UnitID) bool { u := s.Unit(id); return u != nil && u.AsideOn(n.ID) != nil }
+			served := func(a cluster.Aside) bool { return a.Server == n.ID && !a.NotServing }
+			keeps := func(id cluster.UnitID) bool { u := s.Unit(id); return u != nil && slices.ContainsFunc(u.Aside, served) }
 			if !n.Removed && !n.DiskLost && slices.ContainsFunc(units, keeps) {
 				names = append(names, n.Name)
 			}

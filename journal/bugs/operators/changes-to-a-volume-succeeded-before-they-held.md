@@ -14,3 +14,5 @@
 
 **Cost.** With a gateway and the old copy's server both dead, `accept-loss` acts but says "pending", until one is back, the gateway is removed or the disk is declared lost.
 Other waits count removed gateways too. This one does not, or after any removal no `accept-loss` beside a dead server could ever succeed.
+
+**What failed.** At first every set-aside copy counted, also a stale one, which serves nobody. `TestTheWaitForAGatewayEnds` caught that. From level 7 the record says which were not current. Below it all count.
