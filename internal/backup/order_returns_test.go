@@ -7,22 +7,25 @@ import (
 
 // The cluster is put back, backed up, and put forward again. Then a snapshot from before all that is copied.
 func TestAnOldSnapshotIsNotTheLatestAfterTheClusterReturns(t *testing.T) {
-	for _, fridayStays := range []bool{true, false} {
+	for _, evidence := range []string{"snapshot", "epoch", "time"} {
 		r, v := newRig(t), newVolume("a", 1)
 		for _, name := range []string{"sunday", "monday"} {
 			_, _ = v.write(0, 1).Take(t.Context(), name)
 		}
 		friday := r.create(v.write(0, 1))
 		putBack := r.create(newVolume("a", 1))
-		if !fridayStays { // so only the times are left to speak against the order
+		if evidence != "snapshot" {
 			r.must(v.Drop(t.Context(), friday.Snapshot))
+		}
+		if evidence == "time" { // it has come forward only as far as Monday
+			v.history = v.history[:2]
 			v.snapshots[1].Taken = friday.Snapshot.Taken.Add(-time.Hour)
 		}
 		monday := r.createOf(v, "monday")
 		_, err := r.Choose(t.Context(), "", "a")
 		r.refused(err, "nothing shows which")
 		r.must(r.prune(1))
-		if fridayStays {
+		if evidence == "snapshot" {
 			r.has(friday, putBack, monday)
 		} else {
 			r.has(friday, monday)

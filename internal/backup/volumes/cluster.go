@@ -23,6 +23,7 @@ type Cluster struct {
 	// Name is its ID, as `status` shows that.
 	Name  string
 	id    cluster.Nonce
+	epoch cluster.Epoch
 	admin *admin.Client
 	// client is the name in the credential that moves the data.
 	client  string
@@ -45,7 +46,7 @@ func Open(ctx context.Context, dir string, managers *admin.Client, version strin
 	}
 	id, err := cluster.ParseID(status.Cluster)
 	options := workstation.Options{Cluster: file, Deadline: patience, Version: version, Log: log}
-	return &Cluster{status.Cluster, id, managers, credentials.Identity().Name, options}, err
+	return &Cluster{status.Cluster, id, status.Epoch, managers, credentials.Identity().Name, options}, err
 }
 
 func hasCode(err error, code admin.Code) bool {
