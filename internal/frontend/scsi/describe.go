@@ -17,6 +17,9 @@ const (
 	sectorsInBlockLog = 3
 	// optimalTransfer is long enough to cost little for each byte, and short enough for several to be under way.
 	optimalTransfer = 1 << 20
+	// unmapGranularity, in sectors, must come to less than 4 KiB. From there up QEMU remembers the holes that it is told of, and
+	// serves them as zeros without asking, even where a write has since landed. Linux rounds it up to the physical block.
+	unmapGranularity = 1
 )
 
 func (d *Disk) requestSense(cdb *CDB) Command {
@@ -106,7 +109,7 @@ func (d *Disk) blockLimits() []byte {
 	order.PutUint32(data[12:], optimalTransfer/SectorSize)
 	order.PutUint32(data[20:], uint32(d.maxUnmapSectors()))
 	order.PutUint32(data[24:], maxUnmapRanges)
-	order.PutUint32(data[28:], sectorsInBlock)
+	order.PutUint32(data[28:], unmapGranularity)
 	order.PutUint64(data[36:], MaxTransfer/SectorSize) // of WRITE SAME
 	return data
 }
