@@ -11,6 +11,7 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A gateway that was behind its client served the data that had been replaced](a-gateway-behind-its-client-served-old-data.md)
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [An absence was counted after the server had caught up](absence-counted-after-catching-up.md)

@@ -67,6 +67,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [Networks in access lists matched no `attach`, and no link-local client](networks-never-matched-attach.md)
 - [A new client of a shared volume's socket got EIO after a release](new-client-of-a-fenced-shared-socket.md)
 - [A tag's ninth idle connection was forgotten](ninth-connection-was-forgotten.md)
+- [A deleted volume's clients wrote to a new volume or clone of its name](old-caches-wrote-to-a-new-volume.md)
 - [An old run's goodbye made its successor read-only on a new volume of the name](old-runs-goodbye-on-the-namesake.md)
 - [An open connection was forgotten when its identity wrote on another](open-connection-was-forgotten.md)
 - [Readers that left a shared volume in order locked untagged tools out](orderly-readers-stayed-listed.md)

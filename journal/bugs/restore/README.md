@@ -75,6 +75,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A restore revived drains and removed nodes](restore-revived-drains-and-removed-nodes.md)
 - [A restore shut out a guest because its tool was outdated](restore-shut-out-a-guest-for-its-tool.md)
 - [Every restore shut out a guest that had once crashed](restore-shut-out-a-guest-that-once-crashed.md)
+- [A restore let outdated clients write to a clone](restore-took-a-clone-for-empty.md)
 - [After a restore, one client's write cleared its whole identity](restore-took-an-identity-for-one-client.md)
 - [A restore undid a readmission to a shared volume](restore-undid-a-readmission-to-a-shared-volume.md)
 - [A restore undid an operator's last choice of copy](restore-undid-an-acceptance.md)

@@ -34,6 +34,7 @@ These lie in what systemd and the kernel do, so test them on a real kernel.
 - [`attach`'s port lent its credential to every user](port-served-every-user.md)
 - [A poweroff stopped `attach` under the clients of its socket](poweroff-under-a-sockets-client.md)
 - [A poweroff unmounted a volume under running programs](poweroff-unmounted-under-programs.md)
+- [Over iSCSI, QEMU read zeros where it had just written](qemu-read-zeros-where-it-had-written.md)
 - [The retry of a mount undid a hand-over](remount-undid-a-hand-over.md)
 - [Interrupting a program as it saved killed the mount](signal-kills-the-mount.md)
 - [Stopping a unit could disconnect another program's device](stale-link-hit-another-device.md)
