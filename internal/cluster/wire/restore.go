@@ -108,6 +108,8 @@ type Holding struct {
 	Unit cluster.UnitID
 	// Head is zero for a copy that is unwritten, or was still being filled.
 	Head cluster.Head
+	// Since is the term in which it reached Head. Only an Inventory has it, and not that of a release without level 7.
+	Since cluster.Epoch `cbor:",omitempty" json:",omitempty"`
 	// Empty is set if the copy has no chunks.
 	Empty bool `cbor:",omitempty"`
 	// Generation is the highest in the copy's table of writers.

@@ -141,7 +141,7 @@ type Join struct {
 	wire.Join
 	// Strays is State.Strays of the Join. Entries before format 5 have none.
 	Strays []Stray `cbor:",omitempty"`
-	// WeighBefore is the last restore: a stray that was last written before it may have writes that
+	// WeighBefore is the last restore, or Join of its name on another disk: a stray that was last written before it may have writes that
 	// its unit lacks. Entries before format 6 lack it.
 	WeighBefore cluster.Epoch `cbor:",omitempty"`
 	// OtherDisk is set if the disk has data, and has missed its server's last start. They lack that too.

@@ -78,7 +78,7 @@ func (u *Unit) awaits(server string, written cluster.Epoch) bool {
 	return written != 0 && slices.ContainsFunc(u.Awaited, func(a cluster.Awaited) bool { return a.Server == server && written < a.Declared })
 }
 
-// noteReturned runs inside edit. The disk has turned up, so its copy is an operator's to
+// noteReturned runs inside edit, or a restore. The disk has turned up, so its copy is an operator's to
 // give up, and the unit's primary learns how far it had come (replica/returned.go).
 func (t *txn) noteReturned(u *Unit, id cluster.NodeID, claim wire.Claim) {
 	u.Aside = slices.Clone(u.Aside)

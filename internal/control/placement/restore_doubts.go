@@ -57,3 +57,16 @@ func (r *restoration) recallDoubts(u *Unit, copies []found) (declared []cluster.
 	}
 	return declared, rest
 }
+
+// showHeads records the heads of the copies that have yet to be weighed, as their servers would once they had joined.
+// The primary so weighs them before it first serves, whatever becomes of those servers.
+func (r *restoration) showHeads(u *Unit) {
+	for _, c := range r.copies[u.ID] {
+		aside := u.AsideOn(c.server)
+		unweighed := aside != nil && aside.Declared && !u.Lost
+		// Without its term a head may seem to be ahead, and stop a sound unit. That is left to its server.
+		if unweighed && c.Since != 0 && c.Head != (cluster.Head{}) {
+			r.noteReturned(u, c.server, wire.Claim{Head: c.Head, Since: c.Since})
+		}
+	}
+}

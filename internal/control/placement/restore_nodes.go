@@ -59,7 +59,7 @@ func (r *restoration) listCopies(n *Node, in Inventory) {
 		}
 	}
 	if old {
-		r.anyOld = true
+		r.anyOld, n.OtherDisk = true, r.p.Epoch // as at a Join: it may be the right disk, and the others old ones
 		r.note(fact.Fact{Kind: fact.OldDiskInRestore, Name: n.Name})
 	}
 	own := pastOf(&in, cmp.Or(in.Catalog, &wire.Catalog{}))

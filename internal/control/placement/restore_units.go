@@ -71,6 +71,7 @@ func (r *restoration) placeUnits() {
 		}
 		keepUnplaced(u, copies)
 		r.dateAside(u)
+		r.showHeads(u)
 		if len(u.Aside) > len(u.Spares()) {
 			withAside++
 		}

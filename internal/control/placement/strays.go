@@ -66,9 +66,14 @@ func (n *Node) missedBy(j *wire.Join) bool {
 
 // DescribeDisk adds to a Join what the leader finds on comparing its disk with the log.
 func (s *State) DescribeDisk(j *Join) {
-	n := s.named[j.From.Name]
 	j.Strays, j.WeighBefore = s.Strays(j.From, &j.Join), s.p.Restored
-	j.OtherDisk = n != nil && n.missedBy(&j.Join) && len(j.Written) > 0
+	last := &Node{}
+	for _, n := range s.p.Nodes { // a removed server joins as a new node, but its disks keep their past
+		if n.Identity == j.From {
+			last, j.WeighBefore = n, max(j.WeighBefore, n.OtherDisk)
+		}
+	}
+	j.OtherDisk = last.missedBy(&j.Join) && len(j.Written) > 0
 }
 
 // IsStray reports whether a unit's record says nothing of a server's copy, or may let it lose writes that no other has.

@@ -26,7 +26,7 @@ Terms stored by earlier releases all count as such. Eighty schedules that each p
 Random faults do reach it: one seed in about one run of four, where the wait counts as a broken P4. `TestASnapshotWithAnUnansweredWriteStopsNothingThoughItsPartnerRestarted` shows it every time.
 
 **What remains.** Copies that are put back with their memory go on in the same term, and reuse its numbers. Unless a peer's counts stop them, heads cannot tell their right disk from an old one.
-The right disk of a server that has since been removed is set aside, and named by `status`, but stops nothing.
+The right disk of a server that has since been removed stopped nothing, which was [mended later](removed-servers-right-disk.md).
 
 **Tests.** `TestARightDiskThatReturnsAfterEveryCopyWasPutBackStopsItsUnit` has six ways to return, for both copies, and all twelve failed before.
 `TestASnapshotWithAnUnansweredWriteStopsNothing` fails if `Unbroken` is ignored. On real processes the unit also stopped when the disks had been put back under b302a5a5, and the right one returned after the upgrade.

@@ -16,4 +16,4 @@ A lost unit waits. A declared copy stays set aside, and shows its head once its 
 
 **Cost.** A field in the catalog for such units. The list of awaited disks has moved into the record that nodes get.
 
-**What remains.** As without a restore, the unit may serve for a moment between the restore and the showing of that head. A catalog that an earlier release wrote has none of this.
+**What remains.** The unit could serve between the restore and the showing of that head, which was [mended later](restore-did-not-weigh-a-head-that-it-saw.md). A catalog that an earlier release wrote has none of this.
