@@ -93,6 +93,7 @@ func TestAddedBytesStayZerosThroughARestoreAndALaterAcceptance(t *testing.T) {
 		s.Await("two copies", func() bool { return !s.Unit().Degraded })
 		expect()
 
+		s.Release(true) // the accepted loss outdated a client, so the restore vouches for none
 		current, stale := s.Unit().Copies[0], s.Unit().Copies[1]
 		s.Must(s.Kill(stale))
 		s.WriteTo("v", map[int64]byte{0: '1'})
