@@ -5,9 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
-	"causeway/internal/base/buf"
 	"causeway/internal/base/fifo"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -36,7 +33,9 @@ type layering struct {
 	heldUntil time.Time
 	// settledAt is the last op that marks a layer as merging, or may change which chunks it has.
 	settledAt opNumber
-	commits   fifo.Queue[awaitedCommit]
+	// mergedAt is the last op of a merge.
+	mergedAt opNumber
+	commits  fifo.Queue[awaitedCommit]
 }
 
 type awaitedCommit struct {
@@ -132,7 +131,7 @@ func (r *Replica) Delete(id cluster.SnapshotID, waiter any) wire.Code {
 		return wire.Busy
 	}
 	now := was.Deleting(id)
-	if i := was.Layers.Index(id); i >= 0 && was.Layers[i].Merging && c.settled() && c.Store.LayerBytes(c.rec.ID)[was.Layers[i].Number] == 0 {
+	if i := was.Layers.Index(id); i >= 0 && was.Layers[i].Merging && c.emptyEverywhere(was.Layers[i].Number) {
 		now = was.Without(id)
 	}
 	if now.Equal(was) {
@@ -141,6 +140,13 @@ func (r *Replica) Delete(id cluster.SnapshotID, waiter any) wire.Code {
 	code := r.orderAll(waiter, store.Op{Kind: store.Write, Layers: &now})
 	c.settledAt = c.local.submitted
 	return code
+}
+
+// emptyEverywhere reports whether no required copy has a chunk in the merging layer.
+// A deposed primary must not have dropped a layer of which its successor will send it chunks.
+func (c *clients) emptyEverywhere(layer cluster.LayerNumber) bool {
+	committed, _ := c.primary.consent()
+	return c.settled() && committed >= c.mergedAt && c.Store.LayerBytes(c.rec.ID)[layer] == 0
 }
 
 // HoldToMerge is a Hold on a chunk that excludes all other work on it, reads too.
@@ -153,23 +159,25 @@ func (r *Replica) HoldToMerge(chunk int64, waiter any) *Hold {
 
 // MayMerge is asked under HoldToMerge, before the chunk is read. It returns the epoch to pass to MergeChunk.
 //
-// A copy that is not current may have the last good content of a block. It is asked for that by the chunk's
-// number, which a merge changes. So a merge waits while a copy is stale. It also waits while a block is missing, unless
+// A copy that is not current may have the last good content of a block. After a merge only a checksum
+// can show that, and the checksum may be what is bad. So a merge waits while a copy is stale. It also waits while a block is missing, unless
 // the leader has said that no former copy is left: no write may ever reach that block.
 func (r *Replica) MayMerge(noFormerCopies bool) (cluster.Epoch, bool) {
 	p := &r.primary
 	mayBeSupplied := !noFormerCopies || len(p.rec.Retained()) > 0
-	waits := len(p.rec.Stale) > 0 || p.wantsFetch() && mayBeSupplied
+	waits := len(p.rec.Stale) > 0 || p.realigns() || p.wantsFetch() && mayBeSupplied
 	return p.rec.Epoch, p.serving() && !waits && r.clients.settled()
 }
 
 // MergeChunk orders the ops of a store.Merge. The caller keeps its hold until the waiter is answered.
 // That keeps back only the writes that this copy orders, so it refuses if another may have led meanwhile.
 func (r *Replica) MergeChunk(epoch cluster.Epoch, ops []store.Op, waiter any) wire.Code {
-	if !r.primary.serving() || r.env.rec.Epoch != epoch {
+	if !r.primary.serving() || r.env.rec.Epoch != epoch || r.primary.realigns() {
 		return wire.Busy
 	}
-	return r.orderAll(waiter, ops...)
+	code := r.orderAll(waiter, ops...)
+	r.clients.mergedAt = r.primary.lastOrdered
+	return code
 }
 
 // orderEach orders ops up to the first that is refused.
@@ -300,37 +308,4 @@ func readLayers(msg *wire.Apply, op *store.Op) wire.Code {
 	}
 	op.Leaves, op.To, op.Layers = store.Remains(change.Leaves), change.To, change.Layers
 	return wire.OK
-}
-
-// sendLayers gives a learner the table before any chunk, so that a half-filled copy says what its chunks are.
-func (l *Learner) sendLayers() {
-	if table := l.p.local.layers; !table.IsZero() {
-		msg := wire.Apply{Op: wire.ApplyWrite}
-		describeLayers(&msg, &store.Op{Layers: &table})
-		l.f.send(&msg, buf.Buf{}, l.p.local.submitted, nil)
-	}
-}
-
-// needRelinked has both chunks of a Relink copied, since the learner may lack the one that moves.
-func (l *Learner) needRelinked(op *store.Op) {
-	_, inUnit := cluster.SplitOffset(op.Offset)
-	l.need.Add(uint32(op.Offset / cluster.ChunkSize))
-	l.need.Add(uint32(op.To.At(inUnit) / cluster.ChunkSize))
-}
-
-// needZeroed runs as a trim of whole chunks is forwarded. What that leaves of a chunk depends on the layers below. So
-// the chunk is copied if the learner may differ in any of them.
-func (l *Learner) needZeroed(op *store.Op) {
-	_, inUnit := cluster.SplitOffset(op.Offset)
-	first, n := uint64(op.Offset/cluster.ChunkSize), uint64(op.Length/cluster.ChunkSize)
-	if !l.compared {
-		l.need.AddRange(first, first+n)
-		return
-	}
-	for _, layer := range slices.Concat(cluster.Layers{{}}, l.p.local.layers.Layers) {
-		from, differing := uint64(layer.Number.At(inUnit)/cluster.ChunkSize), roaring.New()
-		differing.AddRange(from, from+n)
-		differing.And(l.need)
-		l.need.Or(roaring.AddOffset64(differing, int64(first)-int64(from)))
-	}
 }

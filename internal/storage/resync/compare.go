@@ -13,8 +13,15 @@ import (
 // regionsAtOnce keeps the comparison of a large unit, on a busy link, from taking a round trip for each GiB.
 const regionsAtOnce = 16
 
-// compare finds the chunks whose versions differ. It looks only into regions whose digests do.
-func (j *Job) compare(ctx context.Context) error {
+// difference is a chunk of which the learner has another version, held. The primary's has growth more blocks.
+type difference struct {
+	chunk  uint32
+	held   store.Version
+	growth int
+}
+
+// compare finds the chunks whose versions differ, and notes them one at a time. It looks only into regions whose digests do.
+func (j *Job) compare(ctx context.Context, note func(difference)) error {
 	theirs, err := j.inspect(ctx, wire.InspectRegions, 0)
 	if err != nil {
 		return err
@@ -32,13 +39,13 @@ func (j *Job) compare(ctx context.Context) error {
 	regions.SetLimit(regionsAtOnce)
 	for region := range differing {
 		_, there := theirs.Regions[region]
-		regions.Go(func() error { return j.compareRegion(ctx, region, there) })
+		regions.Go(func() error { return j.compareRegion(ctx, region, there, note) })
 	}
 	return regions.Wait()
 }
 
 // compareRegion is told whether the learner has any of the region's chunks.
-func (j *Job) compareRegion(ctx context.Context, region int64, there bool) (err error) {
+func (j *Job) compareRegion(ctx context.Context, region int64, there bool, note func(difference)) (err error) {
 	var other wire.Inspected
 	if there {
 		if other, err = j.inspect(ctx, wire.InspectVersions, region); err != nil {
@@ -49,20 +56,22 @@ func (j *Job) compareRegion(ctx context.Context, region int64, there bool) (err 
 	for chunk := region * store.RegionChunks; chunk < (region+1)*store.RegionChunks; chunk++ {
 		if version := store.VersionIn(other.Versions, chunk); version != store.VersionIn(versions, chunk) {
 			held[uint32(chunk)] = version
-			j.noteSize(chunk, other.Sizes)
+			d := difference{uint32(chunk), version, j.growth(chunk, other.Sizes)}
+			j.mu.Lock()
+			note(d)
+			j.mu.Unlock()
 		}
 	}
 	return j.Source.Differ(held)
 }
 
-// noteSize lists a chunk that takes more room on the learner than it will. sizes are the learner's, for the chunk's region.
-func (j *Job) noteSize(chunk int64, sizes []uint16) {
+// growth returns how many blocks a chunk will gain on the learner. sizes are the learner's, for the chunk's region.
+func (j *Job) growth(chunk int64, sizes []uint16) int {
 	_, blocks, _ := j.Store.Chunk(j.unit(), chunk) // describe meets the same error
-	if i := int(chunk % store.RegionChunks); i < len(sizes) && int(sizes[i]) > blocks.Count() {
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		j.freeing.Add(uint32(chunk))
+	if i := int(chunk % store.RegionChunks); i < len(sizes) {
+		return blocks.Count() - int(sizes[i])
 	}
+	return blocks.Count()
 }
 
 func (j *Job) inspect(ctx context.Context, op wire.InspectOp, index int64) (wire.Inspected, error) {

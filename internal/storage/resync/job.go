@@ -38,6 +38,13 @@ type Source interface {
 	// Next returns the first needed chunk at or after from, wrapping round.
 	// Its first call says that the comparison is over.
 	Next(from uint32) (chunk uint32, found bool, err error)
+	// Waits reports whether a chunk must be left for a later pass. Outside Hold, that may change at any time.
+	Waits(chunk uint32) bool
+	// Realigning, NextIn, Retired and Realigned are those of replica.Learner. Realigned returns as Begin does.
+	Realigning() bool
+	NextIn(columns []uint32) (chunks []uint32, err error)
+	Retired(chunk uint32) bool
+	Realigned() error
 	// Seal ends the copy, unless some chunk is needed.
 	Seal() (sealed bool, err error)
 	// Urgent reports whether the copy must not give way to clients: the unit has one current copy, or writers have outrun its move.
@@ -90,11 +97,16 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.Source.Begin(opened); err != nil {
 		return err
 	}
-	if err := j.compare(ctx); err != nil {
-		return err
-	}
 	j.reading = semaphore.NewWeighted(cluster.ChunkSize)
 	defer j.setUrgent(false)
+	if j.Source.Realigning() {
+		if err := j.realign(ctx); err != nil {
+			return err
+		}
+	}
+	if err := j.compare(ctx, j.noteFreeing); err != nil {
+		return err
+	}
 	// The learner may have room for the unit as it is now, and not for that and what it was. So trims go first.
 	if err := j.pass(ctx, j.nextFreeing); err != nil {
 		return err
@@ -110,6 +122,12 @@ func (j *Job) Run(ctx context.Context) error {
 		if sealed, err := j.Source.Seal(); sealed || err != nil {
 			return err
 		}
+	}
+}
+
+func (j *Job) noteFreeing(d difference) {
+	if d.growth < 0 {
+		j.freeing.Add(d.chunk)
 	}
 }
 
@@ -135,6 +153,9 @@ func (j *Job) pass(ctx context.Context, next func(from uint32) (uint32, bool, er
 				return err
 			}
 			from = chunk + 1
+			if j.Source.Waits(chunk) {
+				continue
+			}
 			j.waitOutErrors(ctx)
 			if err := j.inTurn(ctx, func(givesWay bool) (err error) {
 				if last, err = j.admit(ctx, chunk, last); err != nil {

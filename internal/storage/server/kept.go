@@ -90,17 +90,20 @@ func (u *unit) applyKeeping(change replica.Change, spoilt store.Mask, call *link
 	u.do(func(r *replica.Replica) { r.Apply(&change) })
 }
 
-// keepDoomed writes to files the blocks of a chunk that a replaced copy is about to delete.
-func (u *unit) keepDoomed(chunk int64, doomed []unprovenBlock) error {
-	if len(doomed) == 0 {
-		return nil
+// keepDoomed writes to files some blocks that a replaced copy is about to delete, each under the layer that has it there.
+func (u *unit) keepDoomed(doomed []unprovenBlock) error {
+	for len(doomed) > 0 {
+		chunk, content, blocks := doomed[0].chunk, make([]byte, cluster.ChunkSize), store.Mask{}
+		for ; len(doomed) > 0 && doomed[0].chunk == chunk; doomed = doomed[1:] {
+			copy(store.Block(content, doomed[0].number), doomed[0].data)
+			blocks.Set(doomed[0].number)
+		}
+		run := keptRun{u.id, u.record().Accepted, chunk * cluster.ChunkSize, cluster.ChunkSize}
+		if err := u.s.writeKept(run, content, blocks); err != nil {
+			return err
+		}
 	}
-	content, blocks := make([]byte, cluster.ChunkSize), store.Mask{}
-	for _, b := range doomed {
-		copy(store.Block(content, b.number), b.data)
-		blocks = blocks.Or(store.Span(b.number, 1))
-	}
-	return u.s.writeKept(keptRun{u.id, u.record().Accepted, chunk * cluster.ChunkSize, cluster.ChunkSize}, content, blocks)
+	return nil
 }
 
 // keep writes what can be read of some blocks of a chunk to files.
@@ -208,7 +211,7 @@ func (s *Server) needless(run keptRun) bool {
 // readableInEveryLayer goes from the top, since a merge may move the blocks down at any time, and their layer's number is reused.
 func (s *Server) readableInEveryLayer(run keptRun) bool {
 	_, inUnit := cluster.SplitOffset(run.offset)
-	for _, l := range slices.Backward(slices.Concat(cluster.Layers{{}}, s.store.Layers(run.unit).Layers)) {
+	for _, l := range slices.Backward(s.store.Layers(run.unit).Layers.WithBottom()) {
 		data, bad, err := s.readPromptly(s.store.Read, run.unit, l.Number.At(inUnit), run.size)
 		if err != nil {
 			return false

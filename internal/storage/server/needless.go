@@ -39,7 +39,9 @@ type replacedCopy struct {
 // vetting is the scrub that one replaced copy waits for.
 type vetting struct {
 	replacedCopy
-	next int64 // the first chunk that has not passed; only the worker uses it
+	// left has the layers that have not passed, and next is the first such chunk in the last of them. Only the worker uses these.
+	left cluster.Layers
+	next int64
 
 	askedAt, notBefore time.Time
 	pause              time.Duration
@@ -160,9 +162,29 @@ func (s *Server) vetReplaced() {
 	}
 }
 
-// vet goes on from the chunk at which the last turn ended.
+// vet goes on from the chunk at which the last turn ended. It goes down through the layers, as merges move blocks, so that none escapes it.
 func (s *Server) vet(v *vetting) error {
+	if len(v.left) == 0 {
+		v.startOn(s.store.Layers(v.unit).Layers.WithBottom())
+	}
+	for len(v.left) > 0 {
+		if err := s.vetLayer(v); err != nil {
+			return err
+		}
+		v.startOn(v.left[:len(v.left)-1])
+	}
+	return nil
+}
+
+func (v *vetting) startOn(left cluster.Layers) {
+	v.left, v.next = left, left.Top().At(0)/cluster.ChunkSize
+}
+
+func (s *Server) vetLayer(v *vetting) error {
 	for chunk := range s.storedChunks(v.unit, v.next) {
+		if store.LayerOf(chunk) != v.left.Top() {
+			break
+		}
 		u := s.servedWithout(v.replacedCopy)
 		if u == nil || !s.vettings.wanted(v) {
 			return wire.Busy
@@ -175,7 +197,7 @@ func (s *Server) vet(v *vetting) error {
 		if found.undecided {
 			return errMayHaveBlocks
 		}
-		if err := u.keepDoomed(chunk, found.doomed); err != nil {
+		if err := u.keepDoomed(found.doomed); err != nil {
 			return fmt.Errorf("%w: %w", errNotKept, err)
 		}
 	}

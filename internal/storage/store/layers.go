@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"slices"
 
 	"causeway/internal/cluster"
 )
@@ -88,7 +87,7 @@ func (s *Store) Written(id cluster.UnitID, since, until cluster.SnapshotID, chun
 	case !found || !foundSince:
 		return blocks, 0, ErrNoSnapshot
 	case since == 0:
-		layers = slices.Concat(cluster.Layers{{}}, layers)
+		layers = layers.WithBottom()
 	case len(before) > len(layers):
 		return blocks, 0, fmt.Errorf("%w: snapshot %d is later than snapshot %d", ErrInvalid, since, until)
 	default:
@@ -100,7 +99,7 @@ func (s *Store) Written(id cluster.UnitID, since, until cluster.SnapshotID, chun
 		return blocks, next, nil
 	}
 	for _, l := range layers {
-		r := u.regions[inLayer(l.Number, chunk)/RegionChunks]
+		r := u.regions[InLayer(l.Number, chunk)/RegionChunks]
 		if r == nil {
 			continue
 		}
@@ -118,7 +117,7 @@ func (s *Store) LayerBytes(id cluster.UnitID) map[cluster.LayerNumber]int64 {
 	bytes := map[cluster.LayerNumber]int64{}
 	s.index.inspect(id, func(u *unit) {
 		for n, r := range u.regions {
-			layer := layerOf(n * RegionChunks)
+			layer := LayerOf(n * RegionChunks)
 			bytes[layer] += r.blocks * blockSize
 			if layer != 0 {
 				bytes[layer] += int64(len(r.entries)) * blockSize
@@ -128,18 +127,21 @@ func (s *Store) LayerBytes(id cluster.UnitID) map[cluster.LayerNumber]int64 {
 	return bytes
 }
 
-func layerOf(number int64) cluster.LayerNumber { return cluster.LayerNumber(number / layerChunks) }
+// LayerOf returns the layer that a chunk's number names.
+func LayerOf[N int64 | uint32](number N) cluster.LayerNumber {
+	return cluster.LayerNumber(number / layerChunks)
+}
 
-// inLayer returns the number that a chunk has in some layer.
-func inLayer(layer cluster.LayerNumber, number int64) int64 {
-	return int64(layer)*layerChunks + number%layerChunks
+// InLayer returns the number that a chunk has in some layer.
+func InLayer[N int64 | uint32](layer cluster.LayerNumber, number N) N {
+	return N(layer)*layerChunks + number%layerChunks
 }
 
 // zeroChunks takes a record for which zeroesChunks holds.
 func (x *index) zeroChunks(u *unit, r *record, free func(slot)) {
 	first, end := r.chunk(), r.chunk()+r.Length/chunkSize
 	x.remove(u, first, end, free)
-	layer := layerOf(first)
+	layer := LayerOf(first)
 	zeroed := chunk{version: r.Version, place: place{slot: noSlot}, zeroed: fullMask}
 	for number := first; number < end && u.overParent(number); number++ {
 		x.replace(u, number, zeroed, free)
@@ -147,9 +149,9 @@ func (x *index) zeroChunks(u *unit, r *record, free func(slot)) {
 	if u.stack == nil || u.stack.height[layer] == 0 {
 		return
 	}
-	for _, below := range slices.Concat(cluster.Layers{{}}, u.layers()[:u.stack.height[layer]-1]) {
+	for _, below := range u.layers()[:u.stack.height[layer]-1].WithBottom() {
 		for base := first - first%RegionChunks; base < end; base += RegionChunks {
-			region := u.regions[inLayer(below.Number, base)/RegionChunks]
+			region := u.regions[InLayer(below.Number, base)/RegionChunks]
 			if region == nil {
 				continue
 			}

@@ -20,8 +20,8 @@ func (s *Store) SnapshotRoom(id cluster.UnitID) map[cluster.SnapshotID]Room {
 	s.index.inspect(id, func(u *unit) {
 		layers = slices.Concat(cluster.Layers{{}}, u.layers())
 		for n := range u.regions {
-			if first := n * RegionChunks; layerOf(first) != 0 {
-				overwritten[inLayer(0, first)] = true
+			if first := n * RegionChunks; LayerOf(first) != 0 {
+				overwritten[InLayer(0, first)] = true
 			}
 		}
 	})
@@ -31,7 +31,7 @@ func (s *Store) SnapshotRoom(id cluster.UnitID) map[cluster.SnapshotID]Room {
 		for _, l := range layers {
 			var stored [RegionChunks]Mask
 			room := rooms[l.Snapshot]
-			s.eachInRegion(id, inLayer(l.Number, first), func(i uint16, c chunk) {
+			s.eachInRegion(id, InLayer(l.Number, first), func(i uint16, c chunk) {
 				room.Held += int64(showing[i].And(c.covered()).Count()) * blockSize
 				room.Own += int64(below[i].And(c.covered()).Count()) * blockSize
 				showing[i], stored[i] = showing[i].Without(c.covered()).Or(c.blocks), c.blocks

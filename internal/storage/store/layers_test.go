@@ -101,7 +101,7 @@ func (l *timeline) delete(id cluster.SnapshotID, interrupted func() bool) (copie
 	l.setLayers(layers)
 	delete(l.images, id)
 	for i := range int64(imageChunks) {
-		number := inLayer(layers.Layers[layers.Layers.Index(id)].Number, firstImageChunk+i)
+		number := InLayer(layers.Layers[layers.Layers.Index(id)].Number, firstImageChunk+i)
 		for l.s.index.lookup(1, number).version != 0 {
 			m, err := l.s.PlanMerge(1, number, 0)
 			must(l.t, err)
@@ -252,7 +252,7 @@ func TestARottenBlockHidesTheLayersBelow(t *testing.T) {
 	l.change(0, ChunkBlocks, 1<<16)
 	l.snapshot()
 	l.change(0, ChunkBlocks, 2<<16)
-	at := l.s.index.lookup(1, inLayer(1, firstImageChunk)).slot
+	at := l.s.index.lookup(1, InLayer[int64](1, firstImageChunk)).slot
 	l.disk.FlipBit(dataName(int(at%stripes)), at.offset(7))
 	now := l.images[0]
 	now[7] = badTag

@@ -47,8 +47,8 @@ func (s *Store) PlanMerge(id cluster.UnitID, number, lostEnd int64) (Merge, erro
 	u := s.index.units[id]
 	layers := u.layers()
 	for i, l := range layers {
-		if l.Merging && inLayer(l.Number, number) == number && number >= 0 && u.get(number).version != 0 {
-			return planMerge(id, u, number, inLayer(layers[:i].Top(), number), lostEnd), nil
+		if l.Merging && InLayer(l.Number, number) == number && number >= 0 && u.get(number).version != 0 {
+			return planMerge(id, u, number, InLayer(layers[:i].Top(), number), lostEnd), nil
 		}
 	}
 	return Merge{}, fmt.Errorf("%w: no merging layer of unit %v has chunk %d", ErrInvalid, id, number)
@@ -58,7 +58,7 @@ func planMerge(id cluster.UnitID, u *unit, above, below, lostEnd int64) Merge {
 	upper, lower := u.get(above), u.get(below)
 	m := Merge{unit: id, upper: above * chunkSize, lower: below * chunkSize, overParent: u.overParent(below)}
 	showing := lower.blocks.Without(upper.covered())
-	m.blank = layerOf(below) == 0 && !m.overParent && showing.Empty() && upper.blocks.Empty() && lostEnd == 0
+	m.blank = LayerOf(below) == 0 && !m.overParent && showing.Empty() && upper.blocks.Empty() && lostEnd == 0
 	if lower.version == 0 && m.lower < lostEnd {
 		m.lost = Span(0, int(min(lostEnd-m.lower, chunkSize)/blockSize)).Without(upper.covered())
 	}
@@ -110,7 +110,7 @@ func (m *Merge) Ops(data buf.Buf, lost Mask) (ops []Op) {
 }
 
 // target returns the number of the chunk that a Relink replaces.
-func (r *record) target() int64 { return inLayer(r.To, r.chunk()) }
+func (r *record) target() int64 { return InLayer(r.To, r.chunk()) }
 
 // relink takes a Relink. To all that reasons by versions and heads, it is a write of the whole target. So blocks
 // that are missing are now missing as of this record: an older copy has other content under the target's number.

@@ -146,10 +146,10 @@ func (u *modelUnit) after(op Op) *modelUnit {
 func (u *modelUnit) zeroChunks(first, end int64, version Version) {
 	maps.DeleteFunc(u.chunks, func(i int64, _ *modelChunk) bool { return first <= i && i < end })
 	stack := slices.Concat(cluster.Layers{{}}, u.layers.Layers)
-	height := slices.IndexFunc(stack, func(l cluster.Layer) bool { return l.Number == layerOf(first) })
+	height := slices.IndexFunc(stack, func(l cluster.Layer) bool { return l.Number == LayerOf(first) })
 	for _, below := range stack[:max(height, 0)] {
 		for _, number := range modelChunks {
-			if i := inLayer(layerOf(first), number); first <= i && i < end && u.chunks[inLayer(below.Number, number)] != nil {
+			if i := InLayer(LayerOf(first), number); first <= i && i < end && u.chunks[InLayer(below.Number, number)] != nil {
 				u.chunks[i] = &modelChunk{version, [ChunkBlocks]uint64(slices.Repeat([]uint64{zeroedTag}, ChunkBlocks))}
 			}
 		}

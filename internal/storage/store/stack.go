@@ -58,7 +58,7 @@ func (st *stack) setOwners(number int64, o *owners) {
 func (u *unit) findOwners(layers cluster.Layers, number int64, wanted Mask) *owners {
 	o := new(owners)
 	for i := len(layers) - 1; i >= 0 && !wanted.Empty(); i-- {
-		c := u.get(inLayer(layers[i].Number, number))
+		c := u.get(InLayer(layers[i].Number, number))
 		o.give(wanted.And(c.covered()), layers[i].Number)
 		wanted = wanted.Without(c.covered())
 	}
@@ -67,7 +67,7 @@ func (u *unit) findOwners(layers cluster.Layers, number int64, wanted Mask) *own
 
 // restack follows a change in the blocks that a chunk above layer 0 covers.
 func (u *unit) restack(number int64, had, has Mask) {
-	st, layer := u.stack, layerOf(number)
+	st, layer := u.stack, LayerOf(number)
 	if st == nil || st.height[layer] == 0 || had == has {
 		return
 	}
@@ -99,7 +99,7 @@ func (u *unit) setLayers(table cluster.LayerTable) {
 	}
 	var occupied [cluster.LayerNumbers]bool
 	for n := range u.regions {
-		occupied[layerOf(n*RegionChunks)] = true
+		occupied[LayerOf(n*RegionChunks)] = true
 	}
 	order := func(layers cluster.Layers) (numbers []cluster.LayerNumber) {
 		for _, l := range layers {
@@ -119,7 +119,7 @@ func (u *unit) setLayers(table cluster.LayerTable) {
 		return
 	}
 	for n, r := range u.regions {
-		if u.stack.height[layerOf(n*RegionChunks)] == 0 {
+		if u.stack.height[LayerOf(n*RegionChunks)] == 0 {
 			continue
 		}
 		for _, e := range r.entries {
