@@ -68,13 +68,33 @@ func (l *leader) takeSnapshot(ctx context.Context, id cluster.VolumeID, q snapsh
 		case snapshots.Cut:
 			ok = t.round(ctx, wire.Cut, step, t.answers)
 		case snapshots.Commit:
-			_, err = l.changeSnapshots(ctx, last, snapshots.Command{Volume: id, Ready: &snapshots.Ready{Request: q, ID: t.id}})
+			err = t.commit(ctx, last)
 		case snapshots.Done:
 			return nil
 		case snapshots.GiveUp:
 			return t.refusal()
 		}
 	}
+	return err
+}
+
+// commit lists the snapshot, once the log has the heads of its cuts as floors. So no disk from before it is ever trusted.
+// A server of level 6 answers with the head before its cut, which is a floor too.
+func (t *taker) commit(ctx context.Context, entry placement.Command) error {
+	t.View(func(s *placement.State) {
+		for _, units := range t.answers {
+			for _, u := range units {
+				floor := wire.Floor{Unit: u.Unit, Epoch: u.Position.Head.Epoch, Seq: u.Position.Head.Seq}
+				if raises(s, floor) {
+					t.floors.add(floor)
+				}
+			}
+		}
+	})
+	if err := t.commitFloors(); err != nil {
+		return err
+	}
+	_, err := t.changeSnapshots(ctx, entry, snapshots.Command{Volume: t.volume, Ready: &snapshots.Ready{Request: t.request, ID: t.id}})
 	return err
 }
 
@@ -125,10 +145,10 @@ func (t *taker) round(ctx context.Context, op wire.SnapshotOp, step snapshots.St
 		questions[server] = wire.Snapshot{Op: op, ID: t.id, Hold: step.Hold, Units: list}
 	}
 	t.answers = askEachWithin[wire.Snapshot, []wire.SnapshotUnit](ctx, t.Manager, step.Within, wire.KindSnapshot, questions)
-	refused := func(u wire.SnapshotUnit) bool { return u.Code != wire.OK }
+	agreed := func(asked, answer wire.SnapshotUnit) bool { return answer.Unit == asked.Unit && answer.Code == wire.OK }
 	var failed []string
 	for server, asked := range units {
-		if len(t.answers[server]) != len(asked) || slices.ContainsFunc(t.answers[server], refused) {
+		if !slices.EqualFunc(asked, t.answers[server], agreed) {
 			failed = append(failed, server)
 		}
 	}

@@ -15,6 +15,8 @@ type conforming struct {
 	// whole is a hold on all of the unit, or nil. Once it has been granted, it lasts until wholeUntil is committed.
 	whole      *Hold
 	wholeUntil opNumber
+	// rolledBack is the head after that op if it ends a rollback, and otherwise zero.
+	rolledBack cluster.Head
 }
 
 // conforms reports whether the layer table has all that the record asks for.
@@ -41,8 +43,12 @@ func (c *clients) conform() {
 		c.endConforming()
 		return
 	}
+	rollsBack := c.local.owesRollback()
 	_ = c.primary.orderEach(c.local.conformingOps())
-	c.wholeUntil = c.primary.lastOrdered
+	c.wholeUntil, c.rolledBack = c.primary.lastOrdered, cluster.Head{}
+	if rollsBack {
+		c.rolledBack = c.local.head
+	}
 }
 
 func (l *local) conformingOps() (ops []store.Op) {
@@ -62,6 +68,7 @@ func (l *local) conformingOps() (ops []store.Op) {
 // settleConforming runs as more ops are committed.
 func (c *clients) settleConforming(committed opNumber) {
 	if c.whole != nil && c.whole.state == granted && c.wholeUntil <= committed {
+		c.primary.acknowledge(c.rolledBack)
 		c.endConforming()
 	}
 }

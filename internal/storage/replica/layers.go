@@ -21,6 +21,12 @@ import (
 // primary cannot finish a cut, since that needs every current copy. Parking the writes meanwhile only makes
 // success likely, and no clock takes part in the argument. model/snapshot.pml checks it, and the deletion.
 //
+// # Why an old disk loses no snapshot
+//
+// Each op is a promise or upkeep. A promise is a write, a cut or a rollback: somebody is told of it, so it raises the receipts
+// and the floor (trust.go). Upkeep, such as a merge, changes no read. It raises neither, since a disk that lacks only
+// upkeep is as good as any. Nor does it move the unit's position, so a snapshot can be taken beside it.
+//
 // # Why no write is hidden by a merging layer
 //
 // While the top layer is merging, a write goes below it unless that layer has its chunk. So the merge ends. The store
@@ -48,6 +54,8 @@ type awaitedCommit struct {
 type Committed struct {
 	Waiter any
 	Code   wire.Code
+	// Promised is a head that every current copy has reached, with the call's ops. It is zero for upkeep.
+	Promised cluster.Head
 }
 
 func (Committed) output() {}
@@ -73,7 +81,7 @@ func (r *Replica) HoldWrites(now time.Time, d time.Duration) (wire.Position, wir
 	return r.primary.position(), wire.OK
 }
 
-func (p *primary) position() wire.Position { return wire.Position{Term: p.since, Head: p.local.head} }
+func (p *primary) position() wire.Position { return wire.Position{Term: p.since, Head: p.lastShown} }
 
 // Cut begins a snapshot's layer, if the unit is still at a position. Either way the writes go on.
 func (r *Replica) Cut(id cluster.SnapshotID, at wire.Position, waiter any) wire.Code {
@@ -90,7 +98,7 @@ func (r *Replica) Cut(id cluster.SnapshotID, at wire.Position, waiter any) wire.
 	case !r.clients.mayChangeLayers():
 		return wire.Busy
 	case begun:
-		return r.orderAll(waiter)
+		return r.orderPromise(waiter)
 	case r.local.tooLateFor(id):
 		return wire.NotFound
 	case !mayBegin:
@@ -98,7 +106,7 @@ func (r *Replica) Cut(id cluster.SnapshotID, at wire.Position, waiter any) wire.
 	case at != p.position():
 		return wire.Busy
 	}
-	return r.orderAll(waiter, store.Op{Kind: store.Write, Layers: &with})
+	return r.orderPromise(waiter, store.Op{Kind: store.Write, Layers: &with})
 }
 
 // tooLateFor reports whether no primary will ever begin a snapshot that the table lacks.
@@ -119,7 +127,7 @@ func (r *Replica) Prune(ids []cluster.SnapshotID, waiter any) wire.Code {
 			return r.Delete(id, waiter)
 		}
 	}
-	return r.orderAll(waiter)
+	return r.orderUpkeep(waiter)
 }
 
 // Delete takes a snapshot's deletion one step on: it marks the layer as merging, or removes it once it
@@ -135,9 +143,9 @@ func (r *Replica) Delete(id cluster.SnapshotID, waiter any) wire.Code {
 		now = was.Without(id)
 	}
 	if now.Equal(was) {
-		return r.orderAll(waiter)
+		return r.orderUpkeep(waiter)
 	}
-	code := r.orderAll(waiter, store.Op{Kind: store.Write, Layers: &now})
+	code := r.orderUpkeep(waiter, store.Op{Kind: store.Write, Layers: &now})
 	c.settledAt = c.local.submitted
 	return code
 }
@@ -175,7 +183,7 @@ func (r *Replica) MergeChunk(epoch cluster.Epoch, ops []store.Op, waiter any) wi
 	if !r.primary.serving() || r.env.rec.Epoch != epoch || r.primary.realigns() {
 		return wire.Busy
 	}
-	code := r.orderAll(waiter, ops...)
+	code := r.orderUpkeep(waiter, ops...)
 	r.clients.mergedAt = r.primary.lastOrdered
 	return code
 }
@@ -188,10 +196,22 @@ func (p *primary) orderEach(ops []store.Op) (code wire.Code) {
 	return code
 }
 
-// orderAll is orderEach, and answers the waiter once all that has been ordered is committed.
-func (r *Replica) orderAll(waiter any, ops ...store.Op) wire.Code {
+// orderPromise is orderEach, and answers the waiter once all that has been ordered is committed.
+func (r *Replica) orderPromise(waiter any, ops ...store.Op) wire.Code {
 	code := r.primary.orderEach(ops)
-	r.clients.commits.Push(awaitedCommit{r.primary.lastOrdered, Committed{waiter, code}})
+	return r.awaitAll(Committed{waiter, code, r.local.head})
+}
+
+// orderUpkeep is the same for ops that change no read.
+func (r *Replica) orderUpkeep(waiter any, ops ...store.Op) wire.Code {
+	position := r.primary.lastShown
+	code := r.primary.orderEach(ops)
+	r.primary.lastShown = position
+	return r.awaitAll(Committed{Waiter: waiter, Code: code})
+}
+
+func (r *Replica) awaitAll(answer Committed) wire.Code {
+	r.clients.commits.Push(awaitedCommit{r.primary.lastOrdered, answer})
 	r.env.wantTick()
 	r.clients.finish()
 	return wire.OK
@@ -200,7 +220,9 @@ func (r *Replica) orderAll(waiter any, ops ...store.Op) wire.Code {
 // answerCommits runs as more ops are committed.
 func (c *clients) answerCommits(committed opNumber) {
 	for c.commits.Len() > 0 && c.commits.Peek().op <= committed {
-		c.out.push(c.commits.Pop().Committed)
+		answer := c.commits.Pop().Committed
+		c.primary.acknowledge(answer.Promised)
+		c.out.push(answer)
 	}
 }
 
@@ -208,7 +230,7 @@ func (c *clients) answerCommits(committed opNumber) {
 func (c *clients) endLayering() {
 	c.heldUntil = time.Time{}
 	for c.commits.Len() > 0 {
-		c.out.push(Committed{c.commits.Pop().Waiter, wire.Busy})
+		c.out.push(Committed{Waiter: c.commits.Pop().Waiter, Code: wire.Busy})
 	}
 }
 

@@ -19,7 +19,7 @@ type term struct {
 	leading bool
 	// since names the term in receipts. A later term, on any server, has a higher one.
 	since cluster.Epoch
-	// inherited is the head when the term began, and acknowledged that of the last write acknowledged.
+	// inherited is the head when the term began, and acknowledged that of the last write, cut or rollback that was committed.
 	inherited, acknowledged cluster.Head
 }
 
@@ -54,6 +54,8 @@ type primary struct {
 	ready       opNumber // nothing is served until this op is durable
 	lastOrdered opNumber // the newest write or fence
 	lastRead    ReadNumber
+	// lastShown is the head after the last op that may change a read.
+	lastShown cluster.Head
 	// fenced is the writer table's horizon as every required copy has it on disk.
 	fenced cluster.Generation
 
@@ -69,7 +71,7 @@ type primary struct {
 func (p *primary) begin() {
 	p.leading, p.ready = true, p.local.submitted
 	p.since, p.inherited = max(p.Joined, p.rec.Epoch), p.local.head
-	p.local.writingTerm = p.since
+	p.local.writingTerm, p.lastShown = p.since, p.local.head
 }
 
 func (p *primary) end() {
@@ -214,7 +216,7 @@ func (p *primary) order(op *store.Op) wire.Code {
 	if code := p.local.submit(op, then{}); code != wire.OK {
 		return code
 	}
-	p.lastOrdered = p.local.submitted
+	p.lastOrdered, p.lastShown = p.local.submitted, op.Head
 	msg := wire.Apply{Op: wire.ApplyWrite, Offset: op.Offset, Length: op.Length, Version: uint64(op.Version), Head: op.Head, Unagreed: op.Unagreed, Writer: op.Writer}
 	if op.Kind == store.Zero {
 		msg.Op = wire.ApplyZero
@@ -268,6 +270,11 @@ func (p *primary) consent() (opNumber, ReadNumber) {
 		}
 	}
 	return committed, confirmed
+}
+
+// acknowledge takes the head after a promise that every required copy has on disk.
+func (p *primary) acknowledge(head cluster.Head) {
+	p.acknowledged = cluster.MaxHead(p.acknowledged, head)
 }
 
 // reached returns the highest head that this copy knows every current copy to have reached.

@@ -38,7 +38,8 @@ func (s *Server) answerSnapshot(ctx context.Context, _ cluster.Identity, q wire.
 	}
 	for i := range q.Units {
 		if q.Op == wire.Cut && q.Units[i].Code == wire.OK {
-			q.Units[i].Code = commits[i].await(ctx)
+			answer := commits[i].await(ctx)
+			q.Units[i].Code, q.Units[i].Position.Head = answer.Code, answer.Promised // which the leader makes the floor
 		}
 	}
 	return q.Units, wire.OK
@@ -79,7 +80,7 @@ func (s *Server) answerPrune(ctx context.Context, _ cluster.Identity, q wire.Pru
 	}
 	delete(a.Waits, wire.OK)
 	for c, table := range tables {
-		if c.await(ctx) == wire.OK {
+		if c.await(ctx).Code == wire.OK {
 			a.Answered++
 			compareTable(&q, table, &a)
 		}
@@ -158,16 +159,16 @@ func (s *Server) answerInherits(_ context.Context, _ cluster.Identity, q wire.Fl
 }
 
 // commit is the waiter of a replica.Committed. Nobody need wait for it.
-type commit chan wire.Code
+type commit chan replica.Committed
 
 func newCommit() commit { return make(commit, 1) }
 
-func (c commit) await(ctx context.Context) wire.Code {
+func (c commit) await(ctx context.Context) replica.Committed {
 	select {
-	case code := <-c:
-		return code
+	case answer := <-c:
+		return answer
 	case <-ctx.Done():
-		return wire.Busy
+		return replica.Committed{Code: wire.Busy}
 	}
 }
 
@@ -176,7 +177,7 @@ func (u *unit) commit(event func(r *replica.Replica, waiter any) wire.Code) erro
 	c := newCommit()
 	code := get(u, func(r *replica.Replica) wire.Code { return event(r, c) })
 	if code == wire.OK {
-		code = c.await(u.s.ctx)
+		code = c.await(u.s.ctx).Code
 	}
 	if code != wire.OK {
 		return code

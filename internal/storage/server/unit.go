@@ -126,7 +126,7 @@ func (u *unit) perform(out replica.Output) {
 	case replica.Wake:
 		close(out.Waiter.(chan struct{}))
 	case replica.Committed:
-		out.Waiter.(commit) <- out.Code
+		out.Waiter.(commit) <- out
 	case replica.Fetch:
 		s.spawn(u.fetchMissing)
 	case replica.OldDisk:
