@@ -33,6 +33,15 @@ func (l *Learner) forwards(op *store.Op) bool {
 	return l.forwardsBlocks(op)
 }
 
+// versionFor returns the version that a forwarded op has on the learner. A chunk that only reads alike must not
+// take the primary's: if the session ended before it was copied, the next comparison would call it equal.
+func (l *Learner) versionFor(op *store.Op) store.Version {
+	if op.Length < cluster.ChunkSize && l.trimmed.Contains(uint32(op.Offset/cluster.ChunkSize)) {
+		return l.p.Host.NewVersion()
+	}
+	return op.Version
+}
+
 // miss notes a change that the learner does not get.
 func (l *Learner) miss(chunk uint32) {
 	l.need.Add(chunk)

@@ -231,6 +231,7 @@ func (p *primary) order(op *store.Op) wire.Code {
 		case f.learner.forwards(op):
 			data := msg
 			data.Head, data.Writer = cluster.Head{}, writers.Stamp{} // an unfinished copy has no head
+			data.Version = uint64(f.learner.versionFor(op))
 			f.send(&data, op.Data, p.lastOrdered, nil)
 		}
 	}

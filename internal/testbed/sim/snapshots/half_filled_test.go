@@ -193,6 +193,25 @@ func TestAHalfFilledCloneDoesNotShowATrimInPlaceOfALaterWrite(t *testing.T) {
 	})
 }
 
+// The learner lacks the layer below, so the trim leaves it no chunk. The write then makes one that hides nothing.
+func TestAnInterruptedFillingCopiesAChunkThatWasTrimmedAndWritten(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		const last = volumeSize - sim.MiB
+		o, e := &operator{Story: s}, newEditor(s)
+		e.edit(change{0, volumeSize, 'a'})
+		o.snapshot()
+		s.CopyRate("1MiB")
+		s.Must(errors.Join(s.Kill(s.B), s.Wipe(s.B), s.Start(s.B)))
+		s.Await("the first chunk", func() bool { return len(lookAtCopy(s, s.B, "v").blocks) > 0 })
+		e.edit(change{last, sim.MiB, 0}, change{last, block, 'b'})
+		time.Sleep(200 * time.Millisecond)
+		s.Restart(s.B)
+		s.Whole()
+		s.Must(s.Kill(s.A))
+		e.check(true)
+	})
+}
+
 // chronicle changes v at random, and lists what each block has held since some moment.
 type chronicle struct {
 	*family
