@@ -12,7 +12,11 @@
 
 <!-- generated: titles -->
 - [A gateway that was behind its client served the data that had been replaced](a-gateway-behind-its-client-served-old-data.md)
+- [A half-filled clone read zeros where a trim had been overwritten](a-half-filled-clone-showed-a-trim-for-a-later-write.md)
+- [An accepted half-filled copy showed a deleted snapshot](a-half-filled-copy-showed-a-deleted-snapshot.md)
+- [A hole passed for a proven block, and zeros replaced sound data](a-hole-passed-for-a-proven-block.md)
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
+- [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [An absence was counted after the server had caught up](absence-counted-after-catching-up.md)
 - [A manager that was away hid a write](absent-manager-hid-a-write.md)
@@ -22,6 +26,8 @@
 - [An accepted loss left its clients connected](accepted-loss-left-clients-connected.md)
 - [The runbook's advice could discard only copies](advice-to-empty-a-disk.md)
 - [The `accept-loss` that `status` printed also took empty copies](advised-acceptance-took-empty-copies.md)
+- [A disk from just before a snapshot was trusted](an-old-disk-lost-a-snapshot.md)
+- [A disk from before two rollbacks brought the discarded data back](an-old-disk-undid-a-rollback.md)
 - [Another disk's copy was taken for the one that was set aside](another-disks-copy-taken-for-the-one-set-aside.md)
 - [A rack's approval outlived the removal of its servers](approval-outlived-a-removed-server.md)
 - [A bad block gave `EIO` at once while its other copy was away for a moment](bad-block-failed-while-its-partner-was-away.md)
@@ -76,6 +82,7 @@
 - [A move did not end after its target's port was mended](mended-target-stayed-too-narrow.md)
 - [A move could raise the floor above the copy that stays](move-raised-the-floor-too-far.md)
 - [A new leader let a dead server with `kept-*` files be removed without a question](new-leader-forgot-kept-files.md)
+- [No snapshot could be taken while a deleted one was merged](no-snapshot-beside-a-merge.md)
 - [A receipt that was 32 terms old passed unweighed](old-receipts-passed-unweighed.md)
 - [One stuck read stopped a whole server](one-stuck-read.md)
 - [One stuck write stopped its unit](one-stuck-write.md)
@@ -96,6 +103,7 @@
 - [`node remove` gave up a set-aside only copy without asking](remove-gave-up-a-set-aside-copy.md)
 - [`node remove` said nothing of a server's kept files](remove-overlooked-kept-files.md)
 - [`remove` took the server with the last copy, and `status` did not name it](remove-took-a-replaced-last-copy.md)
+- [A removed server's right disk stopped nothing](removed-servers-right-disk.md)
 - [A returning server deleted a block that `status` listed as missing](replaced-copy-had-a-missing-block.md)
 - [A returning server deleted the last good copy of a block that nobody had missed](replaced-copy-had-the-last-good-block.md)
 - [A resync behind a crawling link sometimes began again at its seal](resync-began-again-at-its-seal.md)

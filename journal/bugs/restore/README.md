@@ -61,6 +61,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A restore believed the history of managers that had been put back](restore-believed-the-wrong-history.md)
 - [A restore cleared a last writer that was outdated](restore-cleared-an-outdated-last-writer.md)
 - [A second restore called a live volume deleted](restore-condemned-a-live-volume.md)
+- [A restore served old data, though it had seen the newer disk](restore-did-not-weigh-a-head-that-it-saw.md)
 - [A restore doubted units whose moves had not begun](restore-doubted-a-move-that-had-not-begun.md)
 - [A restore dropped one of two diverged copies in one rack](restore-dropped-a-diverged-copy.md)
 - [A restore forgets an owner from its last moment](restore-forgot-a-new-owner.md)
