@@ -29,7 +29,10 @@ func TestAGatewayThatMissedAnAcceptedLossServesNoLaterClient(t *testing.T) {
 		s.Isolate(true, island...)
 		s.Must(s.Start(s.B))
 		time.Sleep(time.Minute)
-		s.AcceptLoss(s.B)
+		risks, err := s.Admin().Stuck(s.Context(), s.B)
+		s.Must(err)
+		_, err = s.Admin().AcceptLoss(s.Context(), s.B, risks)
+		s.ExpectPending(err)
 		expectNothingFromTheIsland(s, island)
 	})
 }
