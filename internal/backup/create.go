@@ -77,6 +77,9 @@ func (a *Archive) Create(ctx context.Context, source Source, o Options) (Backup,
 			continue
 		}
 		a.Notef("Going on with the unfinished backup %s.", b.Ref())
+		if o.Snapshot != "" { // it is this command's result, and the access lists may have changed since it began
+			b.record.Shape = c.shape
+		}
 		done, err := c.finish(ctx, b.record, o)
 		if errors.Is(err, ErrUnreadable) && o.Snapshot == "" {
 			c.passOver(ctx, b, err)

@@ -156,3 +156,18 @@ func TestTheSnapshotOfADeletedBackupGoesWithTheNext(t *testing.T) {
 	r.create(v)
 	hasOne()
 }
+
+// relisted is a volume whose access lists have changed.
+type relisted struct{ *volume }
+
+func (r relisted) Describe() (Origin, Shape) { return r.origin, Shape{Writers: []string{"edit2"}} }
+
+func TestABackupThatGoesOnHasThePresentAccessLists(t *testing.T) {
+	r, v := newRig(t), newVolume("a", 1)
+	_, _ = v.write(0, 1).Take(t.Context(), "monday")
+	r.interrupt(v, Options{Snapshot: "monday"})
+	b, err := r.Create(t.Context(), relisted{v}, Options{Snapshot: "monday"})
+	if err != nil || b.Writers[0] != "edit2" {
+		t.Fatalf("got %+v (%v)", b, err)
+	}
+}

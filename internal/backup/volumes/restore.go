@@ -62,7 +62,32 @@ func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Ba
 		return admin.Volume{}, fmt.Errorf("%w: run the command again to go on, or give up with `causeway volume delete %s --now --force`",
 			cmp.Or(context.Cause(ctx), err), name)
 	}
+	if err := c.checkNoLoss(ctx, v); err != nil { // in the moment before the rename
+		return admin.Volume{}, fmt.Errorf("volume %s may lack data (%w): delete it, and run the command again", v.Name, err)
+	}
 	return v, nil
+}
+
+// checkNoLoss fails if an operator has chosen another copy of one of a volume's units since this command began.
+// That shuts out a restore that is still writing, but not one that has had its last answer.
+func (c *Cluster) checkNoLoss(ctx context.Context, v admin.Volume) error {
+	decisions, err := c.admin.Decisions(ctx, admin.DecisionFilter{Since: c.epoch})
+	if err != nil {
+		return err
+	}
+	for _, d := range decisions {
+		if d.Action != string(placement.ActionAccept) {
+			continue
+		}
+		accepted, err := c.admin.Explain(ctx, d.Epoch)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(accepted.Changes, func(u admin.Change) bool { return u.ID.Volume() == v.ID }) {
+			return fmt.Errorf("a loss of writes to %s was accepted in epoch %d", v.Name, d.Epoch)
+		}
+	}
+	return nil
 }
 
 // checkFree refuses at the start a name that would be refused at the end.
@@ -165,6 +190,9 @@ func (c *Cluster) fill(ctx context.Context, v admin.Volume, from *backup.Archive
 func (c *Cluster) publish(ctx context.Context, v admin.Volume, t Target) (admin.Volume, error) {
 	// If the goodbye was lost, this client would stay the owner.
 	if _, err := c.takeOver(ctx, v.Name); err != nil {
+		return v, err
+	}
+	if err := c.checkNoLoss(ctx, v); err != nil {
 		return v, err
 	}
 	// Forced, so that a dead gateway holds up no restore.

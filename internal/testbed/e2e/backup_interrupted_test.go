@@ -27,6 +27,15 @@ func (v vault) halfRestored() []admin.Volume {
 	return slices.DeleteFunc(all, func(half admin.Volume) bool { return !strings.Contains(half.Name, ".restoring-") })
 }
 
+// interruptRestore has a restore stop at a missing pack.
+func (v vault) interruptRestore() {
+	v.Helper()
+	pack := v.files("masters/data/0/*.pack")[0]
+	v.must(os.Rename(pack, pack+"~"))
+	v.refuses("restore masters --as back", "run the command again")
+	v.must(os.Rename(pack+"~", pack))
+}
+
 func TestInterruptedBackupCommandsGoOn(t *testing.T) {
 	r := newRigWith(t, lab.Options{Managers: 1, Servers: 3, Gateways: 1})
 	v := vault{rig: r, address: t.TempDir()}
@@ -34,11 +43,8 @@ func TestInterruptedBackupCommandsGoOn(t *testing.T) {
 	r.scribble("masters", 0, 2<<20)
 	first := backupAnswer[backup.Backup](v, "create masters")
 
-	// A restore stops at a missing pack, and another backup is made before it is run again.
-	pack := v.files("masters/data/0/*.pack")[0]
-	r.must(os.Rename(pack, pack+"~"))
-	v.refuses("restore masters --as back", "run the command again")
-	r.must(os.Rename(pack+"~", pack))
+	// A restore stops, and another backup is made before it is run again.
+	v.interruptRestore()
 	half := v.halfRestored()[0]
 	r.scribble("masters", 1<<20, 4096)
 	second := backupAnswer[backup.Backup](v, "create masters")

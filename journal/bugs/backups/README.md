@@ -17,7 +17,9 @@
 - [A lost manifest passed `verify`](lost-manifest-passed-for-unfinished.md)
 - [An old snapshot's backup passed for the latest](old-snapshot-passed-for-the-latest.md)
 - [One rotten record on S3 blocked every backup of its volume](one-rotten-record-blocked-all.md)
+- [A restore succeeded though its writes had been given up](restore-missed-an-accepted-loss.md)
 - [An interrupted restore started over after a new backup](restore-started-over.md)
+- [A backup that went on had its first attempt's access lists](resumed-backup-had-old-lists.md)
 - [A prune destroyed the backups that it kept](sweep-believed-an-absence.md)
 - [An unfinished backup made `restore` take an older one](unfinished-backup-changed-the-latest.md)
 - [`verify` called a pruned backup damaged](verify-reported-a-pruned-backup.md)
