@@ -59,8 +59,14 @@ type watch struct {
 	since time.Time
 	// heldSince is since when it has been with peers that are heard from, and none has refused it. Otherwise it is zero.
 	heldSince time.Time
-	// stillSince is its flow's, as of its own last refusal.
-	stillSince time.Time
+	// still is its flow's, as of its own last refusal.
+	still standstill
+}
+
+// standstill is a primary's, with its start by this clock.
+type standstill struct {
+	wire.Standstill
+	since time.Time
 }
 
 // answered takes a piece's answer.
@@ -93,25 +99,26 @@ func (ds *deadlines) served(p *piece, since, now time.Time) {
 
 var usualDeadline = cluster.DefaultSettings().Deadline
 
-// refused takes the header of a refusal. One standstill may be the start of an outage, but a second in a row shows
-// that the first ended in work. Nor does such a refusal by the primary keep the next attempt from counting as queued.
+// refused takes the header of a refusal. One standstill may be the start of an outage, but a second in a row says whether
+// the first ended in work. Nor does such a refusal by the primary keep the next attempt from counting as queued.
 func (ds *deadlines) refused(p *piece, byPrimary bool, header []byte, now time.Time) {
 	f := p.flow
 	p.watch.heldSince = time.Time{}
-	standstill, slow := wire.ParseStandstill(header)
+	told, slow := wire.ParseStandstill(header)
 	if !slow || !byPrimary {
 		p.refusedAt = now
 	}
 	if !slow {
-		f.stillSince, p.watch.stillSince = time.Time{}, time.Time{}
+		f.still, p.watch.still = standstill{}, standstill{}
 		return
 	}
-	since := now.Add(-standstill)
-	gap := since.Sub(f.stillSince)
-	if gap >= ds.stallAfter && gap < max(p.timeout(), usualDeadline) {
-		f.workedAt = later(f.workedAt, since)
+	still := standstill{told, now.Add(-told.For)}
+	gap := still.since.Sub(f.still.since)
+	inARow := gap >= ds.stallAfter && gap < max(p.timeout(), usualDeadline)
+	if inARow && told.MayFollow(f.still.Standstill) {
+		f.workedAt = later(f.workedAt, still.since)
 	}
-	f.stillSince, p.watch.stillSince = since, since
+	f.still, p.watch.still = still, still
 }
 
 // follow brings a piece's watch up to date.
@@ -146,7 +153,7 @@ func (ds *deadlines) leftBehind(p *piece, now time.Time) bool {
 
 // waitsItsTurn reports whether a piece is to outlive some deadline. A forwarded one's sender keeps the count for its unit.
 func (ds *deadlines) waitsItsTurn(p *piece, now time.Time, deadline time.Duration) bool {
-	tooSoonToTell := now.Sub(p.watch.stillSince) < (provingStalls+1)*ds.stallAfter
+	tooSoonToTell := now.Sub(p.watch.still.since) < (provingStalls+1)*ds.stallAfter
 	deadline += ds.allowances.since(p.began)
 	return now.Sub(p.began) < deadline || ds.held(p) || !p.forwarded && (tooSoonToTell || ds.works(p.flow, now, deadline))
 }

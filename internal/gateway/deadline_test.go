@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
@@ -17,6 +18,7 @@ func TestWhenAPieceFails(t *testing.T) {
 		heldUntil time.Duration // by a peer that is heard from
 		// From some time the refusals say that the copies are in step, unless every is zero. They finish something so often, until some time.
 		from, every, until time.Duration
+		alter              func(*wire.Standstill)
 		// Other pieces of its flow are answered one after another for a time, each after took.
 		servedFrom, servedUntil, took time.Duration
 		waited                        time.Duration // each of those, since it left
@@ -43,6 +45,9 @@ func TestWhenAPieceFails(t *testing.T) {
 		"disks that have hung":                   {heldUntil: s, every: s, fails: deadline},
 		"slow disks that then hang":              {heldUntil: s, every: 10 * s, until: 60 * s, fails: 60*s + deadline},
 		"slow disks that never come to it":       {heldUntil: s, every: 10 * s, until: time.Hour, fails: deadline + timing.LongestWait},
+		"slow disks below level 7":               {heldUntil: s, every: 10 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Primary = 0 }, fails: 60*s + deadline},
+		"a primary that keeps being paused":      {heldUntil: s, every: 8 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Ended = 0 }, fails: deadline},
+		"one stuck primary after another":        {heldUntil: s, every: 8 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Primary += cluster.NodeID(t.Ended) }, fails: deadline},
 		"a queue that has gone":                  {heldUntil: 10 * ms, allowed: 7 * s, allowedUntil: s, fails: deadline + 7*s},
 		"a queue that stays":                     {heldUntil: 10 * ms, allowed: 7 * s, allowedUntil: time.Hour, fails: deadline + 7*s},
 		"steady service, and a queue":            {heldUntil: 10 * ms, servedUntil: 60 * s, took: 10 * ms, allowed: 7 * s, allowedUntil: s, fails: 67*s + deadline},
@@ -61,7 +66,12 @@ func TestWhenAPieceFails(t *testing.T) {
 					p.to, p.refusedAt = hop{}, time.Now()
 				}
 				if age >= max(c.heldUntil, c.from) && c.every > 0 {
-					ds.refused(p, true, wire.AppendStandstill(nil, age-min(age.Truncate(c.every), c.until)), time.Now())
+					worked := min(age.Truncate(c.every), c.until)
+					told := wire.Standstill{For: age - worked, Primary: 1, Ended: uint32(worked / c.every)}
+					if c.alter != nil {
+						c.alter(&told)
+					}
+					ds.refused(p, true, told.Append(nil, cluster.NewestLevel), time.Now())
 				}
 				if c.servedFrom < age && age <= c.servedUntil && age%c.took == 0 {
 					other := &piece{began: began, deadline: p.deadline, flow: p.flow}

@@ -30,8 +30,8 @@ type flow struct {
 	// answers counts them all, and movedAt is the time of the last that a review had seen wait.
 	answers uint64
 	movedAt time.Time
-	// stillSince is the start of the standstill that the last refusal told of, or zero if it told of none.
-	stillSince time.Time
+	// still is what the last refusal told of, or zero.
+	still standstill
 	// movingSince is the start of the latest run of those.
 	movingSince time.Time
 	// failedAt is when a piece that was not forwarded last timed out.

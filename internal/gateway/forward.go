@@ -28,8 +28,10 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		if code != wire.OK && p.client != nil { // the access lists are not for clients
 			header = nil
 		}
-		if code == wire.Busy && !p.watch.stillSince.IsZero() {
-			header = wire.AppendStandstill(nil, time.Since(p.watch.stillSince))
+		if code == wire.Busy && !p.watch.still.since.IsZero() {
+			still := p.watch.still
+			still.For = time.Since(still.since)
+			header = still.Append(nil, call.CallersLevel())
 		}
 		if (code == wire.Busy || code == wire.NoRoute) && p.awaitsCopy {
 			header = []byte(wire.AwaitsCopy)

@@ -3,22 +3,49 @@ package wire
 import (
 	"encoding/binary"
 	"time"
+
+	"causeway/internal/cluster"
 )
 
-// A primary whose copies are in step, but slow, refuses requests so that they do not fill its links. The header of such
-// a Busy is its standstill: how long the slowest copy has had work and finished none. A gateway passes that on.
+// Standstill is the header of a Busy from a primary whose copies are in step, but slow.
+// It refuses requests so that they do not fill its links. A gateway passes the header on.
+type Standstill struct {
+	// For is how long the slowest copy has had work and finished none.
+	For time.Duration
+	// Primary has seen Ended earlier standstills of the unit end in finished work. Both are zero below level 7.
+	Primary cluster.NodeID
+	Ended   uint32
+}
 
-const standstillSize = 8
+const standstillSize, countedStandstillSize = 8, 16
 
-// AppendStandstill makes that header.
-func AppendStandstill(b []byte, standstill time.Duration) []byte {
-	return binary.LittleEndian.AppendUint64(b, uint64(standstill))
+// Append makes the header, in the form that a level allows.
+func (s Standstill) Append(b []byte, level cluster.Level) []byte {
+	b = binary.LittleEndian.AppendUint64(b, uint64(s.For))
+	if level < 7 || s.Primary == 0 {
+		return b
+	}
+	b = binary.LittleEndian.AppendUint32(b, uint32(s.Primary))
+	return binary.LittleEndian.AppendUint32(b, s.Ended)
 }
 
 // ParseStandstill takes the header of any Busy, and reports whether it is of that kind.
-func ParseStandstill(header []byte) (_ time.Duration, ok bool) {
-	if len(header) != standstillSize {
-		return 0, false
+func ParseStandstill(header []byte) (s Standstill, ok bool) {
+	switch len(header) {
+	case countedStandstillSize:
+		s.Primary = cluster.NodeID(binary.LittleEndian.Uint32(header[8:]))
+		s.Ended = binary.LittleEndian.Uint32(header[12:])
+	case standstillSize:
+	default:
+		return s, false
 	}
-	return max(time.Duration(binary.LittleEndian.Uint64(header)), 0), true
+	s.For = max(time.Duration(binary.LittleEndian.Uint64(header)), 0)
+	return s, true
+}
+
+// MayFollow reports whether an earlier standstill can have ended in work before this one.
+// Their durations cannot show that: a pause of the primary shortens one, and so does a late delivery.
+func (s Standstill) MayFollow(earlier Standstill) bool {
+	uncounted := s.Primary == 0
+	return uncounted || s.Primary == earlier.Primary && s.Ended > earlier.Ended
 }

@@ -28,12 +28,17 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 	e.now, e.ticking = now, false
 	// Requests are refused sooner than a copy may be dropped, so that a gateway can tell a unit that is stuck from a long queue.
 	limit := min(e.Host.Patience(false), cluster.StallsAtMost*e.Host.Settings().StallAfter)
+	wasStalled, waited, worked := p.stalled, p.longestWait(), diskWaited < p.diskWaited
 	p.stalled, p.diskWaited = p.leading && e.Host.DiskStalled(), diskWaited
 	waiting := len(c.parked) > 0 || len(c.ranges.holds) > 0
 	for _, f := range p.followers {
-		f.tick(p.lastRead, diskWaited, limit)
+		answered := f.tick(p.lastRead, diskWaited, limit)
+		worked = worked || answered && f.required
 		p.stalled = p.stalled || f.required && f.stall.stuck >= limit && !f.stall.overtaken // that one may be only slow
 		waiting = waiting || f.owes(p.lastRead) && r.trust.trusted
+	}
+	if wasStalled && worked && p.longestWait() < waited {
+		r.standstillsEnded++
 	}
 	if len(c.parked) > 0 || p.isPrimary() && !p.inStep() && c.writeIsUnanswered() { // a follower with no session may still work for other units
 		c.parkedFor += TickEvery
@@ -87,7 +92,8 @@ type stallTimer struct {
 // A disk that many units share can work for seconds before it comes round to this
 // primary's changes. So a follower that is late is asked whether it finishes anyone's.
 // That counts unless it says that this unit's turn has come, and its write is stuck.
-func (f *follower) tick(lastRead ReadNumber, ownWait, limit time.Duration) {
+// It reports whether the follower has finished something.
+func (f *follower) tick(lastRead ReadNumber, ownWait, limit time.Duration) bool {
 	if f.learner != nil {
 		f.learner.tick()
 	}
@@ -110,7 +116,7 @@ func (f *follower) tick(lastRead ReadNumber, ownWait, limit time.Duration) {
 		if t.awaitedFor > 0 && t.awaitedFor%askOvertakenEvery == 0 {
 			f.confirm(lastRead)
 		}
-		return
+		return worked || confirmed
 	}
 	if writing && f.peer.Silent() < TickEvery && t.waited%askWorkEvery == 0 {
 		f.confirm(lastRead)
@@ -124,6 +130,7 @@ func (f *follower) tick(lastRead ReadNumber, ownWait, limit time.Duration) {
 		t.waited += TickEvery
 	}
 	t.stuck = max(t.stuck, (t.waited - ownWait).Truncate(TickEvery))
+	return false
 }
 
 // timeChange follows one change at a time. If it is late, the cause may be this server's own link.

@@ -1,14 +1,23 @@
 package replica
 
-import "time"
+import (
+	"time"
 
-// Standstill returns how long the slowest copy has had work and finished none, if nothing else keeps this
-// primary from serving. Otherwise it is zero. Gateways count their deadlines from the start of that time.
-func (r *Replica) Standstill() time.Duration {
+	"causeway/internal/cluster/wire"
+)
+
+// Standstill says how long the slowest copy has had work and finished none, if nothing else keeps this
+// primary from serving. Otherwise it is zero. Gateways count their deadlines from the last one that ended in work.
+func (r *Replica) Standstill() wire.Standstill {
 	p := &r.primary
 	if !p.stalled || !r.trust.trusted || !p.inStep() || r.env.Store.Usage().Failed {
-		return 0
+		return wire.Standstill{}
 	}
+	return wire.Standstill{For: p.longestWait(), Primary: p.rec.Primary, Ended: r.standstillsEnded}
+}
+
+// longestWait is that of the slowest copy, as of the last Tick.
+func (p *primary) longestWait() time.Duration {
 	longest := p.diskWaited
 	for _, f := range p.followers {
 		if f.required {

@@ -90,8 +90,8 @@ func (s *Server) answer(u *unit, q *request) {
 		header = wire.Marshal(q.Record)
 	case q.Code == wire.Busy && q.awaits:
 		header = append(header, wire.AwaitsCopy...)
-	case q.Code == wire.Busy && u.replica.Standstill() > 0:
-		header = wire.AppendStandstill(header, u.replica.Standstill())
+	case q.Code == wire.Busy && u.replica.Standstill().For > 0:
+		header = u.replica.Standstill().Append(header, s.member.View().Level)
 	case q.Code != wire.OK:
 	case q.IO.Op == wire.Map:
 		header = append(header, wire.Marshal(q.Extents)...)

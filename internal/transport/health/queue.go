@@ -60,7 +60,8 @@ type queueWatch struct {
 	sampledAt   time.Duration // when the kernel was last asked for signs of a queue, on the Link's clock
 	arrivals    uint64        // as of then
 	rechecked   bool          // the last pong was late, and another has been asked for
-	sent, again uint32        // see sampleResends
+	sampled     resends       // see sampleResends
+	atBriskPong resends
 }
 
 // LookForQueue does so on a direct connection, which may be nil, that owes a pong. It takes
@@ -80,7 +81,9 @@ func (l *Link) LookForQueue(c *Conn) {
 	}
 	if trip >= timing.MaxPatience {
 		q.longUntil = l.nodeNow + timing.Memory
-		l.host.SawQueue(trip)
+		if l.deliversLate(c) {
+			l.host.SawQueue(trip)
+		}
 	}
 	if q.doubted == nil {
 		q.earlier, w.rechecked = q.path.last.Load(), false
@@ -104,6 +107,7 @@ func (l *Link) noteQueue(c *Conn) (recheck bool) {
 		w.rechecked = true
 		return recheck
 	}
+	w.atBriskPong = resendsOf(c)
 	if w.rechecked {
 		_, lost := c.Socket.Segments()
 		if q.doubted == c && lost > w.lostBefore {
@@ -142,32 +146,4 @@ func (l *Link) MayBeQueued() bool {
 func (l *Link) BehindQueue() bool {
 	l.LookForQueue(l.host.Observed())
 	return l.nodeNow < l.queue.longUntil && l.Queued() && l.cell != cluster.Cut
-}
-
-// A link seldom loses packets if under one in oftenLost is sent again, out of at least fairSample.
-const oftenLost, fairSample = 8, 8
-
-// sampleResends takes a pong on a direct connection. Heavy loss can pass for a queue, and a queue for some loss,
-// so a link with a queue is judged by the share of its packets that TCP has had to send again.
-func (l *Link) sampleResends(c *Conn) {
-	w := &c.queue
-	if !l.Queued() {
-		w.sent, w.again = 0, 0
-		return
-	}
-	sent, again := c.Socket.Resent()
-	switch {
-	case w.sent == 0 && w.again == 0: // what was sent before the queue says nothing of it
-	case sent-w.sent < fairSample:
-		return
-	case (again-w.again)*oftenLost < sent-w.sent:
-		l.queue.seldomLosesUntil = l.nodeNow + timing.Memory
-	default:
-		l.queue.oftenLosesUntil = l.nodeNow + timing.Memory
-	}
-	w.sent, w.again = sent, again
-}
-
-func (q *queueRecord) seldomLoses(nodeNow time.Duration) bool {
-	return nodeNow < q.seldomLosesUntil && nodeNow >= q.oftenLosesUntil
 }

@@ -90,10 +90,10 @@ func (s *steering) need() (need route.Need, needed bool) {
 		return route.Routine, !late // the whole fleet would look for a paused manager
 	case p.health.Congested():
 		return route.Queued, true
+	case p.down && !p.awaited():
+		return route.Routine, !late // a probe of a paused peer that is already down needs no detour
 	case late:
 		return route.Late, true
-	case p.down && !p.awaited():
-		return route.Routine, true
 	case p.down && p.node.trustsDown(): // if it has a route, the leader will find that and say so
 	case p.calls.first != nil:
 		return route.Stalled, true

@@ -14,6 +14,9 @@ var errVersion = errors.New("the two releases cannot work together: upgrade one 
 // Release returns what this process runs.
 func (n *Node) Release() cluster.Release { return n.release }
 
+// CallersLevel returns the newest level that the caller understands. An attach's may be below the cluster's.
+func (r *Request) CallersLevel() cluster.Level { return r.conn.release.Newest }
+
 // releaseFor returns the levels that this process offers to a peer of a role.
 func (n *Node) releaseFor(peer cluster.Role) cluster.Release {
 	r := n.release

@@ -1,0 +1,64 @@
+package health
+
+import (
+	"time"
+
+	"causeway/internal/transport/timing"
+)
+
+// Heavy loss can pass for a queue, and a queue for some loss. They are told
+// apart by the share of a connection's packets that TCP has had to send again.
+
+// A link seldom loses packets if under one in oftenLost is sent again, out of at least fairSample.
+const oftenLost, fairSample = 8, 8
+
+// resends is a reading of Socket.Resent, or the difference of two.
+type resends struct{ sent, again uint32 }
+
+func resendsOf(c *Conn) (r resends) {
+	r.sent, r.again = c.Socket.Resent()
+	return r
+}
+
+func (r resends) since(earlier resends) resends {
+	return resends{r.sent - earlier.sent, r.again - earlier.again}
+}
+
+func (r resends) seldom() bool { return uint64(r.again)*oftenLost < uint64(r.sent) }
+
+// sampleResends takes a pong on a direct connection, and judges a link that has a queue.
+func (l *Link) sampleResends(c *Conn) {
+	w := &c.queue
+	if !l.Queued() {
+		w.sampled = resends{}
+		return
+	}
+	reading := resendsOf(c)
+	sample := reading.since(w.sampled)
+	switch {
+	case w.sampled == resends{}: // what was sent before the queue says nothing of it
+	case sample.sent < fairSample:
+		return
+	case sample.seldom():
+		l.queue.seldomLosesUntil = l.nodeNow + timing.Memory
+	default:
+		l.queue.oftenLosesUntil = l.nodeNow + timing.Memory
+	}
+	w.sampled = reading
+}
+
+func (q *queueRecord) seldomLoses(nodeNow time.Duration) bool {
+	return nodeNow < q.seldomLosesUntil && nodeNow >= q.oftenLosesUntil
+}
+
+// deliversLate reports whether a long round trip on c is of packets that waited, and not of ones that were lost.
+// Only then may it lengthen every node's deadlines. On a connection that has lost some, one ping
+// that got through shows nothing, and whoever fills a queue sends many packets.
+func (l *Link) deliversLate(c *Conn) bool {
+	q, total := &l.queue, resendsOf(c)
+	if l.nodeNow < q.oftenLosesUntil && l.nodeNow >= q.seldomLosesUntil {
+		return false
+	}
+	whileLate := total.since(c.queue.atBriskPong)
+	return total.again == 0 || whileLate.sent >= fairSample/2 && whileLate.seldom()
+}

@@ -1,0 +1,37 @@
+# Loss anywhere put off every error
+
+**Found by** `TestLossySeeds`, which failed now and then. An independent tester (a model) traced it, and showed it on real processes.
+
+## How it showed
+
+While one gateway lost half its packets, a client of another, whose own servers were dead, got `EIO` after 21 s and not 15. In the simulation it took 20 to 49 s.
+
+## Cause
+
+Lost acknowledgements lengthen the round trips that the kernel times. Any of 250 ms began [an allowance for queues](../../design/allowing-for-queues.md), which pongs spread to every node.
+
+## Fix
+
+A long round trip earns an allowance only if the connection seldom sends packets again (`health/resends.go`, `deliversLate`).
+We logged TCP's counters at each long trip, under loss and behind narrow ports, and tried rules on those logs. The table has the longest trip that each rule lets through, in ms.
+
+| a trip is put down to loss if | lab, 50% loss | simulation, 50% loss | lossy seeds | lab, narrow ports | simulation, narrow ports |
+| --- | --- | --- | --- | --- | --- |
+| Never | 2,221 | 8,420 | 6,420 | 3,806 | 4,565 |
+| One packet in 8 was resent since the last brisk pong | 445 | 3,270 | 1,270 | 3,806 | 4,565 |
+| The same since the last sample, or the link has lately lost often | 646 | none | 2,280 | 3,806 | 4,565 |
+| The first of those, or the link has lately lost often and never seldom | 290 | 310 | 1,270 | 3,806 | 4,565 |
+
+We took the last. Its worst case was a ping that got through on a connection that had lost others, so such a connection must also have sent four packets.
+The tester's script then gave 15.0 s five times.
+
+**Test:** `TestLossBetweenOthersPutsOffNoError`.
+
+## Cost
+
+One more reading of `TCP_INFO` at each brisk pong. Not timed. Behind narrow ports in a lab, about a quarter of the long trips no longer count, since TCP resends needlessly there. The longest still did.
+A queue that also drops one packet in eight, on every connection through it, earns no allowance.
+
+## What failed
+
+Asking four packets of every connection broke the transcript `queues`: a link that carries only pings must still earn its allowance. So one that has never resent needs no sample.
