@@ -42,8 +42,8 @@ It refuses while a server with a current copy is out of reach, since the owner m
 --owner leaves shared volumes out: release those by name.`,
 
 	"causeway maintenance on": `
-It waits while a named server has the only current copy of a unit, and refuses to put two copies of a unit in
-maintenance. With no name it covers every server, and checks nothing.`,
+It waits while a unit of a named server has no other current copy that answers and is in reach of a gateway. It refuses
+to put two copies of a unit in maintenance. With no name it covers every server, and checks nothing.`,
 
 	"causeway managers release": `
 It holds until the silent managers return, or the others restart.`,

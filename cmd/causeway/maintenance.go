@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -15,14 +16,17 @@ func init() {
 	register(func(a *app) *cobra.Command {
 		return commandGroup("maintenance", "Make a reboot move nothing",
 			a.maintenance("on", "Let some servers, or any, be away without their units moving", leavingProgress),
-			a.maintenance("off", "End maintenance, and wait until every unit has two current copies", recoveryProgress))
+			a.maintenance("off", "End maintenance, and wait until every unit has two current copies", serverProgress(recoveryProgress).ofAll))
 	})
 }
 
 // serverProgress says what a server, or with "" the cluster, is still waited for.
 type serverProgress func(ctx context.Context, c *admin.Client, server string) (progress string, done bool, err error)
 
-func (a *app) maintenance(verb, short string, progress serverProgress) *cobra.Command {
+// groupProgress says that of several servers.
+type groupProgress func(ctx context.Context, c *admin.Client, servers []string) (progress string, done bool, err error)
+
+func (a *app) maintenance(verb, short string, progress groupProgress) *cobra.Command {
 	var noWait, force bool
 	var group serverGroup
 	on := verb == "on"
@@ -36,7 +40,7 @@ func (a *app) maintenance(verb, short string, progress serverProgress) *cobra.Co
 			servers = []string{""}
 		}
 		if err == nil && !noWait {
-			err = a.follow(ctx, func() (string, bool, error) { return progress.ofAll(ctx, c, servers) })
+			err = a.follow(ctx, func() (string, bool, error) { return progress(ctx, c, servers) })
 		}
 		return a.committed(done, err, "Maintenance is %s for %s.", verb, label)
 	})
@@ -87,14 +91,29 @@ func exceptNamed(ctx context.Context, c *admin.Client, label string) (string, er
 	return label, err
 }
 
-// leavingProgress is done once a server can stop without taking a unit's only current copy away, or has stopped already.
-func leavingProgress(ctx context.Context, c *admin.Client, server string) (progress string, done bool, err error) {
-	only, err := c.OnlyCopies(ctx, server)
-	if err != nil || len(only) == 0 {
-		return "", true, err
+// leavingProgress is done once every unit of some servers could be served without them.
+func leavingProgress(ctx context.Context, c *admin.Client, servers []string) (progress string, done bool, err error) {
+	if len(servers) == 0 {
+		return "", true, nil
 	}
-	silent, err := c.SilentServers(ctx, server)
-	return server + " has the only current copy of " + words.Count(len(only), "unit") + ": do not stop it yet", len(silent) > 0, err
+	unready, err := c.UnreadyPartners(ctx, servers) // first, since a unit may go on alone while its partner is asked
+	if admin.IsUnknownOperation(err) {              // the managers still run the release before
+		err = nil
+	}
+	if err == nil {
+		progress, done, err = serverProgress(onlyCopyProgress).ofAll(ctx, c, servers)
+	}
+	if !done || len(unready) == 0 {
+		return progress, done, err
+	}
+	p := unready[0]
+	return fmt.Sprintf("%s is needed for %s, since %s %s: do not stop it yet", p.Of, words.Count(p.Units, "unit"), p.Name, p.Reason), false, nil
+}
+
+// onlyCopyProgress does not ask whether the server runs. One that is silent now may serve again before it is stopped.
+func onlyCopyProgress(ctx context.Context, c *admin.Client, server string) (progress string, done bool, err error) {
+	only, err := c.OnlyCopies(ctx, server)
+	return server + " has the only current copy of " + words.Count(len(only), "unit") + ": do not stop it yet", len(only) == 0, err
 }
 
 // recoveryProgress is done once it is safe to stop another server.

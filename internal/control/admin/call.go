@@ -9,7 +9,9 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"strings"
 
 	"causeway/internal/cluster"
 )
@@ -72,4 +74,13 @@ func (e *Error) Error() string { return e.Message }
 
 func errorf(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// olderRelease ends the message for an operation that a manager lacks, in every release.
+const olderRelease = ": it may run an older release"
+
+// IsUnknownOperation reports whether a manager lacks the operation that it was asked for.
+func IsUnknownOperation(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Code == NotFound && strings.HasSuffix(e.Message, olderRelease)
 }

@@ -19,6 +19,7 @@ func (s *Service) handleQuestions() {
 	handle(s, opCapacity, s.capacity)
 	handle(s, opTop, s.top)
 	handle(s, opTraffic, s.traffic)
+	handle(s, opUnreadyPartners, s.unreadyPartners)
 	handle(s, opSilent, s.silentServers)
 	inspect(s, opMatrix, describeMatrix)
 	inspect(s, opNodes, func(e evidence, _ none) ([]Node, error) { return describeNodes(e), nil })

@@ -194,7 +194,7 @@ func (s *Service) noLeader() *Error {
 func (s *Service) run(ctx context.Context, c Call) Reply {
 	h, known := s.handlers[c.Op]
 	if !known {
-		return s.failed(errorf(NotFound, "%s has no operation %q: it may run an older release", s.name, c.Op))
+		return s.failed(errorf(NotFound, "%s has no operation %q"+olderRelease, s.name, c.Op))
 	}
 	reply := s.answer(ctx, c, h)
 	s.audit(c, h.kind, reply)

@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/manager"
+	"causeway/internal/control/placement"
+)
+
+var opUnreadyPartners = op[departure, []UnreadyPartner]{"unready-partners", question}
+
+type departure struct {
+	Names []string `json:"names"`
+}
+
+// UnreadyPartner is a server with current copies that it could not serve, were their other servers stopped.
+type UnreadyPartner struct {
+	Name string `json:"name"`
+	// Of is the server that is to be stopped, and Units counts the units that the two share.
+	Of    string `json:"of"`
+	Units int    `json:"units"`
+	// Reason completes a sentence that begins with Name.
+	Reason string `json:"reason"`
+}
+
+// UnreadyPartners asks the partners of some servers to answer now, and lists those that could not take over. It leaves out what OnlyCopies lists.
+func (c *Client) UnreadyPartners(ctx context.Context, servers []string) ([]UnreadyPartner, error) {
+	return do(ctx, c, opUnreadyPartners, departure{servers})
+}
+
+func (s *Service) unreadyPartners(ctx context.Context, c Call, d departure) ([]UnreadyPartner, error) {
+	var leaving []cluster.NodeID
+	partners := map[cluster.NodeID][]cluster.UnitID{}
+	for _, name := range d.Names {
+		err := s.aboutServer(c, name, func(e manager.Evidence, id cluster.NodeID) {
+			if slices.Contains(leaving, id) {
+				return
+			}
+			leaving = append(leaving, id)
+			for _, u := range e.State.Held(id) {
+				for _, partner := range u.OtherCurrent(id) {
+					partners[partner] = nil
+				}
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	answers := s.manager.HoldingsOfEach(ctx, partners)
+	units := map[UnreadyPartner]int{}
+	s.manager.Inspect(func(e manager.Evidence) {
+		reached := reachedWithout(e, leaving)
+		obstacle := func(partner cluster.NodeID) string {
+			switch {
+			case slices.Contains(leaving, partner):
+				return "is to be stopped too"
+			case answers[partner] == nil:
+				return "does not answer"
+			case !reached[partner]:
+				return "is cut off from the gateways without it"
+			}
+			return ""
+		}
+		for _, id := range leaving {
+			for _, u := range e.State.Held(id) {
+				others := u.OtherCurrent(id)
+				obstacles := each(others, obstacle)
+				if u.Current(id) && len(others) > 0 && !slices.Contains(obstacles, "") {
+					units[UnreadyPartner{Name: e.State.Name(others[0]), Of: e.State.Name(id), Reason: obstacles[0]}]++
+				}
+			}
+		}
+	})
+	unready := []UnreadyPartner{}
+	for p, count := range units {
+		p.Units = count
+		unready = append(unready, p)
+	}
+	slices.SortFunc(unready, func(a, b UnreadyPartner) int { return cmp.Or(compareNames(a.Of, b.Of), compareNames(a.Name, b.Name)) })
+	return unready, nil
+}
+
+// reachedWithout returns the servers that a chain of links would still join to a gateway, were some servers stopped.
+// With no gateway running it returns all, since no stop could cut a client off.
+func reachedWithout(e manager.Evidence, stopped []cluster.NodeID) map[cluster.NodeID]bool {
+	var frontier, servers []*placement.Node
+	for _, n := range e.State.Nodes() {
+		switch {
+		case n.Removed || n.Maintenance || slices.Contains(stopped, n.ID):
+		case n.Role == cluster.Server:
+			servers = append(servers, n)
+		case e.Matrix.Fresh(n.ID):
+			frontier = append(frontier, n)
+		}
+	}
+	reached := map[cluster.NodeID]bool{}
+	for _, n := range servers {
+		reached[n.ID] = len(frontier) == 0
+	}
+	for ; len(frontier) > 0; frontier = frontier[1:] {
+		from := frontier[0]
+		var rest []*placement.Node
+		for _, n := range servers {
+			cell := e.Matrix.Cell(from.ID, n.ID)
+			untried := cell == cluster.Unknown && from.Role == cluster.Server // servers watch only their partners
+			if cell == cluster.Cut || untried {
+				rest = append(rest, n)
+				continue
+			}
+			reached[n.ID], frontier = true, append(frontier, n)
+		}
+		servers = rest
+	}
+	return reached
+}
