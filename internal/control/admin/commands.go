@@ -41,9 +41,7 @@ func (s *Service) handleCommands() {
 	handle(s, opFinishRestore, s.finishRestore)
 	handle(s, opAddManager, s.addManager)
 	handle(s, opRemoveManager, s.removeManager)
-	handle(s, opReleaseManagers, func(ctx context.Context, _ Call, _ none) (Done, error) {
-		return s.done(s.manager.Release(ctx))
-	})
+	handle(s, opReleaseManagers, s.releaseManagers)
 }
 
 func (s *Service) set(ctx context.Context, c Call, values settingValues) (Done, error) {

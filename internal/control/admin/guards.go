@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -48,8 +49,13 @@ func (s *Service) guardDiscard(ctx context.Context, server string, units []clust
 	if len(units) == 0 {
 		return nil, nil
 	}
-	held, _ := s.manager.Holdings(ctx, server, units) // with no answer, its copies may have any snapshot
-	return s.guardCopies(ctx, server, units, held)
+	held, silence := s.manager.Holdings(ctx, server, units)
+	checked, err := s.guardCopies(ctx, server, units, held)
+	if err != nil && silence != nil {
+		err = fmt.Errorf("%w. %s did not say whether it has that snapshot: start it, or if its disk is gone for good, "+
+			"run `causeway node disk-lost %[2]s` and then `causeway node remove %[2]s`", err, server)
+	}
+	return checked, err
 }
 
 // guardedUnits returns those of some units whose volumes have a guarded snapshot, each once.

@@ -28,7 +28,7 @@ func (t *txn) setAsideDeclared(u *Unit, id cluster.NodeID) {
 // forgettable reports whether a server's copy is set aside only in case its disk turns up, and the unit
 // has done without it: the others have passed every check, and no loss has been accepted since.
 func (t *txn) forgettable(u *Unit, id cluster.NodeID) bool {
-	return u.AsideOn(id).Declared && t.before(5) || t.doneWithout(u, id)
+	return u.AsideOn(id).Declared && t.before(5) || t.doneWithout(u, id) || !t.before(7) && t.guardedOnLostDisk(u, id)
 }
 
 func (s *State) doneWithout(u *Unit, id cluster.NodeID) bool {

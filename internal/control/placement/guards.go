@@ -53,6 +53,14 @@ func (t *txn) guardAside(u *Unit, spared []cluster.SnapshotID) error {
 	})
 }
 
+// guardedOnLostDisk reports whether a set-aside copy may leave the records with its server, as it could never be discarded:
+// a disk that is lost cannot say that it lacks a snapshot. That deletes nothing, and if the disk turns up the copy is set aside again.
+func (s *State) guardedOnLostDisk(u *Unit, server cluster.NodeID) bool {
+	n := s.Node(server)
+	declaredLost := n.DiskLost && (!n.Failed || n.Declared > n.Joined)
+	return declaredLost && !u.inDoubt() && len(s.Guarded(u.ID.Volume())) > 0
+}
+
 // WouldServe reports whether a unit would serve a snapshot once a server's copy, which holds h, is accepted.
 func (s *State) WouldServe(u *Unit, server cluster.NodeID, h wire.Holding, id cluster.SnapshotID) bool {
 	then := cluster.Unit{Incomplete: u.incompleteWith(server, h), LostAt: s.lostAt(u, server, h), Accepted: s.p.Epoch}

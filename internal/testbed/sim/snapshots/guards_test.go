@@ -103,3 +103,23 @@ func TestALockLeavesTheWayBackOpenAndKeepsItsCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestALockKeepsNoDeadServerAndItsDiskStaysWhole(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o := &operator{Story: s}
+		passOverALockedSnapshot(o, func() {})
+		s.Must(s.Kill(s.A))
+		time.Sleep(10 * time.Second)
+		_, err := s.Admin().Remove(s.Context(), s.A)
+		s.ExpectRefusal(err, "set aside")
+		s.DiskLost(s.A)
+		_, err = s.Admin().Remove(s.Context(), s.A)
+		s.Must(err)
+
+		s.Must(s.Start(s.A))
+		time.Sleep(time.Minute)
+		s.ExpectRefusal(discardAside(s, s.A), "v@a is locked")
+		s.Must(s.UseAside(s.A))
+		s.Expect(o.open("a"), '2')
+	})
+}
