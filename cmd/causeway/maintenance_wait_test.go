@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -48,5 +49,17 @@ func TestMaintenanceWaitsForAPartnerThatIsReachedOnlyThroughTheServer(t *testing
 		s.CutBetween(false, []string{s.B}, others)
 		time.Sleep(20 * time.Second)
 		expectLeaving(s, "")
+	})
+}
+
+// Nothing tells the cluster that a reboot has been ordered.
+func TestMaintenanceDoesNotEndBeforeTheRebootBegins(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		_, _, err := switchMaintenance(s.Context(), s.Admin(), []string{s.A}, true, false)
+		s.Must(err)
+		s.Whole()
+		_, done, err := recoveryProgress(s.Context(), s.Admin(), s.A)
+		s.Must(err)
+		known.Bug(s, known.Always, done, "`maintenance off` succeeds before the server has gone down")
 	})
 }

@@ -36,7 +36,12 @@ func (a *app) volumeRelease() *cobra.Command {
 				if err := checkFence(ctx, c, v.Name); err != nil {
 					return err
 				}
-				return a.emit(v, func() { a.printf("Nobody owns %s, so there was nothing to release.\n", v.Name) })
+				if err := c.ForgetSilentClients(ctx, v.Name); err != nil {
+					return err
+				}
+				return a.emit(v, func() {
+					a.printf("Nobody owns %s, so there was nothing to release. A workstation that is silent no longer keeps it open.\n", v.Name)
+				})
 			}
 			if err := a.confirmRelease(ctx, yes, how, "volume "+v.Name, from); err != nil {
 				return err

@@ -18,6 +18,8 @@ const attachedFor = 5 * beatEvery
 // attached is what a gateway knows of the workstations that run `causeway attach`.
 // They keep links to several gateways, so only their calls tell.
 type attached struct {
+	lastWords lastWords
+
 	mu        sync.Mutex
 	requested map[string]time.Time // by credential's name
 	beating   map[attachment]time.Time
@@ -152,6 +154,7 @@ func (a *attached) ask(ctx context.Context, q wire.AskLife) wire.Life {
 
 // heard takes any call from an attach, and returns the questions that wait for it.
 func (a *attached) heard(who holder, q *wire.Attach) (questions []wire.Question) {
+	a.lastWords.note(who, q)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	delete(a.beating, attachment{who, q.Process, !q.Idle})

@@ -56,6 +56,8 @@ type Attach struct {
 	// Process names this start of the attach, and Stopping is set in its last call.
 	Process  cluster.Nonce
 	Stopping bool `cbor:",omitempty"`
+	// Opening says whether one of its clients has the volume open.
+	Opening Opening `cbor:",omitempty"`
 	// Home asks the gateway to list the attach among its Activities. One at a time is asked.
 	Home bool `cbor:",omitempty"`
 	// Idle means that none of its clients has a writable export.

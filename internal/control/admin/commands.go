@@ -154,9 +154,9 @@ func (s *Service) commitForGateways(ctx context.Context, c Call, cmd placement.C
 	return result, ctx.Err()
 }
 
-// changeManagers makes a change of membership once. Those are Raft's own entries, which carry no call's ID, so an
+// actOnce makes a change that is not one of the log's commands, such as one of Raft's membership. That carries no call's ID, so an
 // empty command follows with it. Until that commits the call has no answer, and a repeat finds nothing left to do.
-func (s *Service) changeManagers(ctx context.Context, c Call, change func() error) (Done, error) {
+func (s *Service) actOnce(ctx context.Context, c Call, change func() error) (Done, error) {
 	if !s.repeated(c) {
 		if err := change(); err != nil {
 			return Done{}, err
@@ -176,13 +176,13 @@ func (s *Service) addManager(ctx context.Context, c Call, m newManager) (Done, e
 	if host, port, err := net.SplitHostPort(m.Addr); err != nil || host == "" || port == "" {
 		return Done{}, errorf(Invalid, "%q is not host:port: give the address in the new manager's settings", m.Addr)
 	}
-	return s.changeManagers(ctx, c, func() error {
+	return s.actOnce(ctx, c, func() error {
 		return s.manager.AddManager(ctx, cluster.Address{Identity: cluster.Identity{Name: m.Name}, Addr: m.Addr})
 	})
 }
 
 func (s *Service) removeManager(ctx context.Context, c Call, n named) (Done, error) {
-	return s.changeManagers(ctx, c, func() error {
+	return s.actOnce(ctx, c, func() error {
 		if !slices.ContainsFunc(s.manager.Status().Members, func(m consensus.Member) bool { return m.Name == n.Name }) {
 			return nil
 		}

@@ -93,6 +93,9 @@ func (f *fleet) link(a cluster.Address) *link.Node {
 	f.names, f.stops = append(f.names, a.Name), append(f.stops, l.Close)
 	if a.Role == cluster.Gateway {
 		f.gatewayLinks = append(f.gatewayLinks, l)
+		link.Answer(l, wire.KindLastWords, func(context.Context, cluster.Identity, wire.LastWords) ([]wire.LastWord, wire.Code) {
+			return nil, wire.OK
+		})
 	}
 	if a.Role == cluster.Server {
 		link.Answer(l, wire.KindSave, func(context.Context, cluster.Identity, wire.Save) (struct{}, wire.Code) { return struct{}{}, wire.OK })

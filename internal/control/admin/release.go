@@ -32,6 +32,8 @@ type release struct {
 	Owner string `json:"owner"`
 	// Shown, unless null, has the only identities that the volume may be taken from.
 	Shown []string `json:"shown"`
+	// OnlySilent takes the volume from no writer. As in any release, it no longer counts as open through an attach that is silent.
+	OnlySilent bool `json:"only_silent,omitempty"`
 	Releasing
 }
 
@@ -55,6 +57,15 @@ func (c *Client) ReleaseVolume(ctx context.Context, v Volume, how Releasing) (Vo
 	return do(ctx, c, opReleaseVolume, r)
 }
 
+// ForgetSilentClients takes an operator's word that no attach which has fallen silent still has a volume open.
+func (c *Client) ForgetSilentClients(ctx context.Context, volume string) error {
+	u, err := c.Upgrade(ctx)
+	if err == nil && u.Level >= 7 { // below that they do not count
+		_, err = do(ctx, c, opReleaseVolume, release{Name: volume, OnlySilent: true})
+	}
+	return err
+}
+
 // Unfenced returns the servers that may still take writes from a volume's earlier writers.
 func (c *Client) Unfenced(ctx context.Context, volume string) ([]string, error) {
 	return do(ctx, c, opUnfenced, named{volume})
@@ -63,14 +74,36 @@ func (c *Client) Unfenced(ctx context.Context, volume string) ([]string, error) 
 func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume, error) {
 	cmd := placement.Command{Release: &placement.Release{Name: r.Name, Owner: r.Owner, NoBar: r.NoBar, Checked: r.Shown != nil, Shown: r.Shown}}
 	id, before := s.ownership(r.Name)
+	if r.OnlySilent {
+		return s.forgetSilent(ctx, c, r.Name)
+	}
+	repeated := s.repeated(c)
 	meant := func(w cluster.Writer) bool { return r.Owner == "" || r.Owner == w.Identity }
-	if !r.Force && !s.repeated(c) && (before.Owner != nil && meant(*before.Owner) || slices.ContainsFunc(before.Writers, meant)) {
+	if !r.Force && !repeated && (before.Owner != nil && meant(*before.Owner) || slices.ContainsFunc(before.Writers, meant)) {
 		if away := s.awaitFence(ctx, id, 0); len(away) > 0 {
 			return Volume{}, fmt.Errorf("%s cannot be reached, and could go on taking the old owner's writes to %s, so nothing was done: "+
 				"bring those servers back, or stop that workstation and add --force", someOf(away), r.Name)
 		}
 	}
-	return s.commitVolume(ctx, c, cmd)
+	v, err := s.commitVolume(ctx, c, cmd)
+	if committed := err == nil || IsPending(err); committed && !repeated {
+		s.manager.ForgetSilentAttaches(ctx, v.ID)
+	}
+	return v, err
+}
+
+// forgetSilent acts on the gateways alone, so the log only notes the call.
+func (s *Service) forgetSilent(ctx context.Context, c Call, name string) (_ Volume, err error) {
+	var v cluster.Volume
+	s.manager.View(func(state *placement.State) { v, err = findVolume(state, name) })
+	if err != nil && !s.repeated(c) {
+		return Volume{}, err
+	}
+	_, err = s.actOnce(ctx, c, func() error {
+		s.manager.ForgetSilentAttaches(ctx, v.ID)
+		return nil
+	})
+	return s.describe(placement.Result{Volume: v}), err
 }
 
 func (s *Service) unfenced(ctx context.Context, _ Call, n named) ([]string, error) {

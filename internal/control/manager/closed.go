@@ -65,6 +65,10 @@ func (m *Manager) users(ctx context.Context, v cluster.Volume) *OpenError {
 			}
 		}
 	})
+	var lastWords []wire.LastWord
+	var silent []string
+	var asking sync.WaitGroup
+	asking.Go(func() { lastWords, silent = m.askLastWords(ctx, wire.LastWords{Volume: v.ID}) })
 	answers := askEach[wire.Clients, []string](ctx, m, wire.KindClients, questions)
 	for gateway := range questions {
 		clients, answered := answers[gateway]
@@ -73,9 +77,11 @@ func (m *Manager) users(ctx context.Context, v cluster.Volume) *OpenError {
 			open.Silent = append(open.Silent, gateway)
 		}
 	}
+	asking.Wait()
+	open.Users, open.Silent = append(open.Users, leftOpen(lastWords)...), append(open.Silent, silent...)
 	slices.Sort(open.Users)
 	slices.Sort(open.Silent)
-	open.Users = slices.Compact(open.Users)
+	open.Users, open.Silent = slices.Compact(open.Users), slices.Compact(open.Silent)
 	return open
 }
 

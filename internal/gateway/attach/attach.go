@@ -57,6 +57,7 @@ type Attachment struct {
 	tokens   tokens
 	sharers  sharers
 	home     home
+	opening  opening
 	turn     *semaphore.Weighted // held while a handshake chooses its writer
 	running  context.Context     // ends with stop
 	stop     context.CancelFunc
@@ -191,6 +192,9 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	}
 	if name.Own { // a guest that is saved and resumed is a new process, so only the log can know it again
 		client.Process, client.Local = "", false
+	}
+	if name.Snapshot == "" { // or a backup that is killed would keep its volume open
+		a.opening.add(client.Session)
 	}
 	// Even while a client here writes as the owner: the volume may have been released, grown and written elsewhere.
 	found, err := a.lookUp(ctx, name.Snapshot)

@@ -112,7 +112,7 @@ func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (w
 	q.Cluster, q.Volume, q.Process, q.Revoked = a.cluster, a.cfg.Volume, a.process, a.revoked
 	q.Idle = !slices.ContainsFunc(a.programs, func(p *program) bool { return !wait.Happened(p.Ended()) })
 	a.mu.Unlock()
-	q.Home = a.home.is(gateway)
+	q.Home, q.Opening = a.home.is(gateway), a.opening.current()
 	found, err := a.remote.Ask(ctx, gateway, q)
 	a.learn(&found)
 	if q.Register != nil {

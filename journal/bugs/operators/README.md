@@ -51,6 +51,7 @@
 - [An attach found its only gateway after the deadline](last-gateway-of-many.md)
 - [A volume with a long name could not become a device](long-names-could-not-connect.md)
 - [`accept-loss` and `disk-lost` could not be run for a large volume](loss-commands-for-a-large-volume.md)
+- [`maintenance on` called a reboot safe that gave errors](maintenance-called-a-reboot-safe.md)
 - [`maintenance off` returned while the server was down](maintenance-ended-with-the-server-down.md)
 - [A manager panicked on an entry that it could not decode](manager-panics-on-a-later-format.md)
 - [Managers from before the first key were not found out](managers-from-before-the-first-key.md)
@@ -89,6 +90,7 @@
 - [A server that moved to another rack's machine counted as a second rack](server-moved-to-another-racks-machine.md)
 - [A server that ran but could not join still counted as a copy](server-that-cannot-join.md)
 - [A server with a manager's name took that manager out](server-with-a-managers-name.md)
+- [`rollback` and `delete` went ahead beside a sleeping `attach`](silent-attach-was-not-counted.md)
 - [A silent gateway was called drained](silent-gateway-called-drained.md)
 - [Restarted copies gave a silent gateway 2 s, and then served old data](silent-gateway-was-given-two-seconds.md)
 - [A stalled log stopped failover](stalled-log-stops-failover.md)

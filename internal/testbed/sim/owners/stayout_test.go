@@ -86,6 +86,8 @@ func TestNoConnectionReadsAcrossUseAside(t *testing.T) {
 		s.Expect(earlier, '2')
 		s.Unplug(true, "w2")
 		time.Sleep(5 * time.Second)
+		s.ExpectRefusal(s.UseAside(s.A), "in use by w2")
+		s.Must(s.Admin().ForgetSilentClients(s.Context(), "v"))
 		s.Must(s.UseAside(s.A))
 		s.Unplug(false, "w2")
 		s.ExpectError("a read", earlier.Read(sim.BlockOf(0), 0), nbd.EIO)

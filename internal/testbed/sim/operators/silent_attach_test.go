@@ -1,0 +1,70 @@
+package operators
+
+import (
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/sim"
+)
+
+func tryToDelete(s *sim.Story) error {
+	_, err := s.Admin().DeleteVolume(s.Context(), s.Volume(), admin.DeleteOptions{})
+	return err
+}
+
+func TestAVolumeStaysOpenThroughAnAttachThatFallsSilent(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(s *sim.Story, detach func()){
+		"until it stops, at another gateway": func(s *sim.Story, detach func()) {
+			s.CutBetween(false, []string{"w1"}, []string{"g2"})
+			time.Sleep(time.Minute)
+			detach()
+		},
+		"until an operator says that it is gone": func(s *sim.Story, _ func()) {
+			s.Must(s.Admin().ForgetSilentClients(s.Context(), "v"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+				dial, detach := s.Socket("w1")
+				defer detach()
+				s.Expect(s.Open(dial), 0)
+				s.Unplug(true, "w1")
+				time.Sleep(time.Minute)
+				s.ExpectRefusal(tryToDelete(s), "in use by w1")
+				end(s, detach)
+				s.Must(tryToDelete(s))
+			})
+		})
+	}
+}
+
+func TestAnAttachThatFallsSilentWithNoClientKeepsNothingOpen(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c, detach := s.ConnectByAttach("w1")
+		defer detach()
+		c.Disconnect(s.Context())
+		time.Sleep(time.Second)
+		s.Unplug(true, "w1")
+		time.Sleep(5 * time.Second)
+		s.Must(tryToDelete(s))
+	})
+}
+
+func TestASilentAttachOutlastsItsGateways(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c, detach := s.ConnectByAttach("w1")
+		defer detach()
+		s.Expect(c, 0)
+		s.Unplug(true, "w1")
+		s.Restart(s.Named("g")...)
+		time.Sleep(10 * time.Second)
+		err := tryToDelete(s)
+		if err != nil {
+			s.ExpectRefusal(err, "in use by w1")
+		}
+		known.Bug(s, known.Always, err == nil, "a volume is deleted while it is open through a silent attach")
+	})
+}
