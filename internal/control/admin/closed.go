@@ -37,7 +37,7 @@ func (s *Service) proposeIfClosed(ctx context.Context, cmd *placement.Command, n
 		case !refused:
 			return result, err
 		case len(open.Users) > 0 && waited > disconnectWait:
-			return result, fmt.Errorf("%w: unmount and disconnect it there, or %s if that client is gone", open, ifClientGone)
+			return result, fmt.Errorf("%w: unmount and disconnect it there and stop any `attach` of it, or %s if that client is gone", open, ifClientGone)
 		case waited > silenceWait:
 			return result, fmt.Errorf("%w: try again, or %s if that gateway is stopped", open, ifGatewayGone)
 		}
