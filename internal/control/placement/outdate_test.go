@@ -146,3 +146,18 @@ func TestAnEmptyVolumeTakesANewProcessAfterTheOldOneLeftTheTrash(t *testing.T) {
 	f.must(create("v", 1))
 	f.expect("a new process", f.turn("desk", process), 0)
 }
+
+func TestAtLevel6AGuestDoesNotWriteIntoANewVolumeThatItsTwinHasWritten(t *testing.T) {
+	f := withVolume(t, false, 1)
+	crash := func(start cluster.Nonce) {
+		c := f.arrive("/vm", asRun(start))
+		f.expect("a run's claim", c.write(), 0)
+		c.end(false)
+	}
+	crash(1)
+	f.must(Command{TrashVolume: &TrashVolume{Name: "v", Force: true}})
+	f.mustAtLevel6(create("v", 1))
+	crash(2)
+	f.expect("the twin", f.turn("/vm", asRun(2)), 0)
+	f.expect("the first run", f.turn("/vm", asRun(1)), wire.Interrupted)
+}

@@ -69,6 +69,7 @@ func TestADeletedVolumeKeepsTwoCopiesAndComesBack(t *testing.T) {
 		t.Fatal("a deleted volume is still served")
 	}
 	r.do("volume create a --size 1MiB")
+	r.do("volume release a --no-bar --yes") // its tag is used again
 	r.writeAndLeave("a", stamp("second", 2))
 	if trash := r.trash(); len(trash) != 1 || trash[0].Held != 2*4096 {
 		t.Fatalf("the trash has %+v", trash)

@@ -46,15 +46,15 @@ func TestAGuestThatCrashedStartsAgainAfterARelease(t *testing.T) {
 	})
 }
 
-func TestAGuestDoesNotWriteIntoANewVolumeThatItsTwinHasWritten(t *testing.T) {
+func TestNoRunOfAGuestWritesIntoANewVolumeOfItsName(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		dial := s.Dial("w1", "g1")
 		s.Boot(dial, "first").Close()
 		makeAgain(s, false)
-		s.Boot(dial, "second").Close()
-		second := s.Boot(dial, "second")
-		s.Write(second, '1')
-		second.Disconnect(s.Context())
+		for _, start := range []string{"second", "first"} { // a new run may have resumed the old one's memory
+			expectReadOnly(s, s.Boot(dial, start))
+		}
+		s.TakeTurn('1')
 		expectReadOnly(s, s.Boot(dial, "first"))
 	})
 }

@@ -98,6 +98,9 @@ func TestAToolFillsANamesakeEvenAfterItWasInterrupted(t *testing.T) {
 		interrupted := s.Untagged(s.Dial("w1", "g1"))
 		s.Write(interrupted, '2')
 		interrupted.Close()
+		makeAgain(s, false)
+		expectReadOnly(s, s.Untagged(s.Dial("w1", "g1"))) // it may be a mount that has lost its connection
+		s.Release(true)
 		for range 2 {
 			makeAgain(s, false)
 			runTool(s, s.Dial("w1", "g1"), '3')

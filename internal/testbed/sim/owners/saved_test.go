@@ -49,6 +49,7 @@ func TestAnOldRunsGoodbyeDoesNotShutItsSuccessorOutOfTheNamesake(t *testing.T) {
 		first := s.Boot(dial, "first")
 		s.Write(first, '1')
 		makeAgain(s, false)
+		s.Readmit(s.Volume().Outdated[0])
 		second := s.Boot(dial, "second")
 		first.Disconnect(s.Context())
 		time.Sleep(time.Second)
