@@ -62,3 +62,13 @@ func (l *Link) deliversLate(c *Conn) bool {
 	whileLate := total.since(c.queue.atBriskPong)
 	return total.again == 0 || whileLate.sent >= fairSample/2 && whileLate.seldom()
 }
+
+// LosesHeavily reports whether loss, and not a queue, is why the direct link is in trouble. A queue makes TCP resend a few packets too.
+func (l *Link) LosesHeavily() bool {
+	c := l.host.Observed()
+	if c == nil {
+		return !l.Queued()
+	}
+	whileLate := resendsOf(c).since(c.queue.atBriskPong)
+	return whileLate.again >= lossyAfter && whileLate.again*(oftenLost/2) >= whileLate.sent
+}

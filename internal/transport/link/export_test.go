@@ -4,3 +4,10 @@ import "time"
 
 // NotePause stands in for a late timer, which virtual time never has.
 func (n *Node) NotePause(late time.Duration) { n.pauses.note(n.now(), late) }
+
+// GaveUpOnDetours reports whether every route to the peer is taken to be lossy.
+func (p *Peer) GaveUpOnDetours() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.steering.allLossy()
+}

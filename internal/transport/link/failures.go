@@ -63,15 +63,18 @@ func (s *steering) detourFailed(c *conn) {
 }
 
 // checkFailures gives up on detours for a while if none is any good.
+// Under the heaviest loss they fail slowly, since even a probe then waits for TCP's long time-out.
 func (s *steering) checkFailures() {
 	p := s.peer
 	count := s.failures.recent(p.clock)
 	noEcho := s.search != nil && p.quiet(p.carrier) >= timing.Stall+2*timing.Tick
 	enough := count >= manyFailures || count >= manyFailures/2 && p.health.Strikes() == 0
-	if !enough && (count < severalFailures || !noEcho) {
+	failFast := (enough || count >= severalFailures && noEcho) && !p.health.Queued()
+	failSlowly := s.soundRoute.soughtInVain(p.clock) && p.health.LosesHeavily()
+	if !failFast && !failSlowly {
 		return
 	}
-	if s.allLossy() || p.health.Queued() || p.node.counts.troubled.Load() > maxTroubled {
+	if s.allLossy() || p.node.counts.troubled.Load() > maxTroubled {
 		return
 	}
 	s.failures.until = p.clock + timing.Memory

@@ -46,6 +46,11 @@ func (m *soundRoute) recent(now time.Duration) int {
 	return m.faults
 }
 
+// soughtInVain reports whether faults go on, though the survey has had its time.
+func (m *soundRoute) soughtInVain(now time.Duration) bool {
+	return m.recent(now) >= manyFailures && !m.settled && m.lastAt-m.firstAt >= timing.Survey
+}
+
 func (m *soundRoute) uses(c *conn) bool {
 	return c != nil && c.relayed && slices.Equal(c.relays, m.path)
 }
