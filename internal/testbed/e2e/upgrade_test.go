@@ -39,7 +39,7 @@ func TestALoadedClusterRollsToALaterReleaseAndBack(t *testing.T) {
 	needPrograms(t, "qemu-io")
 	build(t)
 	later := buildLater(t)
-	u := startRolling(t)
+	u := startRolling(t, binary)
 	u.needCuts()
 	u.refused("upgrade finish", "no node runs a release with a later level")
 
@@ -77,13 +77,14 @@ func TestALoadedClusterRollsToALaterReleaseAndBack(t *testing.T) {
 	u.must(u.Verify(u.Context(), u.clients))
 }
 
-func startRolling(t *testing.T) *rolling {
+// startRolling starts the lab, and the attach, from a program.
+func startRolling(t *testing.T, program string) *rolling {
 	u := &rolling{traffic: &traffic{rig: &rig{T: t}}, installed: filepath.Join(t.TempDir(), "causeway")}
-	u.install(binary)
+	u.install(program)
 	u.rig = startRig(t, lab.Options{Binary: u.installed})
 	v := u.create(admin.NewVolume{Name: "v", Size: 24 << 20, UnitSize: 1 << 20})
 	socket := filepath.Join(u.Lab.Dir(), "v.sock")
-	attach := exec.CommandContext(t.Context(), binary, "attach", "v", "--listen", "unix:"+socket, "--dir", u.Lab.Dir())
+	attach := exec.CommandContext(t.Context(), program, "attach", "v", "--listen", "unix:"+socket, "--dir", u.Lab.Dir())
 	u.must(attach.Start())
 	t.Cleanup(func() { _ = attach.Wait() })
 	workload := load.Workload{Mix: load.Hostile(), Depth: 8, Rate: 200}
