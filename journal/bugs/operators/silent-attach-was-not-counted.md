@@ -10,7 +10,7 @@
 From level 7 the leader asks all gateways, and takes the highest count of the credential's latest process, since the goodbye may have gone to another gateway.
 `volume release` makes them forget, also if nobody owns the volume. `rename`, `use-aside` and `set --shared` share the check.
 
-**Test.** `TestAVolumeStaysOpenThroughAnAttachThatFallsSilent`. `TestNoConnectionReadsAcrossUseAside` had used the bug to get past the check, and now takes an operator's word first.
+**Test.** `TestAVolumeStaysOpenThroughAnAttachThatFallsSilent`. Two tests of `use-aside` had used the bug to get past the check, and now take an operator's word first.
 
 **Cost.** A workstation that dies with the volume open keeps it open until it attaches again, or until `volume release`.
 

@@ -21,6 +21,7 @@ func TestNoConnectionReadsAcrossASwapThatItsGatewayMissed(t *testing.T) {
 		s.Expect(earlier, '2')
 		s.Unplug(true, "w2")
 		time.Sleep(5 * time.Second)
+		s.Must(s.Admin().ForgetSilentClients(s.Context(), "v"))
 
 		accepted, outcome := s.Record().Swapped, make(chan error, 1)
 		go func() { outcome <- s.UseAside(s.A) }()
