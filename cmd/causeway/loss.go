@@ -153,7 +153,11 @@ func (a *app) volumeRecover() *cobra.Command {
 			if r.Name = args[0]; r.Size == 0 {
 				return errNoSize
 			}
-			if err := a.confirm(ctx, yes, "unless these are the volume's sizes it will serve the wrong bytes, and they cannot be stated again"); err != nil {
+			stated := "sizes"
+			if r.Parent != "" {
+				stated = "sizes and parent"
+			}
+			if err := a.confirm(ctx, yes, "unless these are the volume's "+stated+" it will serve the wrong bytes, and they cannot be stated again"); err != nil {
 				return err
 			}
 			v, err := c.RecoverVolume(ctx, r)
@@ -169,5 +173,6 @@ func (a *app) volumeRecover() *cobra.Command {
 	stripeFlags(cmd, &r.Striping, "")
 	cmd.Flags().BoolVar(&r.Shared, "shared", false, "it was created with --shared")
 	cmd.Flags().StringVar(&r.As, "as", "", "give it this `name`")
+	cmd.Flags().StringVar(&r.Parent, "parent", "", "for a clone, the `VOLUME@SNAPSHOT` that it was made from, or lost")
 	return yesFlag(cmd, &yes)
 }

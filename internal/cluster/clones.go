@@ -9,6 +9,12 @@ type Parent struct {
 	Snapshot SnapshotID
 }
 
+// Flattening is the epoch in which a clone was freed from its parent. A copy from before that still needs it.
+type Flattening struct {
+	Epoch Epoch
+	From  Parent
+}
+
 // InheritedBy returns a unit's Inherited.
 func (v *Volume) InheritedBy(unit int) int64 {
 	return (v.Layout().Below(unit, v.Inherited) + BlockSize - 1) / BlockSize * BlockSize

@@ -20,6 +20,8 @@ type Snapshots struct {
 	// List is sorted by ID, and never changed in place.
 	List     []Snapshot `cbor:",omitempty"`
 	Schedule Schedule   `cbor:",omitzero"`
+	// ScheduledIn is the epoch that last set or ended the schedule, or zero before level 7.
+	ScheduledIn Epoch `cbor:",omitempty" json:",omitempty"`
 	// Changed is when this record last was.
 	Changed time.Duration `cbor:",omitempty"`
 	// Doubted is the epoch of a restore or an accepted loss, until every unit's table has been compared with List.
@@ -47,6 +49,8 @@ type Snapshot struct {
 	Taken time.Duration
 	// LockedUntil is zero unless it has a lock.
 	LockedUntil time.Duration `cbor:",omitempty"`
+	// Dated is the epoch in which it became ready or was last locked, or zero before level 7.
+	Dated Epoch `cbor:",omitempty" json:",omitempty"`
 	// Periods are those for which the schedule took it.
 	Periods []Period `cbor:",omitempty"`
 	// Cloned is set while it is some volume's Parent.

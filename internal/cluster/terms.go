@@ -13,7 +13,7 @@ const (
 type Term struct {
 	// Since names the term. A later term, on any server, has a higher one.
 	Since Epoch
-	// Inherited is the unit's head when the term began.
+	// Inherited is the unit's head when the term began. See AfterLoss for a first term's.
 	Inherited Head
 	// Wrote is set once it has changed data. A fence or an empty write only moves the head.
 	Wrote bool
@@ -92,3 +92,25 @@ func (ts Terms) MayLack(own, other Head, since Epoch) bool {
 
 // Wrote reports whether any of the terms changed data.
 func (ts Terms) Wrote() bool { return slices.ContainsFunc(ts, func(t Term) bool { return t.Wrote }) }
+
+// AfterLoss returns the list with a first term that began on a copy which had lost chunks by an epoch, or nil if there is nothing to change.
+//
+// Such a copy had no head, and yet did not begin from nothing. So that term inherits a head that is below every real one: it has
+// no epoch, and the loss's for its number. The terms are stored with each head and copied with the data, so
+// the copy itself then says that its absent chunks are not zeros, whatever the log and the catalogs have forgotten.
+func (ts Terms) AfterLoss(at Epoch) Terms {
+	if len(ts) == 0 || ts[0].Inherited != (Head{}) {
+		return nil
+	}
+	ts = slices.Clone(ts)
+	ts[0].Inherited.Seq = uint64(at)
+	return ts
+}
+
+// Loss returns the epoch that AfterLoss was given, or zero.
+func (ts Terms) Loss() Epoch {
+	if len(ts) == 0 || ts[0].Inherited.Epoch != 0 {
+		return 0
+	}
+	return Epoch(ts[0].Inherited.Seq)
+}

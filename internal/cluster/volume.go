@@ -30,6 +30,8 @@ type Volume struct {
 	// Parent is set in a clone until it is flattened. Inherited is the size that it began with, and never changes.
 	Parent    Parent `cbor:",omitzero" json:",omitzero"`
 	Inherited int64  `cbor:",omitempty" json:",omitempty"`
+	// Flattened is set once it has been, from level 7.
+	Flattened Flattening `cbor:",omitzero" json:",omitzero"`
 	// Rollback is its last.
 	Rollback Rollback `cbor:",omitzero" json:",omitzero"`
 }

@@ -127,6 +127,10 @@ type Holding struct {
 	RolledBack cluster.Epoch `cbor:",omitempty" json:",omitempty"`
 	// Incomplete is set unless the server knows that the unit was not, when a record last covered this copy. An Inventory lacks it.
 	Incomplete bool `cbor:",omitempty"`
+	// Loss is its terms': see cluster.Terms.AfterLoss. Before level 7 only an Inventory has it.
+	Loss cluster.Epoch `cbor:",omitempty" json:",omitempty"`
+	// Inherits is set, in an Inventory, if it leaves blocks to a parent of which the catalog does not tell.
+	Inherits bool `cbor:",omitempty" json:",omitempty"`
 	// Standing is set only in an Inventory, and only if the disk has it.
 	Standing *Standing `cbor:",omitempty"`
 	// Kept goes with Standing.Aside.

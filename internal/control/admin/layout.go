@@ -42,5 +42,29 @@ func (s *Service) recoverVolume(ctx context.Context, c Call, r Recovery) (Volume
 		return Volume{}, err
 	}
 	sizes := &placement.StateSizes{Name: r.Name, Size: r.Size, UnitSize: layout.UnitSize, Stripe: layout.Stripe, Shared: r.Shared, Rename: r.As}
+	if !s.repeated(c) {
+		sizes.Parent, err = s.statedParent(r)
+		if err != nil {
+			return Volume{}, err
+		}
+	}
 	return s.commitVolume(ctx, c, placement.Command{StateSizes: sizes})
+}
+
+// statedParent refuses to recover a clone without a word on its parent, which could not be given later.
+func (s *Service) statedParent(r Recovery) (cluster.Parent, error) {
+	var isClone bool
+	s.manager.View(func(state *placement.State) { isClone = state.LacksParent(r.Name) })
+	volume, name, _ := cluster.SplitExport(r.Parent)
+	switch {
+	case r.Parent == "lost", r.Parent == "" && !isClone:
+		return cluster.Parent{}, nil
+	case !isClone:
+		return cluster.Parent{}, errorf(Refused, "no restore has found %s to be a clone that lacks its parent: leave --parent out", r.Name)
+	case volume == "" || name == "":
+		return cluster.Parent{}, errorf(Invalid, "%s is a clone: recover its parent first, and add `--parent VOLUME@SNAPSHOT`. "+
+			"If that snapshot is gone, add `--parent lost`, and what the clone has not written gives I/O errors", r.Name)
+	}
+	parent, snapshot, err := s.findSnapshot(SnapshotRef{Volume: volume, Name: name})
+	return cluster.Parent{Volume: parent.volume.ID, Snapshot: snapshot.ID}, err
 }

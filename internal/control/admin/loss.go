@@ -33,6 +33,8 @@ type Recovery struct {
 	Shared bool `json:"shared"`
 	// As, if set, is the volume's new name.
 	As string `json:"as"`
+	// Parent is the VOLUME@SNAPSHOT that a clone was made from, or "lost".
+	Parent string `json:"parent,omitempty"`
 }
 
 // Aside is the dry run of UseAside and DiscardAside: it lists the copies that

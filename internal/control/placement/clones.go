@@ -110,17 +110,27 @@ func (t *txn) flattened(c *Flattened) error {
 			"run the command again once `causeway status` shows that it has two")
 	}
 	v.Parent = cluster.Parent{}
+	if !t.before(7) {
+		v.Flattened = cluster.Flattening{Epoch: t.epoch().epoch, From: parent}
+	}
 	t.noteClones(parent.Volume)
 	t.decideVolume(v, ActionFlatten, fact.Fact{Kind: fact.Flattened, Other: t.ParentName(parent)})
 	return nil
 }
 
-// restoreClones keeps each parent out of the trash, where no gateway could read it.
+// restoreClones keeps each parent out of the trash, where no gateway could read it. A clone that was destroyed serves nothing, and needs none.
 func (r *restoration) restoreClones() {
 	for _, v := range r.p.Volumes {
-		if parent := r.volumes[v.Parent.Volume]; parent != nil {
-			parent.Trash = nil
+		parent := r.volumes[v.Parent.Volume]
+		if parent == nil || parent.Trash == nil || r.deleted[v.ID] {
+			continue
 		}
+		parent.Trash, r.redefined[parent.ID] = nil, true
+		said := slices.IndexFunc(r.notes, func(f fact.Fact) bool { return f.Kind == fact.StaysInTrash && f.Name == parent.Name })
+		if said >= 0 {
+			r.notes = slices.Delete(r.notes, said, said+1)
+		}
+		r.note(fact.Fact{Kind: fact.ParentUndeleted, Name: parent.Name, Other: v.Name})
 	}
 	for _, v := range r.p.Volumes {
 		if len(v.Snapshots.List) > 0 {

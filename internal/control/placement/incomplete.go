@@ -15,6 +15,7 @@ func (s *State) inUse(u *Unit, server cluster.NodeID, h wire.Holding) int64 {
 	case v.SizesUnknown:
 		return 0
 	case u.incomplete(server, h):
+	case aside == nil && h.Loss != 0 && h.Head.Epoch < u.Accepted: // it is of a history that the record has forgotten
 	case aside == nil: // it is a whole copy of the present history, and lacks nothing new
 		return u.InUse
 	case aside.InUse != 0: // or of the history that it was set aside with
@@ -30,7 +31,7 @@ func (u *Unit) incompleteWith(server cluster.NodeID, h wire.Holding) bool {
 		was = aside.Incomplete
 	}
 	// A unit is Lost when its primary is on another disk, whose copy may be of another history than the record.
-	return was || u.incomplete(server, h) || u.Lost && u.Accepted != 0 && h.Incomplete
+	return was || h.Loss != 0 || u.incomplete(server, h) || u.Lost && u.Accepted != 0 && h.Incomplete
 }
 
 // lostAt returns a unit's LostAt once a server's copy is accepted. A whole copy has lost no more than its history had.
@@ -64,4 +65,16 @@ func (c found) lostAt() cluster.Epoch {
 		return cmp.Or(c.LostAt, s.Accepted)
 	}
 	return 0
+}
+
+// heedLosses marks what the copies themselves know to be incomplete. The catalogs that said so may be lost.
+func (r *restoration) heedLosses(u *Unit, placed []found) {
+	if len(placed) > 0 && placed[0].Loss != 0 {
+		u.Incomplete = true
+	}
+	for _, c := range r.copies[u.ID] {
+		if aside := u.AsideOn(c.server); aside != nil && c.Loss != 0 {
+			aside.Incomplete = true
+		}
+	}
 }

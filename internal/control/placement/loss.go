@@ -144,6 +144,9 @@ func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 		default:
 			loss.Kind = fact.RisksEverything
 		}
+		if asked && !h.Empty && s.needsFormerParent(u, server, h) && !s.isReadable(s.Volume(id.Volume()).Flattened.From) {
+			loss = fact.Fact{Kind: fact.RisksLostParent, Cause: new(loss)}
+		}
 		risks = append(risks, s.risk(u, loss))
 	}
 	return risks
@@ -224,6 +227,7 @@ func (t *txn) accept(a *Accept) error {
 		}
 	}
 	t.doubtSnapshots(volumes, a)
+	t.rejoinParents(a, n.ID)
 	held := map[cluster.UnitID]wire.Holding{}
 	for _, h := range a.Copies {
 		held[h.Unit] = h

@@ -74,8 +74,8 @@ func (r *restoration) recallClients(v *volume, u *unlisted) {
 	if d.Restricted {
 		u.Written, u.Last = true, ""
 	}
-	// The backup lacks some outdated tags. Only a restore's own rule then keeps them out, so it must spare nobody who may be one.
-	if d.Hashed > r.p.Hashed[v.Name].Changed {
+	// The backup lacks some outdated tags, or this restore outdates all. Only a restore's own rule then keeps them out, so it must spare nobody who may be one.
+	if d.Hashed > r.p.Hashed[v.Name].Changed || r.redefined[v.ID] {
 		u.Written, u.Last, u.GuestsListed = true, "", false
 		u.Restricted, u.Vouched = v.Shared, nil
 	}

@@ -22,6 +22,7 @@ func (f *fixture) changeEverything() cluster.Volume {
 	swap.takeBack(f.volumes[before.ID])
 	v := f.volumes[before.ID]
 	v.Parent, v.Inherited, v.Rollback = cluster.Parent{Volume: 9, Snapshot: 1}, before.Size, cluster.Rollback{Epoch: v.Swapped, Snapshot: 2, Units: 1}
+	v.Flattened = cluster.Flattening{Epoch: v.Swapped, From: v.Parent}
 	swap.close()
 	f.must(Command{TrashVolume: &TrashVolume{Name: "v"}})
 	f.must(Command{Undelete: &Undelete{Name: "v", As: "w"}})

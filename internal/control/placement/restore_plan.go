@@ -45,6 +45,8 @@ type restoration struct {
 	copies map[cluster.UnitID][]found
 	// deleted has the volumes that the lost log destroyed, and emptied those that only this one did.
 	deleted, emptied map[cluster.VolumeID]bool
+	// redefined has the volumes that this restore renames, shares or takes out of the trash, after others may have cached their names.
+	redefined map[cluster.VolumeID]bool
 	// accounted has the Accounted of each volume's records, and describedAt the epoch that they are of.
 	accounted   map[cluster.VolumeID]cluster.Generation
 	describedAt map[cluster.VolumeID]cluster.Epoch
@@ -79,7 +81,7 @@ func PlanRestore(snapshot []byte, q RestoreRequest) (*Restored, error) {
 	r := &restoration{txn: t, line: line, gone: t.awaited(line, q.Left), wentOnWithout: map[cluster.UnitID]bool{},
 		copies: map[cluster.UnitID][]found{}, deleted: map[cluster.VolumeID]bool{}, emptied: map[cluster.VolumeID]bool{},
 		accounted: map[cluster.VolumeID]cluster.Generation{}, describedAt: map[cluster.VolumeID]cluster.Epoch{},
-		sharing: map[cluster.VolumeID]cluster.Description{}}
+		sharing: map[cluster.VolumeID]cluster.Description{}, redefined: map[cluster.VolumeID]bool{}}
 	servers, err := r.checkServers(q.Gone)
 	if err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ import (
 // epochs. So when the disk returns, it does not matter which description was saved last:
 //
 //   - The larger size holds, since no volume shrinks.
-//   - If nothing about the volume has changed since, the disk's description is simply the later one.
+//   - If nothing about the volume has changed since, and nobody has written to it, the disk's description is simply the later one.
 //   - Otherwise the volume stays as it is, but nobody gains by what was missed. If that changed its access lists, it is
 //     closed until an operator sets them. If that changed its hands, it has no last writer, and the bars of both.
 
@@ -80,14 +80,15 @@ func (r *restoration) catchUp(d wire.Described) {
 	v.Dates.Unseen = slices.Clone(v.Dates.Unseen)
 	unseen := &v.Dates.Unseen[at]
 	r.catchUpSize(v, d)
-	v.Snapshots = v.Snapshots.With(r.describedSnapshots(&d.Description))
+	r.catchUpSnapshots(v, d, *unseen)
 	v.Series, v.FormerNames = cmp.Or(v.Series, d.Series), distinct(slices.Concat(v.FormerNames, d.FormerNames))
 	if d.Inherited > v.Inherited { // it was recovered without knowing that it is a clone
 		v.Parent, v.Inherited = d.Parent, d.Inherited
 	}
+	v.Flattened = cmp.Or(v.Flattened, d.Flattened)
 	r.catchUpRollback(v, d, *unseen)
 	v.Swapped, v.SharedAt = max(v.Swapped, d.Swapped), max(v.SharedAt, d.SharedAt)
-	if max(v.Dates.Defined, v.Dates.Listed, v.Dates.Handed) <= unseen.After {
+	if max(v.Dates.Defined, v.Dates.Listed, v.Dates.Handed) <= unseen.After && !r.writtenSince(v, *unseen) {
 		r.takeMissed(v, d, *unseen)
 	} else {
 		r.passOver(v, d, *unseen)
@@ -96,9 +97,28 @@ func (r *restoration) catchUp(d wire.Described) {
 	unseen.After, unseen.Accounted = d.At, max(unseen.Accounted, d.Accounted)
 }
 
+func (r *restoration) catchUpSnapshots(v *volume, d wire.Described, unseen cluster.Unseen) {
+	missed := r.describedSnapshots(&d.Description)
+	set, doubt := v.Snapshots.With(missed, unseen.After).WithSchedule(missed)
+	v.Snapshots = set
+	if doubt {
+		r.note(fact.Fact{Kind: fact.SchedulesDiffer, Name: v.Name})
+	}
+}
+
+// writtenSince reports whether a client has written to a volume since an earlier restore. No date shows that of a shared volume.
+func (r *restoration) writtenSince(v *volume, restore cluster.Unseen) bool {
+	return r.anyCopy(v, func(c found) bool { return c.Head.Epoch >= restore.Before && c.Written > restore.Accounted })
+}
+
 // takeMissed dates what it takes with this restore, so that no other description passes for a later one.
 func (r *restoration) takeMissed(v *volume, d wire.Described, missed cluster.Unseen) {
 	if missed.Has(d.Dates.Defined) {
+		if d.Name != v.Name {
+			r.note(fact.Fact{Kind: fact.MissedRename, Name: v.Name, Other: d.Name})
+			v.FormerNames = distinct(append(slices.Clone(v.FormerNames), v.Name))
+		}
+		r.redefined[v.ID] = d.Name != v.Name || d.Shared != v.Shared || v.Trash != nil
 		v.Name, v.Shared, v.Copies, v.Dates.Defined = d.Name, d.Shared, d.Copies, r.p.Restored
 		v.Limits = d.Limits
 		r.describeTrash(v, d)

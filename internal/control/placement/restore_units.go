@@ -35,6 +35,20 @@ func (c found) heard() cluster.Epoch {
 	return max(c.Head.Epoch, c.Standing.Epoch)
 }
 
+// accepted returns the last accepted loss that the copy knows of.
+func (c found) accepted() cluster.Epoch {
+	if c.Standing == nil {
+		return c.Loss
+	}
+	return max(c.Loss, c.Standing.Accepted)
+}
+
+// mayHavePassedOver reports whether the copy was written under a record that another has not had, and of which no catalog tells.
+// That may have been an accepted loss, so the other may have writes that it lacks.
+func (c found) mayHavePassedOver(other found) bool {
+	return c.Standing == nil && c.Head.Epoch > other.heard()
+}
+
 // heedHead corrects the standing of a copy that was set aside, and has been written since.
 // An operator went back to it, so shortly before a crash that its catalog had yet to say so.
 func (c *found) heedHead() {
@@ -71,6 +85,7 @@ func (r *restoration) placeUnits() {
 		}
 		keepUnplaced(u, copies)
 		r.dateAside(u)
+		r.heedLosses(u, copies)
 		r.showHeads(u)
 		if len(u.Aside) > len(u.Spares()) {
 			withAside++
@@ -116,8 +131,8 @@ func (r *restoration) dateAside(u *Unit) {
 // what its holders last heard. It returns the copies that are in neither list.
 func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 	for _, c := range copies {
-		if s := c.Standing; s != nil && s.Accepted > u.Accepted { // an operator has started the unit afresh
-			u.Accepted, u.Floor, u.Incomplete, u.InUse, u.LostAt = s.Accepted, cluster.Head{}, false, 0, 0
+		if c.accepted() > u.Accepted { // an operator has started the unit afresh
+			u.Accepted, u.Floor, u.Incomplete, u.InUse, u.LostAt = c.accepted(), cluster.Head{}, false, 0, 0
 		}
 	}
 	wasIncomplete := u.Incomplete
@@ -142,7 +157,7 @@ func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 		// One that is to be refilled from the accepted copy, and is still ahead of it, has the history that was passed over.
 		unfilled := !c.current() && c.Head.Epoch < u.Accepted &&
 			slices.ContainsFunc(copies[i+1:], func(o found) bool { return o.current() && o.heard() >= u.Accepted })
-		passedOver := !c.Empty && (c.heard() < u.Accepted || rival || unfilled)
+		passedOver := !c.Empty && (c.heard() < u.Accepted || rival || unfilled || copies[0].mayHavePassedOver(c))
 		switch s := c.Standing; {
 		case !passedOver && c.Kept == wire.KeptAsSource && len(rest) > 0:
 			u.Sources = append(u.Sources, c.server)

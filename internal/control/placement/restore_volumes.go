@@ -51,6 +51,9 @@ func (r *restoration) restoreVolumes() {
 		for _, c := range r.copies[id] {
 			reach[id.Volume()] = reach[id.Volume()].with(c, r.surelyUsed(c))
 		}
+		if r.copies[id][0].Inherits {
+			reach[id.Volume()].clone = true
+		}
 	}
 	known := func(id cluster.VolumeID) bool { return r.volumes[id] != nil || !r.Destroyed(id) }
 	for _, d := range r.catalog.Volumes {
@@ -94,6 +97,7 @@ type reach struct {
 	units  int
 	used   map[int]int64 // how much of each unit with data the volume surely had
 	stored bool          // some copy has data
+	clone  bool          // some unit leaves blocks to a parent
 }
 
 // with takes copies in the order of their units.
@@ -213,7 +217,11 @@ func (r *restoration) makeRoom(id cluster.VolumeID, found *reach) {
 	if v.SizesUnknown {
 		v.Written = &found.written
 		v.Written.Partly = len(r.gone) > 0 || r.anyOld
+		v.Written.Inherits = found.clone && !r.before(7)
 		r.note(fact.Fact{Kind: fact.SizesUnknown, Name: v.Name})
+		if found.clone {
+			r.note(fact.Fact{Kind: fact.ParentUnknown, Name: v.Name, On: r.before(7)})
+		}
 	}
 }
 

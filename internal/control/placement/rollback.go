@@ -101,6 +101,20 @@ func (r *restoration) owesRollback(u *Unit) bool {
 	return !newest.Empty && newest.RolledBack < u.Rollback.Epoch
 }
 
+// reportedRollback returns the last rollback that an earlier restore found in a volume's copies. It closed the volume for
+// that if need be, and an operator has dealt with it or has yet to. A disk that a restore did not see hears nothing after it.
+func (r *restoration) reportedRollback(v *volume) (last cluster.Epoch) {
+	for _, u := range v.Records {
+		for _, c := range r.copies[u.ID] {
+			sawIt := func(restore cluster.Unseen) bool { return c.RolledBack < restore.Before && restore.Before <= c.heard() }
+			if slices.ContainsFunc(v.Dates.Unseen, sawIt) {
+				last = max(last, c.RolledBack)
+			}
+		}
+	}
+	return last
+}
+
 // closeHalfRolledBack closes each volume whose description and copies disagree about a rollback, in which only some
 // units may have taken part. To finish that rollback could destroy what was written in another history.
 func (r *restoration) closeHalfRolledBack() {
@@ -110,7 +124,8 @@ func (r *restoration) closeHalfRolledBack() {
 			v.Rollback = cluster.Rollback{}
 			r.extend(v, v.Size)
 		}
-		if unfinished || r.anyCopy(v, func(c found) bool { return c.RolledBack > v.Rollback.Epoch }) {
+		known := max(v.Rollback.Epoch, r.reportedRollback(v))
+		if unfinished || r.anyCopy(v, func(c found) bool { return c.RolledBack > known }) {
 			v.Readers, v.Writers, v.Given, v.Dates.Listed = []string{cluster.Nobody}, nil, nil, r.p.Restored
 			r.disown(wire.Described{Description: cluster.Description{Volume: v.Volume}})
 			r.note(fact.Fact{Kind: fact.HalfRolledBack, Name: v.Name})

@@ -16,6 +16,8 @@ type StateSizes struct {
 	Shared         bool
 	// Rename, if set, is the volume's new name.
 	Rename string `cbor:",omitempty"`
+	// Parent, from level 7, is the snapshot that it was cloned from.
+	Parent cluster.Parent `cbor:",omitzero" json:",omitzero"`
 }
 
 // written is how far the data on the disks reaches. Stated sizes must have room for it.
@@ -26,6 +28,8 @@ type written struct {
 	Ends map[int]int64 `cbor:",omitempty" json:",omitempty"`
 	// Partly is set if the restore did not see every disk, so that later units may have been written too.
 	Partly bool `cbor:",omitempty"`
+	// Inherits is set, from level 7, if some unit's newest copy leaves blocks to a parent.
+	Inherits bool `cbor:",omitempty" json:",omitempty"`
 }
 
 // endOf returns where in a volume the data ends, if it reaches so far into some units.
@@ -69,15 +73,28 @@ func (t *txn) stateSizes(c *StateSizes) error {
 	if err := v.checkRoom(c.Size, stated.Layout()); err != nil {
 		return err
 	}
+	inherited, err := t.statedInheritance(v, c, stated.Layout())
+	if err != nil {
+		return err
+	}
 	found, before := v.Records, v.Volume
+	if inherited > 0 {
+		v.Parent, v.Inherited = c.Parent, inherited
+	}
 	v.UnitSize, v.Stripe, v.Shared = stated.UnitSize, stated.Stripe, c.Shared
 	if err := t.grow(v, c.Size); err != nil {
 		v.Volume = before
 		return err
 	}
 	for _, u := range found {
-		t.edit(u, func() { u.Size, u.Shared = v.UnitSize, v.Shared })
+		t.edit(u, func() {
+			u.Size, u.Shared = v.UnitSize, v.Shared
+			if inherited > 0 {
+				v.stamp(u)
+			}
+		})
 	}
+	t.noteClones(c.Parent.Volume)
 	if v.Written.Partly {
 		for _, u := range v.Records[len(found):] {
 			t.edit(u, func() {

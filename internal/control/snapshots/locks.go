@@ -47,7 +47,7 @@ func (s *Set) lock(l *Lock, e Entry) (fact.Fact, error) {
 	if p.LockedUntil > e.Now+l.For {
 		return fact.Fact{}, errLocked(e.Volume.Name, p, e.Now)
 	}
-	p.LockedUntil = e.Now + l.For
+	p.LockedUntil, p.Dated = e.Now+l.For, e.date()
 	return fact.Fact{Kind: fact.SnapshotLocked, Name: e.Volume.Name, Other: p.Name, Duration: l.For}, nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"causeway/internal/cluster"
@@ -116,24 +115,5 @@ func (s Set) Rebased(now time.Duration) Set {
 func (s Set) Restored(epoch cluster.Epoch) Set {
 	s.List = slices.DeleteFunc(slices.Clone(s.List), func(p cluster.Snapshot) bool { return p.State == cluster.SnapshotPending })
 	s.Doubted = epoch
-	return s
-}
-
-// With adds the snapshots, names and locks of a Rebased set that an earlier restore did not see.
-func (s Set) With(missed Set) Set {
-	s.List = slices.Clone(s.List)
-	for _, m := range missed.List {
-		switch p := s.find(m.ID); {
-		case m.State != cluster.SnapshotReady:
-		case p == nil:
-			m.Name = s.freeName(m.Name)
-			s.insert(m)
-		case strings.HasPrefix(p.Name, recoveredPrefix) && p.Name != m.Name:
-			m.Name, m.State, m.LockedUntil = s.freeName(m.Name), p.State, max(p.LockedUntil, m.LockedUntil)
-			*p = m
-		default:
-			p.LockedUntil = max(p.LockedUntil, m.LockedUntil)
-		}
-	}
 	return s
 }

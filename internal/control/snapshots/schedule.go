@@ -69,6 +69,7 @@ func (s *Set) schedule(r cluster.Retention, e Entry) (fact.Fact, error) {
 	if err := checkRetention(r); err != nil {
 		return fact.Fact{}, err
 	}
+	s.ScheduledIn = e.date()
 	if r == (cluster.Retention{}) {
 		s.Schedule = cluster.Schedule{}
 		return fact.Fact{Kind: fact.ScheduleEnded, Name: e.Volume.Name}, nil

@@ -144,6 +144,7 @@ func (s *Set) ready(r *Ready, e Entry) (fact.Fact, error) {
 		return fact.Fact{}, ErrOvertaken
 	}
 	p.State, p.Name, p.Periods, p.Taken, p.Wall = cluster.SnapshotReady, r.Name, r.Periods, e.Now, e.Wall
+	p.Dated = e.date()
 	if r.Lock > 0 {
 		p.LockedUntil = e.Now + r.Lock
 	}

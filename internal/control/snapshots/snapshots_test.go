@@ -84,7 +84,7 @@ func (p *player) do(verb string, args []string) {
 	case "save":
 		p.saved, p.set = p.set, snapshots.Set{}
 	case "return":
-		p.set = p.set.With(p.saved.Rebased(p.Now))
+		p.set = p.set.With(p.saved.Rebased(p.Now), 0)
 	case "answer":
 		p.answer(args)
 	case "steps":

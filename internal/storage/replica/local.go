@@ -73,6 +73,7 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 		if terms := l.terms.With(term); terms != nil {
 			op.Terms = new(terms)
 		}
+		l.recordLoss(op)
 	}
 	if code := l.Store.Submit(*op); code != wire.OK {
 		return code

@@ -25,7 +25,7 @@ import (
 
 const (
 	damagedPrefix = "damaged-"
-	// damagedForGood marks them as an operator's to delete. It is written once a unit has been accepted without what they may hold.
+	// damagedForGood marks them as an operator's to delete. It is written once an accepted loss or a restore has gone on without what they may hold.
 	damagedForGood = damagedPrefix + "keep"
 )
 
@@ -121,6 +121,22 @@ func damagedFiles(fsys disk.FS) (names []string, forGood bool, err error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !isDamaged(name) }), forGood, err
 }
 
+// noteWentOn takes the epoch of a restore or an accepted loss. One that this process is the first to hear of did without the files,
+// and the log may no longer say which units those have. So they are marked before a catalog can make that old news.
+func (s *Server) noteWentOn(e cluster.Epoch) {
+	var heard cluster.Epoch
+	if found := s.catalog.found; found != nil {
+		heard = found.Epoch
+	}
+	if e > heard && s.keepsDamaged.Load() && !s.wentOnWithout.Swap(true) {
+		s.keepDamaged()
+	}
+}
+
+func (s *Server) keepDamaged() {
+	_ = disk.WriteFile(s.fs, damagedForGood, nil) // if that fails, clearDamaged tries again
+}
+
 // clearDamaged deletes the files that were set aside, once no unit may need them.
 func (s *Server) clearDamaged(cfg Config) {
 	for s.keepsDamaged.Load() {
@@ -136,8 +152,8 @@ func (s *Server) clearDamaged(cfg Config) {
 		case len(names) == 0:
 			s.keepsDamaged.Store(false)
 		case forGood:
-		case slices.ContainsFunc(s.allUnits(), func(u *unit) bool { return u.record().Incomplete }):
-			_ = disk.WriteFile(cfg.FS, damagedForGood, nil) // if that fails, the next round tries again
+		case s.wentOnWithout.Load(), slices.ContainsFunc(s.allUnits(), func(u *unit) bool { return u.record().Incomplete }):
+			s.keepDamaged()
 		case s.mayNeedDamaged() || !s.ownsDamaged(cfg, names):
 		case s.ctx.Err() == nil: // a server that has retired lists no units
 			for _, name := range names {

@@ -9,7 +9,6 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
-	"causeway/internal/storage/store"
 )
 
 // answerSnapshot takes one step on many units. It starts them all before it waits for any, since writes are parked meanwhile.
@@ -142,20 +141,11 @@ func (s *Server) answerInherits(_ context.Context, _ cluster.Identity, q wire.Fl
 	if u == nil {
 		return 0, wire.Busy
 	}
-	rec := u.record()
-	for chunk := q.From / cluster.ChunkSize; chunk*cluster.ChunkSize < q.To; chunk++ {
-		covered, _, err := s.store.Written(q.Unit, 0, cluster.Bottom, chunk)
-		if err != nil {
-			return 0, wire.Invalid
-		}
-		start, inherited := chunk*cluster.ChunkSize, store.Inherited(q.To, chunk, covered)
-		lost := covered.Empty() && start < rec.LostEnd()
-		if !inherited.Empty() && !lost {
-			first, _ := inherited.Bounds()
-			return start + int64(first)*cluster.BlockSize, wire.OK
-		}
+	first, err := s.firstInherited(q.Unit, q.From, q.To, u.record().LostEnd())
+	if err != nil {
+		return 0, wire.Invalid
 	}
-	return q.To, wire.OK
+	return first, wire.OK
 }
 
 // commit is the waiter of a replica.Committed. Nobody need wait for it.

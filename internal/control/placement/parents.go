@@ -1,0 +1,65 @@
+package placement
+
+import (
+	"fmt"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/snapshots"
+)
+
+// A clone's copy knows which blocks are its parent's, but not who that is. Where the record does not say either, those
+// blocks give errors. So a volume is joined to its parent again when such a copy comes to serve.
+
+// needsFormerParent reports whether a copy may be from before its volume was flattened. Every current copy has been filled.
+func (s *State) needsFormerParent(u *Unit, server cluster.NodeID, h wire.Holding) bool {
+	v := s.volumes[u.ID.Volume()]
+	filled := h.Head.Epoch >= v.Flattened.Epoch || u.Current(server) && !u.inDoubt()
+	return v.Parent == cluster.Parent{} && !filled
+}
+
+func (s *State) isReadable(p cluster.Parent) bool {
+	_, found := s.SnapshotsOf(p.Volume).Ready(p.Snapshot)
+	return found && !s.inTrash(p.Volume)
+}
+
+// rejoinParents makes a flattened volume a clone again, as an earlier copy of it is accepted.
+func (t *txn) rejoinParents(a *Accept, server cluster.NodeID) {
+	for _, h := range a.Copies {
+		u, v := t.Unit(h.Unit), t.volumes[h.Unit.Volume()]
+		if u != nil && t.needsFormerParent(u, server, h) && t.isReadable(v.Flattened.From) {
+			open := t.epoch()
+			v.Parent, open.volumes = v.Flattened.From, append(open.volumes, v.ID)
+			t.noteClones(v.Parent.Volume)
+		}
+	}
+}
+
+// LacksParent reports whether a restore has found a volume to be a clone, and not whose.
+func (s *State) LacksParent(name string) bool {
+	v := s.volumeNames[name]
+	return v != nil && v.Written != nil && v.Written.Inherits
+}
+
+// statedInheritance checks an operator's word on a recovered clone's parent, and returns how far that reaches.
+//
+// A snapshot that was itself recovered has its volume's last size, which may be too large. That is the safe side: it has no data there.
+func (s *State) statedInheritance(v *volume, c *StateSizes, layout cluster.Layout) (int64, error) {
+	if c.Parent == (cluster.Parent{}) {
+		return 0, nil
+	}
+	if !s.isReadable(c.Parent) {
+		return 0, snapshots.ErrGone
+	}
+	parent := s.volumes[c.Parent.Volume]
+	snapshot, _ := parent.Snapshots.Ready(c.Parent.Snapshot)
+	switch {
+	case !v.Written.Inherits:
+		return 0, fmt.Errorf("the restore did not find that %s reads from a parent: leave --parent out", v.Name)
+	case parent.ID >= v.ID:
+		return 0, fmt.Errorf("volume %s was made after %s, so it is not its parent", parent.Name, v.Name)
+	case layout != parent.Layout():
+		return 0, fmt.Errorf("a clone has its parent's layout: give the one that `causeway volume show %s` prints", parent.Name)
+	}
+	return min(snapshot.Size, roundUp(c.Size, sector)), nil
+}

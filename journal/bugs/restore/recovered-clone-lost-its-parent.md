@@ -1,0 +1,19 @@
+# A recovered clone could never read its parent again
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** The managers' log and the catalogs were lost. `volume recover` brought back a volume, its snapshot and its clone.
+Every block that the clone inherited gave `EIO` for good, though the snapshot was whole. `status` was clean, and `flatten` said that the clone depended on no other.
+
+**Cause.** A copy stores how far its parent reaches, but not who that is. Nothing reported even that much, and no command could name a parent.
+
+**Fix.** A server's inventory says whether a copy still leaves any block to a parent, which tells a clone from one that was flattened. `finish-restore` names such a volume.
+`volume recover` then needs `--parent VOLUME@SNAPSHOT`, or `--parent lost`. It checks the layout, and that the parent is the older volume.
+
+To store the parent in each copy would need nobody's word. But it needs a new store format, and would not help the clones that exist.
+
+**Cost.** The operator must know the snapshot, as with the sizes: a wrong one serves the wrong bytes. The command's field needs level 7, and a restore below it says so.
+
+**What remains.** A clone that the last release has already recovered is not joined.
+
+**Test.** `TestARecoveredCloneIsJoinedToItsParent`, which also recovers a flattened clone.
