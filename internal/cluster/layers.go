@@ -58,9 +58,10 @@ func (ls Layers) Index(s SnapshotID) int {
 	return slices.IndexFunc(ls, func(l Layer) bool { return l.Snapshot == s })
 }
 
-// Merging returns the snapshot whose layer is merging, or zero.
+// Merging returns the snapshot whose layer is merging, or zero. Only an accepted copy whose resync had not ended can have several.
+// The highest then goes first, since only that one is sure to gain no chunks.
 func (ls Layers) Merging() SnapshotID {
-	for _, l := range ls {
+	for _, l := range slices.Backward(ls) {
 		if l.Merging {
 			return l.Snapshot
 		}

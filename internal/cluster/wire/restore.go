@@ -110,6 +110,8 @@ type Holding struct {
 	Head cluster.Head
 	// Since is the term in which it reached Head. Only an Inventory has it, and not that of a release without level 7.
 	Since cluster.Epoch `cbor:",omitempty" json:",omitempty"`
+	// Mixed, from level 7, is set if it was whole when that began. Each block is then its own or newer, and it has all the snapshots that it claims.
+	Mixed bool `cbor:",omitempty" json:",omitempty"`
 	// Empty is set if the copy has no chunks.
 	Empty bool `cbor:",omitempty"`
 	// Generation is the highest in the copy's table of writers.
@@ -136,6 +138,7 @@ type Holding struct {
 	// Kept goes with Standing.Aside.
 	Kept Kept `cbor:",omitempty"`
 	// InUse and LostAt are the unit's, as of Standing.Accepted. With Standing.Aside, LostAt is the copy's own.
+	// Outside an Inventory, LostAt is the copy's first term. It has lost no chunks since.
 	InUse  int64         `cbor:",omitempty"`
 	LostAt cluster.Epoch `cbor:",omitempty"`
 	// Doubts goes with Standing, and is nil for most units.

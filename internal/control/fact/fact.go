@@ -62,6 +62,7 @@ const (
 	CopyIncomplete        Kind = "copy-incomplete"
 	CopyUnknown           Kind = "copy-unknown"
 	CopyStale             Kind = "copy-stale"
+	RisksMixed            Kind = "risks-mixed"
 	RisksIncomplete       Kind = "risks-incomplete"
 	RisksLastAtHand       Kind = "risks-last-at-hand"
 	RisksKnownWrites      Kind = "risks-known-writes"

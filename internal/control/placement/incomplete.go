@@ -35,8 +35,17 @@ func (u *Unit) incompleteWith(server cluster.NodeID, h wire.Holding) bool {
 }
 
 // lostAt returns a unit's LostAt once a server's copy is accepted. A whole copy has lost no more than its history had.
-// Too early an epoch would serve a snapshot with chunks missing, so it is zero unless that history is known.
+// Too early an epoch would serve a snapshot with chunks missing, so where the log does not know that history, the copy says.
 func (s *State) lostAt(u *Unit, server cluster.NodeID, h wire.Holding) cluster.Epoch {
+	logged := s.loggedLostAt(u, server, h)
+	if s.Level() < 7 || u.incomplete(server, h) || !u.incompleteWith(server, h) {
+		return logged
+	}
+	return cmp.Or(logged, h.LostAt)
+}
+
+// loggedLostAt is zero unless the log knows the copy's history.
+func (s *State) loggedLostAt(u *Unit, server cluster.NodeID, h wire.Holding) cluster.Epoch {
 	switch aside := u.AsideOn(server); {
 	case u.incomplete(server, h):
 	case aside != nil:

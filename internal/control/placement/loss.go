@@ -45,7 +45,7 @@ type Copies map[cluster.NodeID]map[cluster.UnitID]wire.Holding
 // latest writes. A copy has a head only once it has been filled. One with no
 // head and no chunks is whole only if it is current, and nothing shows that the unit was ever written.
 func (u *Unit) incomplete(server cluster.NodeID, h wire.Holding) bool {
-	return h.Head == cluster.Head{} && (!h.Empty || !u.Current(server) || u.Floor != cluster.Head{} || u.Accepted != 0 || u.Lost || u.Lacking)
+	return h.Head == cluster.Head{} && !h.Mixed && (!h.Empty || !u.Current(server) || u.Floor != cluster.Head{} || u.Accepted != 0 || u.Lost || u.Lacking)
 }
 
 // lacks says what an incomplete copy holds, or is nil if the copy is whole or was not asked about.
@@ -123,6 +123,8 @@ func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 		switch {
 		case loss.Cause != nil:
 			loss.Kind = fact.RisksIncomplete
+		case h.Mixed:
+			loss.Kind = fact.RisksMixed
 		case asked && u.Current(server) && h.Head.Compare(u.Floor) < 0:
 			loss.Kind = fact.RisksKnownWrites
 		case s.doubt(u, server) != "":
@@ -242,6 +244,7 @@ func (t *txn) accept(a *Accept) error {
 		u := t.Unit(id)
 		t.edit(u, func() {
 			u.keepSpares()
+			t.spareRollback(u, n.ID, held[id])
 			t.keepDeclared(u)
 			switch h, asked := held[id]; {
 			case asked:

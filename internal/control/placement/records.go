@@ -71,6 +71,8 @@ type Unit struct {
 	Strayed cluster.Epoch `cbor:",omitempty"`
 	// StandIns, while LostInRestore, are those of its copies that only fill the place: the restore found nothing on them.
 	StandIns []cluster.NodeID `cbor:",omitempty"`
+	// SparedRollback is the epoch of a rollback that the unit's record leaves out, since a copy that had missed it was brought back.
+	SparedRollback cluster.Epoch `cbor:",omitempty" json:",omitempty"`
 	// promised is derived from the volume's size.
 	promised int64
 }

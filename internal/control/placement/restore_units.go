@@ -305,7 +305,7 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 		ID: u.ID, Epoch: r.p.Epoch, Size: u.Size, Shared: u.Shared, Born: u.Born,
 		Accepted: u.Accepted, Incomplete: u.Incomplete, InUse: u.InUse, Aside: u.Aside, Awaited: u.Awaited, Sources: u.Sources,
 		Floor: head, Lost: lost, LostAt: u.LostAt, Inherited: u.Inherited, Rollback: u.Rollback,
-	}}
+	}, SparedRollback: u.SparedRollback}
 	u.SetCopies([]cluster.NodeID{primary.ID}, stale)
 	if lost {
 		u.Side = side

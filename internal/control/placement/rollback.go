@@ -81,6 +81,15 @@ func (t *txn) rollBack(c *RollBack) error {
 	return nil
 }
 
+// spareRollback runs as a server's copy is accepted. One that is set aside comes back as it is. No rollback goes ahead beside such
+// a copy, so if it has missed one, nobody knew of it then, and nobody agreed to destroy what only it has.
+func (t *txn) spareRollback(u *Unit, server cluster.NodeID, h wire.Holding) {
+	missed := h.RolledBack < u.Rollback.Epoch
+	if missed && u.AsideOn(server) != nil && !t.before(7) {
+		u.SparedRollback, u.Rollback = u.Rollback.Epoch, cluster.Rollback{}
+	}
+}
+
 // catchUpRollback takes a rollback that an earlier restore missed, unless it could destroy what has been written since.
 func (r *restoration) catchUpRollback(v *volume, d wire.Described, missed cluster.Unseen) {
 	if missed.Has(d.Rollback.Epoch) && !r.anyCopy(v, func(c found) bool { return c.Head.Epoch >= missed.Before }) {

@@ -145,7 +145,10 @@ func (t *txn) grow(v *volume, size int64) error {
 // stamp gives a unit's record what follows from its volume's.
 func (v *volume) stamp(u *Unit) {
 	u.Size, u.Shared = v.UnitSize, v.Shared
-	u.Inherited, u.Rollback = v.InheritedBy(u.ID.Index()), v.Rollback.Of(u.ID.Index())
+	u.Inherited = v.InheritedBy(u.ID.Index())
+	if u.SparedRollback == 0 || u.SparedRollback != v.Rollback.Epoch {
+		u.Rollback = v.Rollback.Of(u.ID.Index())
+	}
 }
 
 // decideVolume decides a fact, and fills in the volume's name and sizes.

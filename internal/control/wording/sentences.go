@@ -37,6 +37,7 @@ var sentences = map[fact.Kind]string{
 	fact.CopyUnknown:           "{{.Name}} did not say what its copy holds, which may be nothing",
 	fact.CopyStale:             "{{.Name}}'s lacks what was written since it fell behind",
 	fact.RisksIncomplete:       "{{word .Cause}}. What it lacks gives I/O errors until it is written again.",
+	fact.RisksMixed:            "{{.Name}}'s resync had not ended: each block is as it was when {{.Name}} fell behind, or newer. Any write or snapshot since then may be lost.",
 	fact.RisksKnownWrites:      "{{.Name}}'s disk is old: it lacks writes that were acknowledged, and every one of them is lost.",
 	fact.RisksGoingBack:        "It goes back to {{.Name}}'s copy as it was when it was set aside, without the writes that {{.Other}} has taken since.",
 	fact.RisksOldDisk:          "Nothing is lost unless {{.Name}}'s disk was put back to an earlier state; then later writes, which only {{.Other}} has, are lost.",

@@ -15,8 +15,8 @@ import (
 // under different numbers. The filling may stop for good after any change, and an operator may accept what is left.
 // So a column's chunks go in this order:
 //
-//  1. Those that the learner lacks, from the top down. Each shows only newer data, and until layer 0 has
-//     its chunk, the blocks that no other covers give an error (incomplete.go).
+//  1. Those that the learner lacks, from the top down. Each shows only newer data. On a copy that began
+//     empty, the blocks that none covers give an error until layer 0 has its chunk (incomplete.go).
 //  2. Those that it has, from the bottom up. So a chunk goes only once the one that took its blocks has landed.
 //
 // The primary has then read each block under its own number, and could repair it from any layer of the learner, before
@@ -25,6 +25,17 @@ import (
 // The primary's table would hide the layers that have been merged, put a reused number in the wrong place, and call
 // a rollback done. So a learner that differs by any of those is first realigned: it keeps its own table and gets no
 // client's write, while the columns that it has are put right. Only then does it get the table, and is compared again.
+
+// describeLearner tells a primary, in the answer to its Open, what the copy that it will fill has.
+func (l *local) describeLearner(reply *wire.Opened) {
+	if l.rec.Current(l.Self) {
+		return
+	}
+	reply.Mixed = Mixed(l.Store, l.rec.ID, l.durableHead)
+	if reply.Mixed || len(l.Store.LayerBytes(l.rec.ID)) > 0 {
+		reply.Layers = new(l.Store.Layers(l.rec.ID))
+	}
+}
 
 // mustRealign reports whether two copies may differ by more than clients' writes and new snapshots.
 func mustRealign(learner, primary cluster.LayerTable) bool {
@@ -86,12 +97,16 @@ func (l *Learner) Retired(chunk uint32) bool {
 // its chunk as needed. The waiter is woken when all earlier writes are in the store, where the next comparison finds them.
 func (l *Learner) Realigned(waiter any) wire.Code {
 	l.ownTable, l.compared = nil, false
-	if table := l.p.local.layers; !table.IsZero() {
+	l.sendTable(l.p.local.layers)
+	return l.p.local.barrier(then{out: Wake{waiter}})
+}
+
+func (l *Learner) sendTable(table cluster.LayerTable) {
+	if !table.IsZero() {
 		msg := wire.Apply{Op: wire.ApplyWrite}
-		describeLayers(&msg, &store.Op{Layers: &table})
+		describeLayers(&msg, &store.Op{Layers: l.claimable(table)})
 		l.f.send(&msg, buf.Buf{}, l.p.local.submitted, nil)
 	}
-	return l.p.local.barrier(then{out: Wake{waiter}})
 }
 
 // Waits reports whether a chunk must stay needed until others of its column have gone. That holds only under a Hold.

@@ -6,6 +6,8 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
 	"causeway/internal/storage/store"
 )
 
@@ -33,13 +35,17 @@ func (l *Learner) forwards(op *store.Op) bool {
 	return l.forwardsBlocks(op)
 }
 
-// versionFor returns the version that a forwarded op has on the learner. A chunk that only reads alike must not
-// take the primary's: if the session ended before it was copied, the next comparison would call it equal.
-func (l *Learner) versionFor(op *store.Op) store.Version {
-	if op.Length < cluster.ChunkSize && l.trimmed.Contains(uint32(op.Offset/cluster.ChunkSize)) {
-		return l.p.Host.NewVersion()
+// changeFor returns an op's change as the learner gets it. An unfinished copy has no head. A chunk that only reads alike must not
+// take the primary's version: if the session ended before it was copied, the next comparison would call it equal.
+func (l *Learner) changeFor(op *store.Op, msg wire.Apply) wire.Apply {
+	msg.Head, msg.Writer = cluster.Head{}, writers.Stamp{}
+	switch {
+	case op.Layers != nil:
+		describeLayers(&msg, &store.Op{Layers: l.claimable(*op.Layers)})
+	case op.Length < cluster.ChunkSize && l.trimmed.Contains(uint32(op.Offset/cluster.ChunkSize)):
+		msg.Version = uint64(l.p.Host.NewVersion())
 	}
-	return op.Version
+	return msg
 }
 
 // miss notes a change that the learner does not get.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -116,6 +117,7 @@ func (l *local) tooLateFor(id cluster.SnapshotID) bool {
 }
 
 // Prune is Delete for whichever of some snapshots has its turn. If none has, it only waits until the table is committed.
+// A layer that is merging goes first, though in an accepted copy it may be that of a snapshot which the log keeps.
 func (r *Replica) Prune(ids []cluster.SnapshotID, waiter any) wire.Code {
 	if !r.clients.mayChangeLayers() {
 		return wire.Busy
@@ -123,8 +125,8 @@ func (r *Replica) Prune(ids []cluster.SnapshotID, waiter any) wire.Code {
 	table := r.local.layers
 	merging := table.Layers.Merging()
 	for _, id := range ids {
-		if id == merging || merging == 0 && !table.Deleted(id) {
-			return r.Delete(id, waiter)
+		if !table.Deleted(id) {
+			return r.Delete(cmp.Or(merging, id), waiter)
 		}
 	}
 	return r.orderUpkeep(waiter)

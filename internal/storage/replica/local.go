@@ -129,9 +129,7 @@ func (r *Replica) Durable() {
 	}
 	if reply, ok := op.out.(*OpenReply); ok {
 		reply.Msg.Lacks = l.missesBlocks()
-		if !l.rec.Current(l.Self) && len(l.Store.LayerBytes(l.rec.ID)) > 0 {
-			reply.Msg.Layers = new(l.layers)
-		}
+		l.describeLearner(&reply.Msg)
 		l.out.push(WantStep{})
 	}
 	r.advance()

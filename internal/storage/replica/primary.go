@@ -7,7 +7,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/cluster/writers"
 	"causeway/internal/storage/store"
 )
 
@@ -229,9 +228,7 @@ func (p *primary) order(op *store.Op) wire.Code {
 		case f.required:
 			f.send(&msg, op.Data, p.lastOrdered, nil)
 		case f.learner.forwards(op):
-			data := msg
-			data.Head, data.Writer = cluster.Head{}, writers.Stamp{} // an unfinished copy has no head
-			data.Version = uint64(f.learner.versionFor(op))
+			data := f.learner.changeFor(op, msg)
 			f.send(&data, op.Data, p.lastOrdered, nil)
 		}
 	}

@@ -59,7 +59,7 @@ func (s *Server) endHolds(units []*unit, after time.Duration) {
 // answerPrune goes by each unit's table only once that is committed.
 func (s *Server) answerPrune(ctx context.Context, _ cluster.Identity, q wire.Prune) (wire.Pruned, wire.Code) {
 	a := wire.Pruned{Waits: map[wire.Code]int{}}
-	tables := map[commit]cluster.LayerTable{}
+	tables, accepted := map[commit]cluster.LayerTable{}, map[commit]cluster.Epoch{}
 	for id, epoch := range q.Units {
 		u, c := s.unit(id), newCommit()
 		if u == nil {
@@ -69,8 +69,9 @@ func (s *Server) answerPrune(ctx context.Context, _ cluster.Identity, q wire.Pru
 			if r.Record().Epoch < epoch || r.Prune(q.Delete, c) != wire.OK {
 				return
 			}
-			tables[c] = r.Layers()
-			if merging := r.Layers().Layers.Merging(); slices.Contains(q.Delete, merging) {
+			tables[c], accepted[c] = r.Layers(), r.Record().Accepted
+			undeleted := func(id cluster.SnapshotID) bool { return !r.Layers().Deleted(id) }
+			if merging := r.Layers().Layers.Merging(); merging != 0 && slices.ContainsFunc(q.Delete, undeleted) {
 				a.Waits[u.merge.waits]++
 				u.merge.noFormerCopies = q.NoFormerCopies
 				u.startMerge(merging)
@@ -81,14 +82,17 @@ func (s *Server) answerPrune(ctx context.Context, _ cluster.Identity, q wire.Pru
 	for c, table := range tables {
 		if c.await(ctx).Code == wire.OK {
 			a.Answered++
-			compareTable(&q, table, &a)
+			compareTable(&q, table, accepted[c], &a)
 		}
 	}
 	return a, wire.OK
 }
 
-// compareTable adds to an answer how one unit differs from the log.
-func compareTable(q *wire.Prune, table cluster.LayerTable, a *wire.Pruned) {
+// compareTable adds to an answer how one unit differs from the log. accepted is as in the unit's record.
+//
+// A merging layer shows a log that was restored that its snapshot had been deleted. But an accepted copy may be of a
+// history that was passed over, or may just lack the snapshot (replica/mixed.go). So it takes none from the other units.
+func compareTable(q *wire.Prune, table cluster.LayerTable, accepted cluster.Epoch, a *wire.Pruned) {
 	note := func(list *[]cluster.SnapshotID, id cluster.SnapshotID) {
 		if !slices.Contains(*list, id) {
 			*list = append(*list, id)
@@ -102,6 +106,7 @@ func compareTable(q *wire.Prune, table cluster.LayerTable, a *wire.Pruned) {
 	for _, l := range table.Layers {
 		switch {
 		case slices.Contains(q.Delete, l.Snapshot) || cluster.Epoch(l.Snapshot) > q.AsOf:
+		case slices.Contains(q.Keep, l.Snapshot) && cluster.Epoch(l.Snapshot) <= accepted:
 		case l.Merging:
 			note(&a.Merging, l.Snapshot)
 		case !slices.Contains(q.Keep, l.Snapshot):

@@ -19,8 +19,9 @@ import (
 // halfFilled is what a copy would serve if an operator accepted it now.
 type halfFilled struct {
 	table cluster.LayerTable
-	// blocks has the first byte of each block that would not give an error.
-	blocks map[int64]byte
+	// blocks has the first byte of each block that would not give an error. snapshots has the same for each that it claims.
+	blocks    map[int64]byte
+	snapshots map[cluster.SnapshotID]map[int64]byte
 }
 
 func lookAtCopy(s *sim.Story, server, volume string) halfFilled {
@@ -29,29 +30,44 @@ func lookAtCopy(s *sim.Story, server, volume string) halfFilled {
 	saved, err := store.Open(s.Disk(server).Crash(), store.Options{})
 	s.Must(err)
 	defer func() { s.Must(saved.Close()) }()
-	h, data := halfFilled{saved.Layers(u.ID), map[int64]byte{}}, make([]byte, sim.MiB)
-	for chunk := range u.Size / sim.MiB {
-		bottom, _, err := saved.Chunk(u.ID, chunk)
-		s.Must(err)
-		covered, _, err := saved.Written(u.ID, 0, 0, chunk)
-		s.Must(err)
-		runs, err := saved.Locate(nil, u.ID, 0, chunk*sim.MiB, sim.MiB)
-		s.Must(err)
-		var bad store.Mask
-		for _, run := range runs {
-			err := saved.Read(u.ID, run.Offset, data[run.Offset%sim.MiB:][:run.Size])
-			if corrupt, ok := errors.AsType[*store.CorruptError](err); ok {
-				bad, err = bad.Or(corrupt.Blocks), nil
-			}
+	wasWhole := len(saved.Terms(u.ID)) > 0
+	read := func(snapshot cluster.SnapshotID) map[int64]byte {
+		blocks := map[int64]byte{}
+		for chunk := range u.Size / sim.MiB {
+			bottom, _, err := saved.Chunk(u.ID, chunk)
 			s.Must(err)
-		}
-		for i := range store.ChunkBlocks {
-			if (bottom != 0 || covered.Has(i)) && !bad.Has(i) {
-				h.blocks[chunk*sim.MiB+int64(i)*block] = data[i*block]
+			covered, _, err := saved.Written(u.ID, 0, snapshot, chunk)
+			s.Must(err)
+			data, bad := readChunk(s, saved, u.ID, snapshot, chunk)
+			for i := range store.ChunkBlocks {
+				if (wasWhole || bottom != 0 || covered.Has(i)) && !bad.Has(i) {
+					blocks[chunk*sim.MiB+int64(i)*block] = data[i*block]
+				}
 			}
+		}
+		return blocks
+	}
+	h := halfFilled{saved.Layers(u.ID), read(0), map[cluster.SnapshotID]map[int64]byte{}}
+	for _, l := range h.table.Layers {
+		if wasWhole && !l.Merging {
+			h.snapshots[l.Snapshot] = read(l.Snapshot)
 		}
 	}
 	return h
+}
+
+func readChunk(s *sim.Story, from *store.Store, id cluster.UnitID, snapshot cluster.SnapshotID, chunk int64) (data []byte, bad store.Mask) {
+	data = make([]byte, sim.MiB)
+	runs, err := from.Locate(nil, id, snapshot, chunk*sim.MiB, sim.MiB)
+	s.Must(err)
+	for _, run := range runs {
+		err := from.Read(id, run.Offset, data[run.Offset%sim.MiB:][:run.Size])
+		if corrupt, ok := errors.AsType[*store.CorruptError](err); ok {
+			bad, err = bad.Or(corrupt.Blocks), nil
+		}
+		s.Must(err)
+	}
+	return data, bad
 }
 
 // watchFilling calls check again and again until a server's copy of v is current.
@@ -220,6 +236,23 @@ type chronicle struct {
 	dice *rand.Rand
 	last byte
 	held map[int64][]byte
+	// taken has the image of every snapshot that there has been.
+	taken map[cluster.SnapshotID][]byte
+}
+
+func (c *chronicle) checkCopy(h halfFilled) {
+	for at, b := range h.blocks {
+		if !slices.Contains(c.held[at], b) {
+			c.Fatalf("the block at %d shows %d under the table %+v, and has held %v", at, b, h.table, c.held[at])
+		}
+	}
+	for id, blocks := range h.snapshots {
+		for at, b := range blocks {
+			if image := c.taken[id]; image != nil && image[at] != b {
+				c.Fatalf("snapshot %d shows %d at %d under the table %+v", id, b, at, h.table)
+			}
+		}
+	}
 }
 
 func (c *chronicle) note() {
@@ -239,7 +272,9 @@ func (c *chronicle) step() {
 	c.note()
 	switch list, kind := c.snapshots["v"], c.dice.IntN(10); {
 	case kind < 4 || len(list) < 2:
-		c.snapshot("v")
+		image := c.images[c.snapshot("v")]
+		all := (&operator{Story: c.Story}).list()
+		c.taken[all[len(all)-1].ID] = image
 	case kind < 8:
 		c.Must(c.tryDelete(list[c.dice.IntN(len(list))]))
 	case kind < 9:
@@ -255,7 +290,7 @@ func TestAHalfRebuiltCopyNeverShowsDataOlderThanItsOwn(t *testing.T) {
 	for seed := range 4 * *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			sim.TellOn(t, sim.Shapes[1], oneUnit, func(s *sim.Story) {
-				c := chronicle{family: newFamily(s), dice: rand.New(rand.NewPCG(seed, 3)), held: map[int64][]byte{}}
+				c := chronicle{family: newFamily(s), dice: rand.New(rand.NewPCG(seed, 3)), held: map[int64][]byte{}, taken: map[cluster.SnapshotID][]byte{}}
 				steps := func(n int) {
 					for range n {
 						c.step()
@@ -274,11 +309,7 @@ func TestAHalfRebuiltCopyNeverShowsDataOlderThanItsOwn(t *testing.T) {
 					}
 				})
 				watchFilling(s, s.B, func(h halfFilled) {
-					for at, b := range h.blocks {
-						if !slices.Contains(c.held[at], b) {
-							s.Fatalf("the block at %d shows %d under the table %+v, and has held %v", at, b, h.table, c.held[at])
-						}
-					}
+					c.checkCopy(h)
 					if c.last < 36 && c.dice.IntN(5) == 0 {
 						c.step()
 					}

@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// Why a resync that does not end costs a copy none of its snapshots.
+//
+// A copy that was whole when its filling began is mixed until its seal. By the order of columns.go each of its blocks is
+// its own or newer, and each snapshot that it had reads as ever. So it is as good as a stale copy at every moment, also
+// if an operator accepted it just before. It only must not claim the other snapshots. Its table therefore has their
+// layers as merging: those count for the volume, and no read of such a snapshot is served. The seal brings the true table.
+//
+// A mixed copy has no head, like any that is being filled, and is told from those by keeping its terms. It does so only
+// from level 7, since an earlier primary keeps no such order. Once it has lost them, only a seal gives it any.
+
+// Mixed reports whether a store's copy is mixed.
+func Mixed(s interface {
+	Terms(cluster.UnitID) cluster.Terms
+	Reached(cluster.UnitID) cluster.Head
+}, id cluster.UnitID, head cluster.Head) bool {
+	return head == cluster.Head{} && s.Reached(id) != cluster.Head{} && len(s.Terms(id)) > 0
+}
+
+// termsWhileFilled returns the terms that a copy keeps as it becomes a learner.
+func (l *local) termsWhileFilled() *cluster.Terms {
+	if l.Host.Level() < 7 {
+		return new(cluster.Terms)
+	}
+	return new(l.terms)
+}
+
+// claimable returns one of the primary's tables, or the learner's own, as the learner may have it before its seal.
+func (l *Learner) claimable(table cluster.LayerTable) *cluster.LayerTable {
+	if !l.mixed {
+		return &table
+	}
+	table.Layers = slices.Clone(table.Layers)
+	for i, layer := range table.Layers {
+		table.Layers[i].Merging = layer.Merging || !slices.Contains(l.wholeLayers, layer)
+	}
+	return &table
+}
