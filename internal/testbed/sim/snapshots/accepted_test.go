@@ -118,7 +118,7 @@ func TestACopyThatIsBroughtBackDeletesNoSnapshot(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		s.CrashAndRestore(backup, s.A)
 		s.AcceptLoss(s.B)
-		s.Whole()
+		s.Await("a second copy", func() bool { return !s.Unit().Degraded })
 		s.CrashAndRestore(backup)
 		s.Must(s.UseAside(s.A))
 		time.Sleep(20 * time.Second)
