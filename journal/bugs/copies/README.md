@@ -11,6 +11,7 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A resync that had only begun cost a copy every snapshot](a-begun-resync-lost-every-snapshot.md)
 - [A gateway that was behind its client served the data that had been replaced](a-gateway-behind-its-client-served-old-data.md)
 - [A half-filled clone read zeros where a trim had been overwritten](a-half-filled-clone-showed-a-trim-for-a-later-write.md)
 - [An accepted half-filled copy showed a deleted snapshot](a-half-filled-copy-showed-a-deleted-snapshot.md)
@@ -18,9 +19,11 @@
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
+- [A volume's short last block, once lost, could never be written](a-short-last-block-could-never-be-written.md)
 - [An absence was counted after the server had caught up](absence-counted-after-catching-up.md)
 - [A manager that was away hid a write](absent-manager-hid-a-write.md)
 - [`accept-loss --volume` was refused while the server was offered for another volume](accept-loss-of-one-volume-was-refused.md)
+- [A copy was accepted as whole just as its resync began](accept-loss-raced-a-resync.md)
 - [`accept-loss` spoke of copies set aside when there were none](accept-loss-spoke-of-copies-set-aside.md)
 - [`accept-loss` on another disk gave zeros for lost data](accepted-disk-gave-zeros.md)
 - [An accepted loss left its clients connected](accepted-loss-left-clients-connected.md)
@@ -111,6 +114,7 @@
 - [A resync filled the disk before it sent the trims](resync-filled-the-disk.md)
 - [A resync overwrote sound blocks whose checksums were bad on the primary](resync-overwrote-blocks-with-bad-checksums.md)
 - [A resync waited out only its first read errors](resync-spent-its-retries-once.md)
+- [A clone's returned disk could not read its parent after a flattening](returned-copy-of-a-flattened-clone.md)
 - [A leader never asked a manager that returned for its floors](returning-managers-floors-were-not-asked-for.md)
 - [The right disk was refilled with old data](right-disk-was-refilled.md)
 - [A second `disk-lost` let `remove` forget a copy that might be the only one](second-disk-lost-forgot-a-copy.md)
@@ -136,7 +140,9 @@
 - [An unaligned write could not replace a bad block](unaligned-write-over-a-bad-block.md)
 - [With no leader, a copy that the log did not count stopped its unit](uncounted-copy-stopped-its-unit.md)
 - [The upgrade stopped units for a server that had returned long before](upgrade-stopped-units-for-an-old-return.md)
+- [Comparing a set-aside copy deleted a locked, cloned snapshot everywhere](use-aside-deleted-a-locked-snapshot.md)
 - [`use-aside` destroyed one of the two copies that served, and released their sources](use-aside-kept-one-of-two-copies.md)
+- [`use-aside` carried out an old rollback on a disk that had turned up](use-aside-rolled-back-a-returned-disk.md)
 - [One read of a bad block made its unit count as unavailable](waiting-read-counted-its-unit-unavailable.md)
 - [A whole copy was marked incomplete for a loss that another history had accepted](whole-copy-was-called-incomplete.md)
 - [Writers outran a drain or a resync for ever](writers-outran-a-copy.md)

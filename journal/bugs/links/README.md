@@ -16,6 +16,7 @@
 - [A full connection held up the detour that would have emptied it](full-connection-blocks-its-detour.md)
 - [A write that was held for the log spent its deadline](held-write-spent-its-deadline.md)
 - [Lossy detours hid a clean route](lossy-detours-hide-a-clean-route.md)
+- [An only copy behind a lossy port answered nothing](lossy-only-copy-answered-nothing.md)
 - [A rack that lost most of its packets did more harm than a dead one](lossy-rack.md)
 - [A stale copy behind a lossy link holds up its unit](lossy-stale-copy-holds-up-its-unit.md)
 - [A move to a lossy server holds up its unit](lossy-target-holds-up-its-unit.md)
@@ -23,6 +24,7 @@
 - [A gateway's own pause used up a first write's deadline](paused-gateway-uses-up-a-deadline.md)
 - [A server that had been paused was dropped as lossy](paused-process-counted-as-lossy.md)
 - [A ping in flight caused a needless detour](ping-in-flight-caused-a-detour.md)
+- [A probe of a peer that was down began a search](probe-of-a-down-peer-began-a-search.md)
 - [A quick flap once went unnoticed in a test](quick-flap-once-unnoticed.md)
 - [A gateway's search ended with its turn](search-ended-with-a-turn.md)
 - [`status` took small packets for a route](small-packets-passed-for-a-route.md)

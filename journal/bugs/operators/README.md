@@ -11,6 +11,7 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A second accepted loss, on a disk that was put back, took whole snapshots](a-second-loss-on-an-old-disk-took-snapshots.md)
 - [Alert timers restarted with the leader](alert-timers-restarted.md)
 - [A replica's answers left during its panic](answers-during-a-panic.md)
 - [The API removed a last witness unasked](api-removed-a-witness-unasked.md)

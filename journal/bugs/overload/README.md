@@ -23,6 +23,7 @@
 - [Large writes fail on evenly capped disks](large-writes-fail-on-capped-disks.md)
 - [A window's last byte was held back, and then gave a proof](last-byte-of-a-window.md)
 - [A long queue left the only copy on a server in maintenance](long-queue-and-maintenance.md)
+- [Loss anywhere put off every error](loss-passed-for-a-queue.md)
 - [A narrow clean route lost to lossy detours](narrow-clean-route.md)
 - [Requests behind a narrow gateway port got EIO](narrow-gateway-port.md)
 - [Requests through attach got EIO when every gateway's port was narrow](narrow-gateway-ports-through-attach.md)
@@ -38,6 +39,7 @@
 - [One of two servers returns behind a narrow port](one-of-two-servers-returns-behind-a-narrow-port.md)
 - [Overload took healthy units to one copy](overload-drops-healthy-copies.md)
 - [Padded probes filled a gateway's narrow port](padded-probes-filled-a-narrow-port.md)
+- [A paused primary put off errors](paused-primary-put-off-errors.md)
 - [Pieces with no route held up a workstation's healthy ones](pieces-with-no-route-fill-a-gateway.md)
 - [Requests got EIO behind a queue at a relay](queue-at-a-relay.md)
 - [A server that returned behind a narrow port was never examined](returning-narrow-port-was-never-examined.md)

@@ -23,6 +23,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A restore lost a change made just before a crash](change-just-before-a-crash.md)
 - [A restore undid what was done to a volume while its servers were down](change-while-a-volumes-servers-were-down.md)
 - [A server that ran through a restore erased its disk](cut-off-server-erased-after-a-restore.md)
+- [After a restore, a server deleted the damaged files that had an only copy](damaged-files-went-after-a-restore.md)
 - [A server deleted whatever a delta left out](deleting-by-absence.md)
 - [A volume that was destroyed just before a crash returned as zeros](destroyed-just-before-a-crash.md)
 - [A second restore served a destroyed volume as zeros](destroyed-volume-returned-as-zeros.md)
@@ -31,10 +32,12 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A restore kept the earlier of two histories' settings](earlier-setting-outlived-the-later.md)
 - [A server of the chosen side was offered though it had come back empty](emptied-server-of-a-side-was-still-offered.md)
 - [A unit that the rival side had emptied did not wait](emptied-unit-of-a-rival-did-not-wait.md)
+- [Every later restore closed a partly rolled-back volume again](every-restore-closed-a-rolled-back-volume.md)
 - [Every unit gave `EIO` after a restore in a drain](every-unit-waited-after-a-drain.md)
 - [An attach's first write to a shared volume after a restore got EIO](first-write-to-a-shared-volume-after-a-restore.md)
 - [A fork was dated too late if the managers had restarted since](fork-was-dated-too-late.md)
 - [A held watch hid a rewound log](held-watch-hid-a-rewound-log.md)
+- [An incomplete copy passed for a whole one, and lost blocks read as zeros](incomplete-copy-passed-for-whole.md)
 - [A restore with `--gone` served a stale copy that nothing marked as stale](lone-copy-served-after-a-restore.md)
 - [Managers that forgot the end of a move let the old copies serve](managers-forgot-the-end-of-a-move.md)
 - [A volume's new backups passed for the oldest](new-backups-passed-for-the-oldest.md)
@@ -47,6 +50,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [The planner died unseen after a restore](planner-died-after-a-restore.md)
 - [The recorded side offered a disk that was put back](recorded-side-offered-a-disk-that-was-put-back.md)
 - [The recorded side offered its stale copy](recorded-side-offered-its-stale-copy.md)
+- [A recovered clone could never read its parent again](recovered-clone-lost-its-parent.md)
 - [A release after a restore forgot an outdated run](release-after-a-restore-forgot-an-outdated-run.md)
 - [A release missed the sharers that a restore had forgotten](release-missed-sharers-after-a-restore.md)
 - [A removed server was told to restore again](removed-server-was-told-to-restore-again.md)
@@ -71,6 +75,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A restore left a volume to a client that had moved](restore-left-a-volume-to-a-moved-client.md)
 - [A restore let a guest's old run into a shared volume](restore-let-an-old-run-into-a-shared-volume.md)
 - [A restore let outdated clients into a shared volume](restore-let-outdated-clients-into-a-shared-volume.md)
+- [With one rotten catalog, a restore overwrote a copy that was set aside](restore-overwrote-a-copy-that-was-set-aside.md)
 - [A restore refused writers for nothing](restore-refused-writers-for-nothing.md)
 - [A restore revived the failure of a disk that had been replaced](restore-revived-a-disks-failure.md)
 - [A restore revived drains and removed nodes](restore-revived-drains-and-removed-nodes.md)
@@ -78,6 +83,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [Every restore shut out a guest that had once crashed](restore-shut-out-a-guest-that-once-crashed.md)
 - [A restore let outdated clients write to a clone](restore-took-a-clone-for-empty.md)
 - [After a restore, one client's write cleared its whole identity](restore-took-an-identity-for-one-client.md)
+- [A restore served a volume that it said was in the trash](restore-undeleted-a-dead-clones-parent.md)
 - [A restore undid a readmission to a shared volume](restore-undid-a-readmission-to-a-shared-volume.md)
 - [A restore undid an operator's last choice of copy](restore-undid-an-acceptance.md)
 - [A restore went by a disk that had left](restore-used-a-disk-that-had-left.md)
@@ -89,11 +95,13 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [Old data was served beside the right disk](right-disk-stood-beside-old-data.md)
 - [Restoring the same backup again dropped the disk that had come back](same-backup-restored-twice.md)
 - [Servers dropped a change that they had saved for others](saved-change-dropped-at-a-restart.md)
+- [A second restore revived a deleted snapshot, and missed a schedule](second-restore-and-snapshots.md)
 - [A second restore took the earlier owner for the last writer](second-restore-forgot-a-doubt.md)
 - [A second restore forgot a revocation](second-restore-forgot-a-revocation.md)
 - [A second restore gave a removed writer its access back](second-restore-gives-access-back.md)
 - [A second restore kept a volume's old owner, bars, lists and size](second-restore-kept-an-old-description.md)
 - [A second restore lost parts of a volume's record](second-restore-lost-fields.md)
+- [A second restore renamed or deleted a shared volume that was in use](second-restore-renamed-a-volume-in-use.md)
 - [A second restore shut out a volume's only guest](second-restore-shut-out-a-guest.md)
 - [A second restore took back a removed server](second-restore-took-back-a-removed-server.md)
 - [A plain sharer behind attach never wrote again after a restore](sharer-behind-attach-never-wrote-after-a-restore.md)
