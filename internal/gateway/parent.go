@@ -172,7 +172,7 @@ func (h heir) copyUp(offset, length int64) wire.Code {
 }
 
 func (h heir) fill(offset, length int64, data buf.Buf) wire.Code {
-	p := h.piece(wire.IO{Op: wire.Fill, Unit: h.p.io.Unit, Offset: offset, Length: length})
+	p := h.piece(wire.IO{Op: wire.Fill, Unit: h.p.io.Unit, Offset: offset, Length: length, Trims: h.p.io.Trims})
 	p.body = data
 	return h.call(p).code
 }

@@ -31,10 +31,11 @@ func (l *local) inherited(snapshot cluster.SnapshotID, from, to int64) store.Mas
 
 // fill runs once a Fill has its range to itself. If an op is refused, the range stays held for those before it.
 func (c *clients) fill(q *Request) {
-	code, ask := wire.OK, false
+	d := fillingZeros
 	if len(q.Data.B) > 0 {
-		code, ask = c.primary.room(q)
+		d = storing
 	}
+	code, ask := c.primary.room(q, d)
 	if ask {
 		c.askForRoom(q)
 		return

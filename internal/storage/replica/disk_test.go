@@ -143,6 +143,14 @@ func (d *disk) Shortfall(cluster.UnitID) store.Shortfall                { return
 func (d *disk) Overtaken(cluster.UnitID) time.Duration                  { return 0 }
 func (d *disk) LogsChanges(cluster.UnitID) bool                         { return d.changes.Chunks != nil }
 
+// Growth says that a trim takes room if it hides something.
+func (d *disk) Growth(op store.Op) int64 {
+	if op.Leaves == store.Zeroed {
+		return cluster.BlockSize
+	}
+	return 0
+}
+
 // Unwritten claims nothing, since no test here reads from a stale copy.
 func (d *disk) Unwritten(cluster.UnitID, int64, store.Version) store.Mask {
 	return store.Mask{}

@@ -102,6 +102,8 @@ type Peer interface {
 type Space struct {
 	// Full means that it has no room for more data, and Spent none for overwrites either.
 	Full, Spent bool
+	// TrimsFit means that a disk that is Full still has room for trims that take some.
+	TrimsFit bool
 	// Recent means that its last reply, full or not, came a moment ago.
 	Recent bool
 }
@@ -114,6 +116,7 @@ type Store interface {
 	Submit(store.Op) wire.Code
 
 	Usage() store.Usage
+	Growth(store.Op) int64
 	Overtaken(cluster.UnitID) time.Duration
 	State(cluster.UnitID) (cluster.Head, writers.Table)
 	Terms(cluster.UnitID) cluster.Terms

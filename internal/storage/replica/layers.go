@@ -288,17 +288,23 @@ func (l *local) mergesTop() bool {
 	return len(layers) > 0 && layers[len(layers)-1].Merging
 }
 
-// orderInLayer orders a client's Write or Zero, whose Offset is the unit's. A trim of whole chunks stays
-// one op, so that it lands at most once. So it goes to the top layer, and may change which chunks that has.
-func (c *clients) orderInLayer(op *store.Op) wire.Code {
-	layer, trimsChunks := c.local.layerFor(op.Offset), op.Length >= cluster.ChunkSize
-	if trimsChunks {
-		layer = c.local.layers.Layers.Top()
+// placeInLayer aims a client's Write or Zero, whose Offset is the unit's, at its layer.
+// A trim of whole chunks stays one op, so that it lands at most once. So it goes to the top layer.
+func (l *local) placeInLayer(op *store.Op) {
+	layer := l.layerFor(op.Offset)
+	if op.Length >= cluster.ChunkSize {
+		layer = l.layers.Layers.Top()
 	}
-	if op.Kind == store.Zero && (layer != 0 || op.Offset < c.local.layers.Inherited) {
+	if op.Kind == store.Zero && (layer != 0 || op.Offset < l.layers.Inherited) {
 		op.Leaves = store.Zeroed
 	}
 	op.Offset = layer.At(op.Offset)
+}
+
+// orderInLayer places such an op, and orders it. A trim of whole chunks may change which chunks the top layer has.
+func (c *clients) orderInLayer(op *store.Op) wire.Code {
+	trimsChunks := op.Length >= cluster.ChunkSize
+	c.local.placeInLayer(op)
 	var code wire.Code
 	if trimsChunks && c.rec.Incomplete {
 		code = c.primary.zeroByHalves(op)

@@ -1,6 +1,10 @@
 package replica
 
-import "causeway/internal/cluster/wire"
+import (
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
 
 // A follower that cannot store a write is no longer equal to the primary, and the unit is on one copy
 // until a resync. So the primary refuses a write for which a follower has no room. Every reply says how
@@ -10,11 +14,25 @@ import "causeway/internal/cluster/wire"
 // unaskedBytes is how much may be on its way to a follower that has not replied lately. Its ballast has that much room.
 const unaskedBytes = 256 << 10
 
-// room says whether every required copy has room for a write, or that they must be asked.
-// An overwrite needs less room, since a file system on a full volume must be able to delete files.
-func (p *primary) room(q *Request) (code wire.Code, ask bool) {
-	from, to := q.hold.from, q.hold.to
-	if usage := p.Store.Usage(); usage.Full && (usage.Spent || !p.local.stored(from, to)) {
+// demand is what a request asks of the disks.
+type demand uint8
+
+const (
+	// storing data needs a disk that is not full. An overwrite needs less, since a file system on a full volume must be able to delete files.
+	storing demand = iota
+	// trimming takes room where it hides a snapshot's or a parent's blocks. It may use most of a full disk's margin,
+	// and so may the data at its edges. A trim that frees as much as it takes always goes on.
+	trimming
+	// fillingZeros takes room in the same way, and leaves the margin to the trims.
+	fillingZeros
+)
+
+// room says whether every required copy has room for a request, or that they must be asked.
+func (p *primary) room(q *Request, d demand) (code wire.Code, ask bool) {
+	usesMargin := d == trimming || q.IO.Trims
+	roomy := func(full, trimsFit bool) bool { return !full || usesMargin && trimsFit }
+	usage := p.Store.Usage()
+	if !roomy(usage.Full, usage.TrimsFit) && !p.local.fitsFullDisk(q, d, usage.Spent) {
 		return wire.NoSpace, false
 	}
 	for _, f := range p.followers {
@@ -23,8 +41,8 @@ func (p *primary) room(q *Request) (code wire.Code, ask bool) {
 		}
 		space := f.peer.Space()
 		switch known := space.Recent || q.askedForRoom; {
-		case !space.Full && (known || int64(f.backlog)+to-from <= unaskedBytes):
-		case !space.Spent && p.local.stored(from, to):
+		case roomy(space.Full, space.TrimsFit) && (known || int64(f.backlog)+p.local.mayTake(q, d) <= unaskedBytes):
+		case p.local.fitsFullDisk(q, d, space.Spent):
 		case known:
 			return wire.NoSpace, false
 		default:
@@ -32,6 +50,32 @@ func (p *primary) room(q *Request) (code wire.Code, ask bool) {
 		}
 	}
 	return wire.OK, ask
+}
+
+// fitsFullDisk reports whether a request needs no new room.
+func (l *local) fitsFullDisk(q *Request, d demand, spent bool) bool {
+	if d == trimming {
+		return l.mayTake(q, d) <= 0
+	}
+	return d == storing && !spent && l.stored(q.hold.from, q.hold.to)
+}
+
+// mayTake returns about the most room that a request takes, less what it frees.
+func (l *local) mayTake(q *Request, d demand) (bytes int64) {
+	from, to := q.hold.from, q.hold.to
+	if d != trimming {
+		return to - from
+	}
+	op := store.Op{Kind: store.Zero, Unit: l.rec.ID, Offset: from, Length: to - from}
+	l.placeInLayer(&op)
+	if l.rec.Incomplete { // there a trim makes each chunk present
+		for at := op.Offset; at < op.Offset+op.Length; at += cluster.ChunkSize {
+			if l.absent(at) {
+				bytes += cluster.BlockSize
+			}
+		}
+	}
+	return bytes + l.Store.Growth(op)
 }
 
 // askForRoom has a write keep its range, and wait among the reads for a confirmation.

@@ -70,6 +70,14 @@ func (l *loggedChanges) note(chunk int64, at Version, blocks Mask) {
 	}
 }
 
+// noteBlank is note for an absent chunk that becomes blank. It lists no further chunk, or a trim of a clone would fill the log.
+// That is safe: of a chunk that is not listed, Of says only that it equals its present version, and no older copy has that one.
+func (l *loggedChanges) noteBlank(chunk int64) {
+	if _, listed := l.Chunks[chunk]; listed {
+		l.note(chunk, 0, fullMask)
+	}
+}
+
 // changesSnapshot is a ChangeLog for the index file. If it replaces the one before, it is whole.
 type changesSnapshot struct {
 	ChangeLog
@@ -86,7 +94,6 @@ func (l *loggedChanges) snapshot(whole bool) changesSnapshot {
 			s.Chunks[chunk] = l.Chunks[chunk]
 		}
 	}
-	l.replaced, l.unsaved = false, nil
 	return s
 }
 

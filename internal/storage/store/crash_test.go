@@ -27,6 +27,8 @@ type world struct {
 	disk *disk.Mem
 	// losses draws the failed write-backs.
 	losses *rand.Rand
+	// raising has the store take the newest format in the middle of each life, unless a crash has left it with that.
+	raising bool
 
 	mu      sync.Mutex
 	dice    *rand.Rand
@@ -51,7 +53,13 @@ func TestCrashesWithSplitChunks(t *testing.T) { crashes(t, opSource{overwriting:
 
 func TestCrashesWithSplitLayers(t *testing.T) { crashes(t, opSource{layered: true, overwriting: true}) }
 
-func crashes(t *testing.T, kind opSource) {
+func TestCrashesAcrossAChangeOfFormat(t *testing.T) {
+	crashesWhile(t, opSource{layered: true, blanking: true}, true)
+}
+
+func crashes(t *testing.T, kind opSource) { crashesWhile(t, kind, false) }
+
+func crashesWhile(t *testing.T, kind opSource, raising bool) {
 	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -59,7 +67,7 @@ func crashes(t *testing.T, kind opSource) {
 			synctest.Test(t, func(t *testing.T) {
 				ops := kind
 				ops.Rand = rand.New(rand.NewPCG(seed, 1))
-				w := &world{t: t, ops: ops, dice: rand.New(rand.NewPCG(seed, 2)), losses: rand.New(rand.NewPCG(seed, 3))}
+				w := &world{t: t, raising: raising, ops: ops, dice: rand.New(rand.NewPCG(seed, 2)), losses: rand.New(rand.NewPCG(seed, 3))}
 				from := crash{disk.NewMem(seed), [modelUnits][]*modelUnit{{nil}, {nil}, {nil}}}
 				for life := range 7 {
 					from = w.live(from, life >= 5)
@@ -142,6 +150,9 @@ func (w *world) live(from crash, lossy bool) crash {
 	}
 	slots := make(chan struct{}, 1<<w.ops.IntN(6))
 	for i := range count {
+		if w.raising && i == count/2 {
+			s.Allow(cluster.NewestLevel)
+		}
 		if i == failAt {
 			w.disk.FailSyncs(syscall.EIO)
 		}

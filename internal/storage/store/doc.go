@@ -31,5 +31,7 @@
 // unit's offsets plus n × 2 TiB. The layer table lists up to 128 above layer 0,
 // oldest first, each with the snapshot that began it. In a layer a block is stored,
 // zeroed or a hole. A read takes it from the highest layer in which it is not a hole,
-// even if it is bad there. Each chunk above layer 0 counts as one more block of capacity.
+// even if it is bad there. A chunk that is all zeroed, and has no slot, is blank. Adjacent
+// blank chunks of one version are a run, which is one entry of the index. cost.go
+// says what each entry is charged.
 package store

@@ -7,7 +7,12 @@ import (
 
 // formats has the format that each supported level allows. Whatever a later format
 // adds may be written only once the committer's manifest has that version.
-var formats = map[cluster.Level]uint32{6: 4, 7: 4}
+var formats = map[cluster.Level]uint32{6: 4, 7: 5}
+
+// runsFormat is the first in which blank chunks are saved as runs, and are copied without taking a slot.
+const runsFormat = 5
+
+func (s *Store) hasRuns() bool { return s.format.Load() >= runsFormat }
 
 // mayConvert comes before Open's first write to a store that it finds.
 func (c *committer) mayConvert(ask func() error) error {
@@ -27,9 +32,14 @@ func (s *Store) Allow(level cluster.Level) {
 // raise records the allowed format. No checkpoint is running.
 func (c *committer) raise() error {
 	allowed := max(c.allowed.Load(), formats[cluster.OldestLevel])
-	if allowed <= c.manifest.version {
-		return nil
+	if allowed > c.manifest.version {
+		c.manifest.version = allowed
+		if err := c.saveManifest(c.manifest); err != nil {
+			return err
+		}
 	}
-	c.manifest.version = allowed
-	return c.saveManifest(c.manifest)
+	if c.format.Swap(c.manifest.version) != c.manifest.version {
+		c.noteIndexSize()
+	}
+	return nil
 }

@@ -17,11 +17,10 @@ type index struct {
 	units map[cluster.UnitID]*unit
 	// changed holds the units that were changed or dropped since the last snapshot.
 	changed map[cluster.UnitID]struct{}
-	chunks  int64
-	blocks  atomic.Int64 // that are stored
-	// upper counts the chunks above layer 0. The units' sizes do not bound them, so each is charged as a block.
-	upper  atomic.Int64
-	joined atomic.Uint64 // counts the joins
+	tally   tally
+	// charged is what all the regions add to Usage.Used.
+	charged atomic.Int64
+	joined  atomic.Uint64 // counts the joins
 }
 
 type unit struct {
@@ -54,7 +53,7 @@ func newIndex() *index {
 	return &index{units: map[cluster.UnitID]*unit{}, changed: map[cluster.UnitID]struct{}{}}
 }
 
-func (x *index) used() int64 { return (x.blocks.Load() + x.upper.Load()) * blockSize }
+func (x *index) used() int64 { return x.charged.Load() }
 
 func (x *index) get(id cluster.UnitID, number int64) chunk {
 	if u := x.units[id]; u != nil {
@@ -213,15 +212,13 @@ func (x *index) set(u *unit, number int64, c chunk) {
 		}
 		u.regions[n], u.changed[n] = r, struct{}{}
 	}
-	chunks, blocks := len(r.entries), r.blocks
+	was := r.tally()
 	old := r.set(number, c)
-	x.chunks += int64(len(r.entries) - chunks)
-	x.blocks.Add(r.blocks - blocks)
+	x.recount(n, was, r.tally())
 	if len(r.entries) == 0 {
 		delete(u.regions, n)
 	}
 	if number >= layerChunks {
-		x.upper.Add(int64(len(r.entries) - chunks))
 		u.restack(number, old.covered(), c.covered())
 	}
 }
@@ -229,20 +226,15 @@ func (x *index) set(u *unit, number int64, c chunk) {
 // remove makes the chunks from first up to end absent.
 func (x *index) remove(u *unit, first, end int64, free func(slot)) {
 	u.missing.remove(first, end)
-	for n := first / RegionChunks; n*RegionChunks < end; n++ {
-		r, base := u.regions[n], n*RegionChunks
-		if r == nil {
+	for part := range regionParts(first, end) {
+		if part.to-part.from == RegionChunks {
+			x.removeRegion(u, part.n, free)
 			continue
 		}
-		if first <= base && base+RegionChunks <= end {
-			x.removeRegion(u, n, free)
-			continue
-		}
-		from, _ := r.find(uint16(max(first-base, 0)))
-		to, _ := r.find(uint16(min(end-base, RegionChunks)))
-		for at := to - 1; at >= from; at-- { // backwards, so that a removal moves no entry that is still to come
-			r.release(r.entries[at], free)
-			x.set(u, base+int64(r.entries[at].index), chunk{})
+		r := u.regions[part.n]
+		for _, e := range slices.Backward(slices.Collect(r.each(part.from, part.to))) { // backwards, so that few entries move
+			r.release(e, free)
+			x.set(u, part.n*RegionChunks+int64(e.index), chunk{})
 		}
 	}
 }
@@ -255,16 +247,10 @@ func (x *index) removeRegion(u *unit, n int64, free func(slot)) {
 	for _, e := range r.entries {
 		r.release(e, free)
 	}
-	x.chunks -= int64(len(r.entries))
-	x.blocks.Add(-r.blocks)
+	x.recount(n, r.tally(), tally{})
 	delete(u.regions, n)
 	u.changed[n] = struct{}{}
-	if base := n * RegionChunks; base >= layerChunks {
-		x.upper.Add(-int64(len(r.entries)))
-		for _, e := range r.entries {
-			u.restack(base+int64(e.index), fullMask, Mask{})
-		}
-	}
+	u.unstack(n, r)
 }
 
 func (x *index) drop(id cluster.UnitID, free func(slot)) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"causeway/internal/cluster"
 )
@@ -106,7 +107,7 @@ func (s *Store) Written(id cluster.UnitID, since, until cluster.SnapshotID, chun
 		c := r.get(uint16(index))
 		blocks = blocks.Or(c.covered())
 		if at, _ := r.find(uint16(index + 1)); at < len(r.entries) {
-			next = min(next, chunk-index+int64(r.entries[at].index))
+			next = min(next, max(chunk+1, chunk-index+int64(r.entries[at].index)))
 		}
 	}
 	return blocks, next, nil
@@ -117,11 +118,7 @@ func (s *Store) LayerBytes(id cluster.UnitID) map[cluster.LayerNumber]int64 {
 	bytes := map[cluster.LayerNumber]int64{}
 	s.index.inspect(id, func(u *unit) {
 		for n, r := range u.regions {
-			layer := LayerOf(n * RegionChunks)
-			bytes[layer] += r.blocks * blockSize
-			if layer != 0 {
-				bytes[layer] += int64(len(r.entries)) * blockSize
-			}
+			bytes[LayerOf(n*RegionChunks)] += r.tally().charge(n)
 		}
 	})
 	return bytes
@@ -141,29 +138,40 @@ func InLayer[N int64 | uint32](layer cluster.LayerNumber, number N) N {
 func (x *index) zeroChunks(u *unit, r *record, free func(slot)) {
 	first, end := r.chunk(), r.chunk()+r.Length/chunkSize
 	x.remove(u, first, end, free)
-	layer := LayerOf(first)
-	zeroed := chunk{version: r.Version, place: place{slot: noSlot}, zeroed: fullMask}
-	for number := first; number < end && u.overParent(number); number++ {
-		x.replace(u, number, zeroed, free)
+	blank := func(number int64) {
+		u.changes.noteBlank(number)
+		x.set(u, number, chunk{version: r.Version, place: place{slot: noSlot}, zeroed: fullMask})
 	}
-	if u.stack == nil || u.stack.height[layer] == 0 {
-		return
-	}
-	for _, below := range u.layers()[:u.stack.height[layer]-1].WithBottom() {
-		for base := first - first%RegionChunks; base < end; base += RegionChunks {
-			region := u.regions[InLayer(below.Number, base)/RegionChunks]
-			if region == nil {
-				continue
-			}
-			from, _ := region.find(uint16(max(first-base, 0)))
-			to, _ := region.find(uint16(min(end-base, RegionChunks)))
-			for _, e := range region.entries[from:to] {
-				if number := base + int64(e.index); u.get(number).version == 0 {
-					x.replace(u, number, zeroed, free)
-				}
+	for part := range regionParts(first, end) {
+		hidden := u.toHide(part)
+		for index := part.from; index < part.to; index++ {
+			if hidden[index] {
+				blank(part.n*RegionChunks + int64(index))
 			}
 		}
 	}
+}
+
+// toHide says which chunks of a part have something below them, in a parent or a layer.
+func (u *unit) toHide(part regionPart) (hidden [RegionChunks]bool) {
+	from := part.from
+	for ; from < part.to && u.overParent(part.n*RegionChunks+int64(from)); from++ {
+		hidden[from] = true
+	}
+	var room [fewLayers]layerRegion
+	below := u.below(room[:0], part.n)
+	for _, r := range slices.Backward(below) { // layer 0 is likeliest to have them all
+		for from < part.to && hidden[from] {
+			from++
+		}
+		if from == part.to {
+			break
+		}
+		for e := range r.each(from, part.to) {
+			hidden[e.index] = true
+		}
+	}
+	return hidden
 }
 
 // replace sets all of a chunk, and frees the slot that it had.

@@ -46,7 +46,7 @@ func (s *Store) SnapshotRoom(id cluster.UnitID) map[cluster.SnapshotID]Room {
 func (s *Store) eachInRegion(id cluster.UnitID, first int64, visit func(index uint16, c chunk)) {
 	s.index.inspect(id, func(u *unit) {
 		if r := u.regions[first/RegionChunks]; r != nil {
-			for _, e := range r.entries {
+			for e := range r.each(0, RegionChunks) {
 				visit(e.index, r.expand(e))
 			}
 		}

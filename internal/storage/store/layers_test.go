@@ -240,7 +240,7 @@ func TestATrimOfAWholeUnitCostsOnlyWhatItHides(t *testing.T) {
 	l.order(Op{Kind: Zero, Offset: cluster.LayerNumber(1).At(0), Length: cluster.MaxUnitSize, Leaves: Zeroed})
 	l.images[0] = image{}
 	l.checkImages()
-	if bytes := l.s.LayerBytes(1); bytes[1] != blockSize {
+	if bytes := l.s.LayerBytes(1); bytes[1] != runCharge {
 		t.Errorf("the layers take %v", bytes)
 	}
 }

@@ -18,8 +18,9 @@ const (
 	// FormatVersion is the newest version of a store's folder. Version 2 added
 	// missing blocks to the index. Version 3 added the journal's filler, the manifest's phase, the mark
 	// of a lost block and the checksums of missing ones. Version 4 added layers.
+	// Version 5 added runs to the index, and to the journal a SetChunk that takes no slot.
 	// A store is raised with the cluster's level: see format.go.
-	FormatVersion = 4
+	FormatVersion = 5
 
 	indexPrefix = "index-"
 	// An index file is frames: a length, a checksum that goes on from the last frame's, and whole items.
@@ -134,7 +135,7 @@ func (m manifest) appendIndex(f disk.File, s snapshot) (manifest, error) {
 		le.PutUint32(frame, uint32(len(frame)-frameHeader))
 		le.PutUint32(frame[4:], m.indexSum)
 		if end := m.indexSize + int64(len(frame)); end > room {
-			room = (end/indexStep + 1) * indexStep
+			room = indexRoomFor(end)
 			if err := f.Allocate(m.indexSize, room-m.indexSize); err != nil {
 				return err
 			}

@@ -117,7 +117,6 @@ func (m *missingChunks) snapshot(whole bool) (chunks map[int64]Missing) {
 		chunks = map[int64]Missing{}
 		maps.Copy(chunks, m.chunks)
 	}
-	m.changed = false
 	return chunks
 }
 

@@ -49,6 +49,8 @@ type modelUnit struct {
 	writers writers.Table
 	chunks  map[int64]*modelChunk
 	layers  cluster.LayerTable
+	// blank has the chunks that observe found to be so. No read tells them from others that are all zeroed.
+	blank map[int64]bool
 }
 
 func fillBlock(p []byte, tag uint64) {
@@ -75,7 +77,7 @@ func (u *modelUnit) after(op Op) *modelUnit {
 	}
 	n := &modelUnit{chunks: map[int64]*modelChunk{}}
 	if u != nil {
-		n = &modelUnit{u.head, u.writers.Clone(), maps.Clone(u.chunks), u.layers}
+		n = &modelUnit{u.head, u.writers.Clone(), maps.Clone(u.chunks), u.layers, nil}
 	}
 	number, first := op.Offset/chunkSize, int(op.Offset%chunkSize/blockSize)
 	var c modelChunk
@@ -158,7 +160,7 @@ func (u *modelUnit) zeroChunks(first, end int64, version Version) {
 
 // observe reads a unit through the store's API, checking that its answers agree with each other.
 func observe(s *Store, id cluster.UnitID) (*modelUnit, error) {
-	u := &modelUnit{chunks: map[int64]*modelChunk{}}
+	u := &modelUnit{chunks: map[int64]*modelChunk{}, blank: map[int64]bool{}}
 	u.head, u.writers = s.State(id)
 	data, want := buf.Get(chunkSize), make([]byte, blockSize)
 	defer data.Release()
@@ -195,6 +197,7 @@ func observe(s *Store, id cluster.UnitID) (*modelUnit, error) {
 		}
 		if version != 0 {
 			u.chunks[number] = c
+			u.blank[number] = zeroed == fullMask && s.index.lookup(id, number).slot == noSlot
 			digests[number/RegionChunks] ^= digestOf(number, version)
 			if s.Versions(id, number/RegionChunks)[number%RegionChunks] != version {
 				return nil, fmt.Errorf("chunk %d has two versions", number)
@@ -252,7 +255,14 @@ func (u *modelUnit) equal(o *modelUnit) bool {
 func (u *modelUnit) used() (bytes int64) {
 	if u != nil {
 		for number, c := range u.chunks {
-			bytes += int64(bit(number >= layerChunks)) * blockSize
+			continuesRun := number%RegionChunks != 0 && u.blank[number-1] && u.chunks[number-1].version == c.version
+			switch {
+			case number < layerChunks:
+			case !u.blank[number]:
+				bytes += blockSize
+			case !continuesRun:
+				bytes += runCharge
+			}
 			for _, tag := range c.tags {
 				bytes += int64(bit(isStored(tag))) * blockSize
 			}
@@ -269,6 +279,8 @@ type opSource struct {
 	layered bool
 	// overwriting makes many split chunks.
 	overwriting bool
+	// blanking has half of all SetChunks bring a blank chunk.
+	blanking bool
 }
 
 func (g *opSource) Span() (first, n int) {
@@ -338,6 +350,9 @@ func (g *opSource) next(id cluster.UnitID) Op {
 	}
 	if g.layered {
 		g.intoLayer(&op)
+	}
+	if g.blanking && op.Kind == SetChunk && g.IntN(2) == 0 {
+		op.Blocks, op.Bad, op.Zeroed, op.Data = Mask{}, Mask{}, fullMask, buf.Buf{}
 	}
 	if g.overwriting {
 		g.overwrite(&op)

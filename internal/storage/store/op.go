@@ -67,8 +67,10 @@ type Usage struct {
 	// Spent means that the file system and the ballast have next to no room left,
 	// so that more overwrites would leave a checkpoint waiting for some.
 	// Where overwrites take new room, it comes with the file system's Full.
-	Spent  bool
-	Failed bool
+	Spent bool
+	// TrimsFit means that enough of the margin is left for trims that take more room than they free. Those that free more always fit.
+	TrimsFit bool
+	Failed   bool
 }
 
 // Version is opaque and unique to the write that last changed a chunk. Zero

@@ -137,9 +137,7 @@ func (c *committer) recover(o Options) (err error) {
 	if err := c.slots.rebuild(c.index, extent, uint16(mix(c.journal.next.seq))); err != nil {
 		return err
 	}
-	if err := removeOldIndexes(c.fs, c.manifest); err != nil {
-		return err
-	}
+	c.measureIndex()
 	if err := c.raise(); err != nil {
 		return err
 	}
@@ -257,6 +255,9 @@ func (c *committer) replay() error {
 		return err
 	}
 	if err := c.journal.checkEnd(); err != nil {
+		return err
+	}
+	if err := c.freeIndexRoom(); err != nil {
 		return err
 	}
 	if err := c.prepareBlockFiles(effects); err != nil {

@@ -14,6 +14,8 @@ import (
 const (
 	// maxBatch bounds a batch of more than one record, and so the time that an op waits for the one before it.
 	maxBatch = 1 << 20
+	// maxEffort bounds a batch's work on the index in the same way, to some milliseconds. Tasks of lightEffort never wait for it.
+	maxEffort, lightEffort = 1 << 15, 16
 	// maxStagers bounds the writes that are being staged at once.
 	maxStagers = 16
 )
@@ -23,7 +25,9 @@ type task struct {
 	record
 	promised int64
 	// borrowed is the room that a staged overwrite takes beside what it replaces, or that the journal needs for a large table.
+	// It is also what a task with no data adds to the index and the checksums.
 	borrowed int64
+	cost     cost // of a task with no data
 	due      rank
 	staging  bool // under queue.mu: its data is not yet durable in its place
 	// began is when that data went to the disk, if it has. It is under queue.mu.
@@ -72,6 +76,10 @@ func (t *task) recycle() {
 }
 
 func (s *Store) enqueue(t *task) error {
+	t.slotless = t.needsNoSlot() && s.hasRuns()
+	if t.Blocks.Empty() { // before the lock, since a long range takes a while
+		t.cost = s.costOf(&t.record)
+	}
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
 	return s.enqueueLocked(t)
@@ -143,6 +151,13 @@ func (s *Store) admit(t *task) error {
 			return ErrNoSpace
 		}
 	}
+	if t.cost.takes > t.cost.frees {
+		copied := t.Kind == SetChunk && t.Bad.Empty() // one with Bad may precede a write that a primary has ordered
+		if !s.space.admitsEntries(s.index.used(), t.cost, copied) {
+			return ErrNoSpace
+		}
+		t.promised, t.borrowed = t.cost.charge, t.cost.takes-t.cost.charge
+	}
 	if !t.Blocks.Empty() {
 		used, c := s.index.used(), s.index.lookup(t.Unit, t.chunk())
 		growth := int64(t.Blocks.Without(c.blocks).Count()) * blockSize
@@ -199,20 +214,31 @@ func (s *Store) stage() {
 }
 
 // take appends the next batch. A task that is staging holds back the later
-// ones of its unit, and barriers, but no others.
+// ones of its unit, and barriers, but no others. So does one whose effort the batch has no more time for.
 func (q *queue) take(batch []*task) (_ []*task, drained bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	left, size := q.tasks[:0], 0
 	var held []*task // one for each unit that is held back
+	var effort int64
+	putOff := map[cluster.UnitID]bool{}
 	for i, t := range q.tasks {
-		if slices.ContainsFunc(held, func(h *task) bool { return h.Unit == t.Unit }) {
+		if putOff[t.Unit] || slices.ContainsFunc(held, func(h *task) bool { return h.Unit == t.Unit }) {
 			left = append(left, t)
 			continue
 		}
 		if t.staging || t.Kind == Barrier && len(held) > 0 {
 			held, left = append(held, t), append(left, t)
 			continue
+		}
+		heavy := t.cost.effort > lightEffort
+		tooMuch := heavy && effort > 0 && effort+t.cost.effort > maxEffort
+		if tooMuch || (heavy || t.Kind == Barrier) && len(putOff) > 0 { // heavy ones keep their order
+			putOff[t.Unit], left = true, append(left, t)
+			continue
+		}
+		if heavy {
+			effort += t.cost.effort
 		}
 		if size += t.size(); size > maxBatch && len(batch) > 0 {
 			left = append(left, q.tasks[i:]...)

@@ -24,6 +24,8 @@ type record struct {
 	omitted Mask
 	// redirected means that the record is staged beside its blocks' old content: see split.go.
 	redirected bool
+	// slotless marks a SetChunk that only zeroes blocks, and so gives its chunk no slot. Before format 5 each took one.
+	slotless bool
 	// tableSize is at least what Writers takes in the journal.
 	tableSize int
 }
@@ -162,7 +164,12 @@ func (r *record) loses() bool { return r.Leaves == Lost || r.Head == cluster.Hea
 
 // creates reports whether the record may give its chunk a slot, and so needs a place.
 func (r *record) creates() bool {
-	return r.Kind == Write && r.Length > 0 || r.Kind == SetChunk && r.Version != 0 || r.Leaves == Lost
+	return r.Kind == Write && r.Length > 0 || r.Kind == SetChunk && r.Version != 0 && !r.slotless || r.Leaves == Lost
+}
+
+// needsNoSlot reports whether the record may be slotless.
+func (r *record) needsNoSlot() bool {
+	return r.Kind == SetChunk && r.Blocks.Empty() && r.Bad.Empty() && !r.Zeroed.Empty()
 }
 
 func (r *record) staged() bool { return r.sums != nil }
@@ -227,6 +234,7 @@ const (
 	zeroedFlag // a SetChunk's
 	nomineesFlag
 	redirectedFlag
+	slotlessFlag
 	allFlags = 1<<iota - 1
 )
 
@@ -240,7 +248,7 @@ func (r *record) appendTo(b []byte) []byte {
 		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag|
 			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag|bit(len(r.Proofs) > 0)*proofsFlag|bit(r.Writer.Mark != 0)*markFlag|bit(tableMarks)*tableMarksFlag|
 			bit(tableWritten)*tableWrittenFlag|bit(r.Layers != nil)*layersFlag|bit(r.Leaves != Holes)*leavesFlag|bit(zeroed)*zeroedFlag|
-			bit(r.Nominees != nil)*nomineesFlag|bit(r.redirected)*redirectedFlag)
+			bit(r.Nominees != nil)*nomineesFlag|bit(r.redirected)*redirectedFlag|bit(r.slotless)*slotlessFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
 	}
@@ -368,7 +376,8 @@ func (d *decoder) record() *record {
 	if d.require(r.Kind != Barrier && r.check() == nil); d.bad {
 		return nil
 	}
-	r.redirected = flags&redirectedFlag != 0
+	r.redirected, r.slotless = flags&redirectedFlag != 0, flags&slotlessFlag != 0
+	d.require(!r.slotless || r.needsNoSlot())
 	if flags&stagedFlag != 0 {
 		d.require(r.Kind == join || r.creates() && (r.whole() || r.Kind == Write))
 		r.sums = d.bytes(r.Blocks.Count() * sumSize)

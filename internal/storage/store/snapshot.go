@@ -15,7 +15,9 @@ import (
 type snapshot struct {
 	// anew means that it is whole because the index file is in doubt.
 	whole, anew bool
-	units       []unitSnapshot
+	// runs means that the format lets a run be saved as one entry.
+	runs  bool
+	units []unitSnapshot
 }
 
 type unitSnapshot struct {
@@ -43,7 +45,27 @@ const (
 	removed
 )
 
+// snapshot takes one, after which nothing counts as changed.
 func (x *index) snapshot(whole bool) snapshot {
+	s := x.preview(whole)
+	for _, us := range s.units {
+		for _, r := range us.regions {
+			if r != nil {
+				r.frozen = true
+			}
+		}
+		if u := x.units[us.id]; u != nil {
+			u.fresh, u.missing.changed = false, false
+			u.changes.replaced, u.changes.unsaved = false, nil
+			clear(u.changed)
+		}
+	}
+	clear(x.changed)
+	return s
+}
+
+// preview returns what snapshot would. That is good only until the index next changes.
+func (x *index) preview(whole bool) snapshot {
 	s := snapshot{whole: whole}
 	ids := maps.Keys(x.changed)
 	if whole {
@@ -67,27 +89,11 @@ func (x *index) snapshot(whole bool) snapshot {
 			us.fate, numbers = replaced, maps.Keys(u.regions)
 		}
 		for n := range numbers {
-			if us.regions[n] = u.regions[n]; us.regions[n] != nil {
-				us.regions[n].frozen = true
-			}
+			us.regions[n] = u.regions[n]
 		}
-		u.fresh = false
-		clear(u.changed)
 		s.units = append(s.units, us)
 	}
-	clear(x.changed)
 	return s
-}
-
-// wholeSize estimates the bytes of a whole snapshot.
-func (x *index) wholeSize() int64 {
-	const perUnit, perEntry, perMask, perMissing = 256, 16, 32, 64
-	var missing int64
-	for _, u := range x.units {
-		missing += int64(len(u.missing.chunks) + len(u.changes.Chunks) + max(len(u.recent.writes)-1, 0)) // perUnit allows for the last write
-	}
-	sparse := min(x.chunks, x.chunks*ChunkBlocks-x.blocks.Load())
-	return int64(len(x.units))*perUnit + x.chunks*perEntry + (sparse+min(sparse, x.upper.Load()))*perMask + missing*perMissing
 }
 
 // The kinds of item in the index file. The others follow their unit's item. Format 1 has only the first two.
@@ -119,11 +125,12 @@ const (
 )
 
 // The flags on an entry's index say which masks follow: that of its stored blocks, and that of its zeroed ones.
-// A split comes after them.
+// A split comes after them. From format 5 an entry may be a run, which has no masks, and its length where the salt would be.
 const (
 	sparseFlag = 1 << 15
 	hidingFlag = 1 << 14
 	splitFlag  = 1 << 13
+	runFlag    = 1 << 12
 )
 
 // items yields the snapshot's encoding, in a buffer that it reuses.
@@ -178,7 +185,7 @@ func (s snapshot) items() iter.Seq[[]byte] {
 			}
 			for _, n := range slices.Sorted(maps.Keys(u.regions)) {
 				b = appendNumbers(b[:0], regionItem, uint64(u.id), uint64(n))
-				if b = appendRegion(b, u.regions[n], u.fate == replaced); !yield(b) {
+				if b = appendRegion(b, u.regions[n], u.fate == replaced, s.runs); !yield(b) {
 					return
 				}
 			}
@@ -186,35 +193,59 @@ func (s snapshot) items() iter.Seq[[]byte] {
 	}
 }
 
-func appendRegion(b []byte, r *region, whole bool) []byte {
-	switch {
-	case r == nil:
+func appendRegion(b []byte, r *region, whole, runs bool) []byte {
+	if r == nil {
 		return appendNumbers(b, uint64(removed), 0)
-	case whole || r.fresh:
-		b = appendNumbers(b, uint64(replaced), uint64(len(r.entries)))
-		for _, e := range r.entries {
-			b = appendChunk(b, e.index, r.expand(e))
-		}
-		return b
 	}
-	var indexes []uint16
-	for w, word := range r.changed {
-		for ; word != 0; word &= word - 1 {
-			indexes = append(indexes, uint16(w*64+bits.TrailingZeros64(word)))
-		}
+	f, entries := replaced, r.entries
+	switch {
+	case !whole && !r.fresh:
+		f, entries = amended, r.changedEntries(runs)
+	case !runs && r.blanks > 0:
+		entries = slices.Collect(r.each(0, RegionChunks))
 	}
-	b = appendNumbers(b, uint64(amended), uint64(len(indexes)))
-	for _, index := range indexes {
-		b = appendChunk(b, index, r.get(index))
+	b = appendNumbers(b, uint64(f), uint64(len(entries)))
+	for _, e := range entries {
+		switch {
+		case e.version == 0:
+			b = appendEntry(b, e, 0)
+		case runs && r.isRun(e):
+			b = appendEntry(b, e, runFlag)
+		default:
+			b = appendChunk(b, e, r.expand(e))
+		}
 	}
 	return b
 }
 
-func appendChunk(b []byte, index uint16, c chunk) []byte {
+// changedEntries returns those of the chunks that were set since the last snapshot. One that is absent has no version.
+func (r *region) changedEntries(runs bool) (entries []entry) {
+	for w, word := range r.changed {
+		for ; word != 0; word &= word - 1 {
+			e := entry{index: uint16(w*64 + bits.TrailingZeros64(word))}
+			if at, found := r.find(e.index); found {
+				e = r.entries[at].over(e.index, e.index+1)
+			}
+			last := len(entries) - 1
+			if runs && last >= 0 && r.continues(entries[last], e) {
+				entries[last] = e.over(entries[last].index, e.end())
+			} else {
+				entries = append(entries, e)
+			}
+		}
+	}
+	return entries
+}
+
+func appendEntry(b []byte, e entry, flags uint64) []byte {
+	b = le.AppendUint16(b, e.index|uint16(flags))
+	return le.AppendUint16(le.AppendUint32(le.AppendUint64(b, uint64(e.version)), uint32(e.slot)), e.salt)
+}
+
+func appendChunk(b []byte, e entry, c chunk) []byte {
 	sparse := c.version != 0 && c.blocks != fullMask
 	flags := bit(sparse)*sparseFlag | bit(!c.zeroed.Empty())*hidingFlag | bit(c.split != nil)*splitFlag
-	b = le.AppendUint16(b, index|uint16(flags))
-	b = le.AppendUint16(le.AppendUint32(le.AppendUint64(b, uint64(c.version)), uint32(c.slot)), c.salt)
+	b = appendEntry(b, e, flags)
 	if sparse {
 		b = appendMask(b, c.blocks)
 	}
@@ -227,8 +258,9 @@ func appendChunk(b []byte, index uint16, c chunk) []byte {
 	return b
 }
 
-func (d *decoder) chunk() (index int64, c chunk) {
-	b := d.bytes(16)
+// chunks reads an entry, which says that the chunks from index up to end are c.
+func (d *decoder) chunks() (index, end int64, c chunk) {
+	b := d.bytes(entrySize)
 	c = chunk{version: Version(le.Uint64(b[2:])), place: place{slot(le.Uint32(b[10:])), le.Uint16(b[14:])}}
 	if le.Uint16(b)&sparseFlag != 0 {
 		c.blocks = d.mask()
@@ -241,10 +273,17 @@ func (d *decoder) chunk() (index int64, c chunk) {
 	if le.Uint16(b)&splitFlag != 0 {
 		c.split = &split{d.place(), d.mask()}
 	}
-	index = int64(le.Uint16(b) &^ (sparseFlag | hidingFlag | splitFlag))
-	d.require(index < RegionChunks && c.blocks.And(c.zeroed).Empty())
+	index = int64(le.Uint16(b) &^ (sparseFlag | hidingFlag | splitFlag | runFlag))
+	end = index + 1
+	if le.Uint16(b)&runFlag != 0 {
+		end += int64(c.salt)
+		c.blocks, c.zeroed, c.salt = Mask{}, fullMask, 0
+		d.require(c.slot == noSlot)
+	}
+	d.require(c.slot != noSlot || c.version != 0 && c.salt == 0 && c.split == nil)
+	d.require(end <= RegionChunks && c.blocks.And(c.zeroed).Empty())
 	d.require(c.slot <= maxSlot || c.slot == noSlot && c.blocks.Empty())
-	return index, c
+	return index, end, c
 }
 
 // load applies items of the index file, before anyone else uses the index.
@@ -269,7 +308,7 @@ func (x *index) load(items []byte) error {
 				x.removeRegion(u, n, ignore)
 			}
 			for range d.count() {
-				if index, c := d.chunk(); !d.bad {
+				for index, end, c := d.chunks(); index < end && !d.bad; index++ {
 					x.set(u, n*RegionChunks+index, c)
 				}
 			}

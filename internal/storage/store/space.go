@@ -25,6 +25,8 @@ const (
 	lastRoom = 256 << 10
 	// maxMargin is how long before the first refusal Usage says Full.
 	maxMargin = 256 << 20
+	// Trims leave the margin divided by mergeShare to the merges that free room.
+	mergeShare = 4
 	// spaceAge bounds the age of the file system's figures.
 	spaceAge = 100 * time.Millisecond
 	// shortageRetry is the pause before a step that met a passing error is repeated.
@@ -40,7 +42,7 @@ const (
 //
 // Overwrites and trims go on meanwhile. They use room that the store has already,
 // in the slots, the journal and the manifest. The index takes some ballast,
-// until it has two files that take turns.
+// until it has two files that take turns. What it may yet need beyond the ballast is not available: see indexroom.go.
 type space struct {
 	fs       disk.FS
 	capacity int64 // zero: no limit
@@ -55,6 +57,11 @@ type space struct {
 	// overwrites could fill the disk while they wait for the first, which then waits for them.
 	borrowed atomic.Int64
 
+	// indexSize is about what the index would take if it were written anew. indexFile and spareIndex are the sizes of its files.
+	indexSize, indexFile, spareIndex atomic.Int64
+	// starved means that a checkpoint has been put off for want of room.
+	starved atomic.Bool
+
 	ballast     disk.File
 	ballastSize atomic.Int64
 	ballastTurn chan struct{} // holds a token while the ballast is resized
@@ -62,8 +69,8 @@ type space struct {
 
 func (sp *space) expire() { sp.freshUntil.Store(0) }
 
-// unpromised returns the file system's room that is not promised.
-func (sp *space) unpromised() int64 {
+// refresh asks the file system for its figures, unless they are fresh.
+func (sp *space) refresh() {
 	if now := time.Since(sp.start); int64(now) >= sp.freshUntil.Load() {
 		// After an error the last figures stand: a disk that is gone fails its next write.
 		if free, total, err := sp.fs.Space(); err == nil {
@@ -72,13 +79,18 @@ func (sp *space) unpromised() int64 {
 		}
 		sp.freshUntil.Store(int64(now + spaceAge))
 	}
+}
+
+// unpromised returns the file system's room that is not promised.
+func (sp *space) unpromised() int64 {
+	sp.refresh()
 	return sp.free.Load() - sp.promised.Load() - sp.borrowed.Load()
 }
 
-// available returns the room above the headroom.
+// available returns the room above the headroom, and above what is kept for the index.
 func (sp *space) available() int64 {
 	room := sp.unpromised()
-	return room - min(maxHeadroom, sp.total.Load()/16)
+	return room - min(maxHeadroom, sp.total.Load()/16) - max(sp.indexReserve()-sp.ballastSize.Load(), 0)
 }
 
 // utmost returns all the room that could be had, by using the headroom and the ballast too, less lastRoom.
@@ -107,24 +119,35 @@ func (sp *space) admits(used, growth int64, ordered bool) bool {
 	return growth <= sp.available() || ordered && growth <= sp.utmost()-lastRoom
 }
 
+// admitsEntries is admits for an op with no data. A primary refuses its trims well before this does, once it hears that they no
+// longer fit. So one that has been ordered is refused only if the index could then outgrow the headroom and the ballast too.
+func (sp *space) admitsEntries(used int64, c cost, copied bool) bool {
+	if copied {
+		return sp.admits(used, c.charge, false) && c.takes <= sp.available()
+	}
+	return c.takes <= sp.utmost()-max(sp.indexReserve(), 0)
+}
+
 func (sp *space) usage(used int64) Usage {
 	left, size := sp.available(), sp.total.Load()
 	if sp.capacity > 0 {
 		left, size = min(left, sp.capacity-used-sp.promised.Load()), min(size, sp.capacity)
 	}
 	margin := min(maxMargin, size/8)
+	spent := sp.utmost() <= 0 || sp.starved.Load() || sp.copyOnWrite.Load() && sp.available() <= margin
 	return Usage{
 		Used:     used,
 		Capacity: max(used, used+left+sp.promised.Load()),
-		Full:     left <= margin,
+		Full:     left <= margin || sp.starved.Load(),
 		Margin:   margin,
-		Spent:    sp.utmost() <= 0 || sp.copyOnWrite.Load() && sp.available() <= margin,
+		Spent:    spent,
+		TrimsFit: left > margin/mergeShare && !sp.starved.Load(),
 	}
 }
 
-// trimBallast keeps the ballast in proportion to the data, where there is room.
+// trimBallast keeps the ballast in proportion to the data and the index, where there is room.
 func (sp *space) trimBallast(used int64) error {
-	want, have := max(min(used/64, maxBallast), minBallast, used/indexShare)/blockSize*blockSize, sp.ballastSize.Load()
+	want, have := max(min(used/64, maxBallast), minBallast, used/indexShare, 2*sp.indexSize.Load())/blockSize*blockSize, sp.ballastSize.Load()
 	if have > want/2 && have < want*2 || have < want && sp.unpromised() < 2*want {
 		return nil
 	}

@@ -22,7 +22,9 @@ type owners [ChunkBlocks]cluster.LayerNumber
 // soleOwners are shared by all the chunks that one layer owns whole, which is most of them. They never change.
 var soleOwners = func() (all [cluster.LayerNumbers]owners) {
 	for layer := range all {
-		all[layer].give(fullMask, cluster.LayerNumber(layer))
+		for i := range all[layer] {
+			all[layer][i] = cluster.LayerNumber(layer)
+		}
 	}
 	return all
 }()
@@ -30,9 +32,25 @@ var soleOwners = func() (all [cluster.LayerNumbers]owners) {
 func (o *owners) shared() bool { return o == &soleOwners[o[0]] }
 
 func (o *owners) give(blocks Mask, to cluster.LayerNumber) {
-	for i := blocks.next(0); i < ChunkBlocks; i = blocks.next(i + 1) {
-		o[i] = to
+	for first, n := range blocks.Runs() {
+		copy(o[first:first+n], soleOwners[to][:])
 	}
+}
+
+// ownedBy returns those of some blocks that a layer owns.
+func (o *owners) ownedBy(layer cluster.LayerNumber, blocks Mask) (owned Mask) {
+	switch {
+	case o == &soleOwners[layer]:
+		return blocks
+	case o.shared():
+		return Mask{}
+	}
+	for i := blocks.next(0); i < ChunkBlocks; i = blocks.next(i + 1) {
+		if o[i] == layer {
+			owned.Set(i)
+		}
+	}
+	return owned
 }
 
 // owners is given a chunk's number in any layer.
@@ -75,11 +93,15 @@ func (u *unit) restack(number int64, had, has Mask) {
 		st.setOwners(number, &soleOwners[layer])
 		return
 	}
-	if !had.Without(has).Empty() {
-		st.setOwners(number, u.findOwners(st.table.Layers, number, fullMask))
+	lost, gained := had.Without(has), has.Without(had)
+	if !lost.Empty() {
+		var room [fewLayers]layerRegion
+		st.uncover(number, lost, u.below(room[:0], number/RegionChunks))
+	}
+	if gained.Empty() {
 		return
 	}
-	o, gained := st.owners(number), has.Without(had)
+	o := st.owners(number)
 	if o.shared() {
 		o = new(*o)
 	}
@@ -89,6 +111,63 @@ func (u *unit) restack(number int64, had, has Mask) {
 		}
 	}
 	st.setOwners(number, o)
+}
+
+// fewLayers is how many regions a caller of below keeps room for without allocating.
+const fewLayers = 8
+
+// layerRegion is a region, and the layer that has it.
+type layerRegion struct {
+	layer cluster.LayerNumber
+	*region
+}
+
+// below appends the regions that lie under region n, from the top down to layer 0. A layer that the table lacks has none.
+func (u *unit) below(regions []layerRegion, n int64) []layerRegion {
+	if u.stack == nil {
+		return regions
+	}
+	base := n * RegionChunks
+	for height := int(u.stack.height[LayerOf(base)]) - 1; height >= 0; height-- {
+		layer := u.stack.table.Layers[:height].Top()
+		if r := u.regions[InLayer(layer, base)/RegionChunks]; r != nil {
+			regions = append(regions, layerRegion{layer, r})
+		}
+	}
+	return regions
+}
+
+// uncover follows a chunk's ceasing to cover some blocks. Only those that it owned change hands, and only to a layer below.
+// So emptying layers from the oldest up, as a rollback does, looks into none of the others that it empties.
+func (st *stack) uncover(number int64, blocks Mask, below []layerRegion) {
+	o := st.owners(number)
+	wanted := o.ownedBy(LayerOf(number), blocks)
+	if wanted.Empty() {
+		return
+	}
+	if o.shared() {
+		o = new(*o)
+	}
+	for ; len(below) > 0 && below[0].layer != 0 && !wanted.Empty(); below = below[1:] {
+		c := below[0].get(uint16(number % RegionChunks))
+		o.give(wanted.And(c.covered()), below[0].layer)
+		wanted = wanted.Without(c.covered())
+	}
+	o.give(wanted, 0)
+	st.setOwners(number, o)
+}
+
+// unstack follows the removal of r, which was region n.
+func (u *unit) unstack(n int64, r *region) {
+	base := n * RegionChunks
+	if u.stack == nil || u.stack.height[LayerOf(base)] == 0 {
+		return
+	}
+	below := u.below(nil, n)
+	for e := range r.each(0, RegionChunks) {
+		c := r.expand(e)
+		u.stack.uncover(base+int64(e.index), c.covered(), below)
+	}
 }
 
 // setLayers replaces the table. A layer is empty when it begins and when it ends, so as a rule no owner changes.
@@ -122,7 +201,7 @@ func (u *unit) setLayers(table cluster.LayerTable) {
 		if u.stack.height[LayerOf(n*RegionChunks)] == 0 {
 			continue
 		}
-		for _, e := range r.entries {
+		for e := range r.each(0, RegionChunks) {
 			c := r.expand(e)
 			u.restack(n*RegionChunks+int64(e.index), Mask{}, c.covered())
 		}

@@ -22,6 +22,7 @@ import (
 // each op that is Done, and perhaps some whose Done is about to run.
 type Store struct {
 	allowed atomic.Uint32 // the format: see Allow
+	format  atomic.Uint32 // that the durable manifest has
 
 	fs      disk.FS
 	log     *slog.Logger
@@ -249,7 +250,7 @@ func (s *Store) Versions(id cluster.UnitID, region int64) []Version {
 		return nil
 	}
 	versions := make([]Version, RegionChunks)
-	for _, e := range u.regions[region].entries {
+	for e := range u.regions[region].each(0, RegionChunks) {
 		versions[e.index] = e.version
 	}
 	return versions
