@@ -143,6 +143,11 @@ func (d *disk) Shortfall(cluster.UnitID) store.Shortfall                { return
 func (d *disk) Overtaken(cluster.UnitID) time.Duration                  { return 0 }
 func (d *disk) LogsChanges(cluster.UnitID) bool                         { return d.changes.Chunks != nil }
 
+func (d *disk) Backed(id cluster.UnitID, chunk int64) store.Mask {
+	_, stored, _ := d.Chunk(id, chunk)
+	return stored
+}
+
 // Growth says that a trim takes room if it hides something.
 func (d *disk) Growth(op store.Op) int64 {
 	if op.Leaves == store.Zeroed {

@@ -116,6 +116,7 @@ type Store interface {
 	Submit(store.Op) wire.Code
 
 	Usage() store.Usage
+	Backed(id cluster.UnitID, chunk int64) store.Mask
 	Growth(store.Op) int64
 	Overtaken(cluster.UnitID) time.Duration
 	State(cluster.UnitID) (cluster.Head, writers.Table)

@@ -135,12 +135,6 @@ func (r *Replica) Durable() {
 	r.advance()
 }
 
-// stored reports whether none of the blocks in a range within one chunk is a hole, in the layer that a write would go to.
-func (l *local) stored(from, to int64) bool {
-	_, blocks, _ := l.Store.Chunk(l.rec.ID, l.layerFor(from).At(from)/cluster.ChunkSize) // a failed store refuses the write anyway
-	return blocksOf(from, to).Without(blocks).Empty()
-}
-
 // blocksOf returns the blocks in a range within one chunk.
 func blocksOf(from, to int64) store.Mask {
 	return store.Span(store.BlockIn(from), int((to-from)/cluster.BlockSize))

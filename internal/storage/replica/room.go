@@ -57,7 +57,14 @@ func (l *local) fitsFullDisk(q *Request, d demand, spent bool) bool {
 	if d == trimming {
 		return l.mayTake(q, d) <= 0
 	}
-	return d == storing && !spent && l.stored(q.hold.from, q.hold.to)
+	return d == storing && !spent && l.overwrites(q.hold.from, q.hold.to)
+}
+
+// overwrites reports whether every block of a range within one chunk is sure to have its room, in the layer that a write would go to.
+// None of an Incomplete unit is: a lost block has no room, and what a store saved in format 4 does not say which are lost.
+func (l *local) overwrites(from, to int64) bool {
+	backed := l.Store.Backed(l.rec.ID, l.layerFor(from).At(from)/cluster.ChunkSize)
+	return !l.rec.Incomplete && blocksOf(from, to).Without(backed).Empty()
 }
 
 // mayTake returns about the most room that a request takes, less what it frees.

@@ -6,7 +6,7 @@ package store
 const (
 	entrySize = 16
 	maskSize  = ChunkBlocks / 8
-	// maskedSize is the most that a chunk takes in the index file, which before format 5 is what each blank one takes.
+	// maskedSize is what each blank chunk takes in the index file before format 5.
 	maskedSize = entrySize + 2*maskSize
 	// runCharge is what a run above layer 0 adds to Usage.Used.
 	runCharge = indexCopies * entrySize
@@ -20,7 +20,7 @@ type tally struct {
 
 func (r *region) tally() tally {
 	others := r.chunks - r.blanks
-	return tally{r.blocks, int64(len(r.sparse) + len(r.zeroed)), int64(len(r.entries)) - others, r.blanks, others}
+	return tally{r.blocks, int64(len(r.sparse) + len(r.zeroed) + len(r.bad)), int64(len(r.entries)) - others, r.blanks, others}
 }
 
 // charge returns what region n adds to Usage.Used. The units' sizes do not bound
@@ -127,7 +127,8 @@ func (c *cost) addTrim(u *unit, part regionPart, hides, runs bool) {
 			removed.blanks += int64(e.end() - e.index)
 		} else {
 			removed.others++
-			removed.blocks += int64(r.expand(e).blocks.Count())
+			old := r.expand(e)
+			removed.blocks += int64(old.backed().Count())
 		}
 	}
 	if hides {

@@ -170,18 +170,19 @@ func (x *index) changeChunk(r *record, free func(slot)) effect {
 	placed := r.creates() && !c.hasSlot() || r.staged() && r.whole()
 	if placed {
 		c.freeSlots(free)
-		c.place, c.blocks, c.split = r.place, Mask{}, nil
+		c.place, c.blocks, c.bad, c.split = r.place, Mask{}, Mask{}, nil
 	} else if c.version == 0 {
 		c.slot = noSlot
 	}
 	if r.Kind != Repair {
 		c.version = r.Version
 	}
-	had := c.blocks
+	had, backed := c.blocks, c.backed()
+	c.bad = c.bad.Without(r.Changed).Or(r.Bad)
 	c.blocks = had.Without(r.Changed).Or(r.Blocks).Or(r.Bad)
 	c.zeroed = c.zeroed.Without(r.Changed).Or(r.Zeroed)
 	e := effect{place: c.place, split: c.split, present: c.hasSlot(), placed: placed,
-		overwrites: r.Blocks.Without(had).Empty(), holes: had.Without(c.blocks)}
+		overwrites: r.Blocks.Without(backed).Empty(), holes: had.Without(c.blocks)}
 	if r.redirected {
 		left, _, _ := c.homeOf(r.Blocks)
 		e.place, e.split, e.left, e.placed = r.place, nil, left.slot, c.redirect(r)

@@ -171,6 +171,7 @@ func (m manifest) readIndex(f disk.File) (*index, error) {
 	if err := m.eachFrame(io.NewSectionReader(f, 0, m.indexSize), x.load); err != nil {
 		return nil, err
 	}
+	x.markMissingAsBad()
 	x.snapshot(false) // all of this is on disk already, so it counts as unchanged
 	return x, nil
 }

@@ -131,6 +131,20 @@ func (m Mask) digest(number int64) (d uint64) {
 	return d
 }
 
+// markMissingAsBad restores what it can of the chunks' bad blocks, which an index of format 4 lacks.
+func (x *index) markMissingAsBad() {
+	for _, u := range x.units {
+		for number, m := range u.missing.chunks {
+			c := u.get(number)
+			unmarked := m.Blocks.And(c.backed())
+			if !unmarked.Empty() {
+				c.bad = c.bad.Or(unmarked)
+				x.set(u, number, c)
+			}
+		}
+	}
+}
+
 // inspect calls f with a unit, unless that is unknown.
 func (x *index) inspect(id cluster.UnitID, f func(*unit)) {
 	x.mu.RLock()

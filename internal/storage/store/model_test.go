@@ -51,6 +51,8 @@ type modelUnit struct {
 	layers  cluster.LayerTable
 	// blank has the chunks that observe found to be so. No read tells them from others that are all zeroed.
 	blank map[int64]bool
+	// roomless counts the bad blocks that observe found to be known as such. Format 4 forgets some at a restart.
+	roomless int64
 }
 
 func fillBlock(p []byte, tag uint64) {
@@ -77,7 +79,7 @@ func (u *modelUnit) after(op Op) *modelUnit {
 	}
 	n := &modelUnit{chunks: map[int64]*modelChunk{}}
 	if u != nil {
-		n = &modelUnit{u.head, u.writers.Clone(), maps.Clone(u.chunks), u.layers, nil}
+		n = &modelUnit{u.head, u.writers.Clone(), maps.Clone(u.chunks), u.layers, nil, 0}
 	}
 	number, first := op.Offset/chunkSize, int(op.Offset%chunkSize/blockSize)
 	var c modelChunk
@@ -195,6 +197,11 @@ func observe(s *Store, id cluster.UnitID) (*modelUnit, error) {
 				c.tags[i] = zeroedTag
 			}
 		}
+		bad := blocks.Without(s.Backed(id, number))
+		if !bad.Without(corrupt.Blocks).Empty() || !s.Missing(id, number).Blocks.Without(bad).Empty() {
+			return nil, fmt.Errorf("the wrong blocks of chunk %d count as having room", number)
+		}
+		u.roomless += int64(bad.Count())
 		if version != 0 {
 			u.chunks[number] = c
 			u.blank[number] = zeroed == fullMask && s.index.lookup(id, number).slot == noSlot
@@ -254,6 +261,7 @@ func (u *modelUnit) equal(o *modelUnit) bool {
 
 func (u *modelUnit) used() (bytes int64) {
 	if u != nil {
+		bytes = -u.roomless * blockSize
 		for number, c := range u.chunks {
 			continuesRun := number%RegionChunks != 0 && u.blank[number-1] && u.chunks[number-1].version == c.version
 			switch {

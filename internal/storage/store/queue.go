@@ -160,7 +160,7 @@ func (s *Store) admit(t *task) error {
 	}
 	if !t.Blocks.Empty() {
 		used, c := s.index.used(), s.index.lookup(t.Unit, t.chunk())
-		growth := int64(t.Blocks.Without(c.blocks).Count()) * blockSize
+		growth := int64(t.Blocks.Without(c.backed()).Count()) * blockSize
 		charge := growth
 		if c.version == 0 && t.chunk() >= layerChunks {
 			charge += blockSize
@@ -173,7 +173,7 @@ func (s *Store) admit(t *task) error {
 		if t.staging {
 			t.borrowed = chunkSize - growth
 		}
-		if growth == t.Length && t.worthStaging() {
+		if t.Blocks.And(c.blocks).Empty() && t.worthStaging() {
 			t.place, placed, t.staging = s.queue.holesFor(t, c)
 		}
 		if growth == 0 && t.worthStaging() {

@@ -13,7 +13,7 @@ type reach struct {
 	size int64
 }
 
-// cover runs before a write to a slot.
+// cover runs before a write to a slot. It never shortens a file, whatever has extended that.
 func (b *blockFiles) cover(s slot) error {
 	r, end := &b.reaches[s%stripes], s.offset(ChunkBlocks)
 	r.mu.Lock()
@@ -22,9 +22,12 @@ func (b *blockFiles) cover(s slot) error {
 		return nil
 	}
 	size := min((end+reachStep-1)/reachStep*reachStep, slot(maxSlot).offset(ChunkBlocks))
-	err := b.data[s%stripes].Truncate(size)
+	has, err := b.data[s%stripes].Size()
+	if err == nil && has < size {
+		err = b.data[s%stripes].Truncate(size)
+	}
 	if err == nil {
-		r.size = size
+		r.size = max(has, size)
 	}
 	return err
 }

@@ -43,15 +43,20 @@ func (e entry) over(from, to uint16) entry {
 type chunk struct {
 	version Version
 	place
-	blocks Mask   // those that are stored
-	zeroed Mask   // those that are not, and yet hide the layers below
-	split  *split // nil unless it has two slots
+	blocks Mask // those that are stored
+	zeroed Mask // those that are not, and yet hide the layers below
+	// bad are those of blocks that were set with no data, and so have no room in the slot. Format 4 does not save them.
+	bad   Mask
+	split *split // nil unless it has two slots
 }
 
 // noSlot is the slot of a chunk that has only been zeroed.
 const noSlot slot = math.MaxUint32
 
 func (c *chunk) hasSlot() bool { return c.version != 0 && c.slot != noSlot }
+
+// backed returns the blocks that have their room, so that a write needs no more.
+func (c *chunk) backed() Mask { return c.blocks.Without(c.bad) }
 
 // blank reports whether all that the chunk does is to hide what is below. It then needs no masks.
 func (c *chunk) blank() bool { return c.slot == noSlot && c.zeroed == fullMask }
@@ -64,9 +69,10 @@ type region struct {
 	entries []entry         // sorted by index
 	sparse  map[uint16]Mask // the blocks of each chunk that has holes
 	zeroed  map[uint16]Mask // for each of those that has zeroed blocks
+	bad     map[uint16]Mask // for each chunk that has some
 	splits  map[uint16]*split
 	digest  uint64
-	blocks  int64 // that are not holes
+	blocks  int64 // that are backed
 	// chunks counts those that are present, and blanks those of them that are blank.
 	chunks, blanks int64
 
@@ -202,7 +208,7 @@ func (r *region) get(index uint16) chunk {
 }
 
 func (r *region) expand(e entry) chunk {
-	c := chunk{version: e.version, place: place{e.slot, e.salt}, blocks: fullMask, split: r.splits[e.index]}
+	c := chunk{version: e.version, place: place{e.slot, e.salt}, blocks: fullMask, bad: r.bad[e.index], split: r.splits[e.index]}
 	if blocks, sparse := r.sparse[e.index]; sparse {
 		c.blocks, c.zeroed = blocks, r.zeroed[e.index]
 	} else if e.slot == noSlot {
@@ -227,7 +233,7 @@ func (r *region) set(number int64, c chunk) (old chunk) {
 		old = r.expand(r.entries[at])
 	}
 	r.digest ^= digestOf(number, old.version) ^ digestOf(number, c.version)
-	r.blocks += int64(c.blocks.Count() - old.blocks.Count())
+	r.blocks += int64(c.backed().Count() - old.backed().Count())
 	r.chunks += int64(bit(c.version != 0)) - int64(bit(found))
 	r.blanks += int64(bit(c.blank())) - int64(bit(old.blank()))
 
@@ -243,6 +249,7 @@ func (r *region) set(number int64, c chunk) (old chunk) {
 	blank := c.blank()
 	r.sparse = listing(r.sparse, index, c.blocks, c.version != 0 && c.blocks != fullMask && !blank)
 	r.zeroed = listing(r.zeroed, index, c.zeroed, !c.zeroed.Empty() && !blank)
+	r.bad = listing(r.bad, index, c.bad, !c.bad.Empty())
 	r.splits = listing(r.splits, index, c.split, c.split != nil)
 	if blank {
 		r.joinRuns(at + 1)
@@ -277,5 +284,5 @@ func digestOf(number int64, v Version) uint64 {
 // thaw returns a copy of a frozen region that may change.
 func (r *region) thaw() *region {
 	return &region{entries: slices.Clone(r.entries), sparse: maps.Clone(r.sparse), zeroed: maps.Clone(r.zeroed),
-		splits: maps.Clone(r.splits), digest: r.digest, blocks: r.blocks, chunks: r.chunks, blanks: r.blanks}
+		bad: maps.Clone(r.bad), splits: maps.Clone(r.splits), digest: r.digest, blocks: r.blocks, chunks: r.chunks, blanks: r.blanks}
 }

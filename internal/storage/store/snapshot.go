@@ -15,7 +15,7 @@ import (
 type snapshot struct {
 	// anew means that it is whole because the index file is in doubt.
 	whole, anew bool
-	// runs means that the format lets a run be saved as one entry.
+	// runs means that the format lets a run be saved as one entry, and a chunk with its bad blocks.
 	runs  bool
 	units []unitSnapshot
 }
@@ -131,6 +131,8 @@ const (
 	hidingFlag = 1 << 14
 	splitFlag  = 1 << 13
 	runFlag    = 1 << 12
+	// badFlag, from format 5, adds a last mask: that of the chunk's bad blocks.
+	badFlag = 1 << 11
 )
 
 // items yields the snapshot's encoding, in a buffer that it reuses.
@@ -212,7 +214,7 @@ func appendRegion(b []byte, r *region, whole, runs bool) []byte {
 		case runs && r.isRun(e):
 			b = appendEntry(b, e, runFlag)
 		default:
-			b = appendChunk(b, e, r.expand(e))
+			b = appendChunk(b, e, r.expand(e), runs)
 		}
 	}
 	return b
@@ -242,9 +244,10 @@ func appendEntry(b []byte, e entry, flags uint64) []byte {
 	return le.AppendUint16(le.AppendUint32(le.AppendUint64(b, uint64(e.version)), uint32(e.slot)), e.salt)
 }
 
-func appendChunk(b []byte, e entry, c chunk) []byte {
+func appendChunk(b []byte, e entry, c chunk, savesBad bool) []byte {
+	hasBad := savesBad && !c.bad.Empty()
 	sparse := c.version != 0 && c.blocks != fullMask
-	flags := bit(sparse)*sparseFlag | bit(!c.zeroed.Empty())*hidingFlag | bit(c.split != nil)*splitFlag
+	flags := bit(sparse)*sparseFlag | bit(!c.zeroed.Empty())*hidingFlag | bit(c.split != nil)*splitFlag | bit(hasBad)*badFlag
 	b = appendEntry(b, e, flags)
 	if sparse {
 		b = appendMask(b, c.blocks)
@@ -254,6 +257,9 @@ func appendChunk(b []byte, e entry, c chunk) []byte {
 	}
 	if c.split != nil {
 		b = appendMask(appendNumbers(b, uint64(c.split.slot), uint64(c.split.salt)), c.split.homed)
+	}
+	if hasBad {
+		b = appendMask(b, c.bad)
 	}
 	return b
 }
@@ -273,7 +279,10 @@ func (d *decoder) chunks() (index, end int64, c chunk) {
 	if le.Uint16(b)&splitFlag != 0 {
 		c.split = &split{d.place(), d.mask()}
 	}
-	index = int64(le.Uint16(b) &^ (sparseFlag | hidingFlag | splitFlag | runFlag))
+	if le.Uint16(b)&badFlag != 0 {
+		c.bad = d.mask()
+	}
+	index = int64(le.Uint16(b) &^ (sparseFlag | hidingFlag | splitFlag | runFlag | badFlag))
 	end = index + 1
 	if le.Uint16(b)&runFlag != 0 {
 		end += int64(c.salt)
@@ -281,7 +290,7 @@ func (d *decoder) chunks() (index, end int64, c chunk) {
 		d.require(c.slot == noSlot)
 	}
 	d.require(c.slot != noSlot || c.version != 0 && c.salt == 0 && c.split == nil)
-	d.require(end <= RegionChunks && c.blocks.And(c.zeroed).Empty())
+	d.require(end <= RegionChunks && c.blocks.And(c.zeroed).Empty() && c.bad.Without(c.blocks).Empty())
 	d.require(c.slot <= maxSlot || c.slot == noSlot && c.blocks.Empty())
 	return index, end, c
 }
