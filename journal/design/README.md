@@ -96,6 +96,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Clients that return](returning-clients.md)
 - [A server's return](returns.md)
 - [Operators' roles](roles.md)
+- [Room for the index](room-for-the-index.md)
 - [A learner is sealed only once it keeps up](sealing-late.md)
 - [Sealing a detour](sealing.md)
 - [Separate machines: what the lab could not show](separate-machines.md)

@@ -196,6 +196,7 @@ func TestSnapshotsReadAsTheyWere(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			l := newTimeline(t, seed)
+			l.s.Allow(cluster.NewestLevel) // an earlier format forgets which blocks are lost
 			interrupted := func() bool {
 				if l.g.IntN(8) != 0 {
 					return false
@@ -223,7 +224,7 @@ func TestSnapshotsReadAsTheyWere(t *testing.T) {
 			l.checkImages()
 			var want int64
 			for _, tag := range l.images[0] {
-				want += int64(bit(tag != holeTag)) * blockSize
+				want += int64(bit(tag != holeTag && tag != badTag)) * blockSize
 			}
 			if used, layers := l.s.Usage().Used, l.s.LayerBytes(1); used != want || layers[0] != want || len(layers) > 1 {
 				t.Errorf("with no snapshot left the unit takes %d bytes (%v), want %d", used, layers, want)

@@ -9,7 +9,9 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A rollback stalled every volume on its servers](a-rollback-stalled-its-neighbours.md)
 - [Bytes added by `resize` gave errors in a unit that was once accepted empty](added-bytes-gave-errors.md)
+- [An empty clone filled servers when it was trimmed or moved](an-empty-clone-filled-servers.md)
 - [One bad block stopped a unit's merges for good](bad-block-stopped-every-merge.md)
 - [ext4 with bigalloc was accepted if it also had inline_data](bigalloc-with-inline-data.md)
 - [A stale copy's good block was refused once its chunk had been written](checksums-of-missing-blocks.md)
@@ -21,6 +23,7 @@
 - [Overwrites wedged a full server on btrfs](full-btrfs.md)
 - [The check of the index called a large, sound one unreadable](index-check-false-alarm.md)
 - [A large writer table stalled a full disk](large-writer-table-stalled-a-full-disk.md)
+- [Lost blocks counted as stored, though they had no room](lost-blocks-counted-as-stored.md)
 - [A missing `ballast` file condemned a sound store](missing-ballast-condemned-a-store.md)
 - [A folder that was swapped under a running server served old data](moved-folder-served-old-data.md)
 - [With no free inode, overwrites hung the store](no-inodes.md)
@@ -32,8 +35,10 @@
 - [The scrub never reached a unit's end](scrub-never-reached-a-units-end.md)
 - [The scrub checked the caches](scrub-reads-the-disk.md)
 - [A sector that failed slowly was never repaired](slow-bad-sector.md)
+- [Small writes onto lost blocks were cut off the data files](small-writes-onto-lost-blocks-were-truncated-away.md)
 - [Sparse writes stopped the stores on a disk with room](sparse-writes-without-a-journal.md)
 - [Whole-chunk overwrites could deadlock a nearly full store](staged-overwrites-deadlock.md)
+- [Trimming or flattening a clone hung full servers for good](trimming-a-clone-hung-full-servers.md)
 - [Unaligned `NO_HOLE` made holes](unaligned-zeros-made-holes.md)
 - [A server accepted file systems that lose synced writes](unfit-file-systems.md)
 - [One unreadable sector of checksums stopped a server for good](unreadable-checksums.md)
