@@ -34,14 +34,38 @@ func (s *Service) rollBackVolume(ctx context.Context, c Call, r Rollback) (Volum
 	}
 	cmd.Volume, cmd.Snapshot = v.volume.ID, snapshot.ID
 	s.manager.View(func(state *placement.State) { cmd.Since = state.Epoch() })
-	rooms, silent := s.manager.SnapshotRoom(ctx, v.volume.ID)
-	switch {
-	case silent > 0:
-		return Volume{}, errorf(Refused, "the servers of some of volume %s's units did not answer, so nothing was done: "+
-			"see `causeway status`, and try again", r.Volume)
-	case rooms[snapshot.ID].Units < v.volume.Layout().Units(snapshot.Size):
-		return Volume{}, placement.SnapshotNotWhole(r.Volume, r.Name)
+	if err := s.checkWhole(ctx, v.volume, snapshot); err != nil {
+		return Volume{}, err
 	}
 	c.closed = closed{volumes: []cluster.Volume{v.volume}}
 	return s.commitVolume(ctx, c, placement.Command{RollBack: cmd})
+}
+
+// checkWhole refuses a rollback unless every unit says that it has the snapshot, and each snapshot that it inherits from.
+func (s *Service) checkWhole(ctx context.Context, target cluster.Volume, to cluster.Snapshot) error {
+	for v, p, found := target, to, true; found; v, p, found = s.parentOf(v) {
+		rooms, silent := s.manager.SnapshotRoom(ctx, v.ID)
+		lost := rooms[p.ID].Units < v.Layout().Units(p.Size)
+		switch {
+		case silent > 0:
+			return errorf(Refused, "the servers of some of volume %s's units did not answer, so nothing was done: "+
+				"see `causeway status`, and try again", v.Name)
+		case lost && v.ID == target.ID:
+			return placement.SnapshotNotWhole(v.Name, p.Name)
+		case lost:
+			return errorf(Refused, "%s@%s reads from %s@%s, part of which was lost, so nothing was done: `causeway volume clone` gives what is left of it",
+				target.Name, to.Name, v.Name, p.Name)
+		}
+	}
+	return nil
+}
+
+func (s *Service) parentOf(clone cluster.Volume) (v cluster.Volume, p cluster.Snapshot, found bool) {
+	s.manager.View(func(state *placement.State) {
+		p, found = state.SnapshotsOf(clone.Parent.Volume).Ready(clone.Parent.Snapshot)
+		if found {
+			v = *state.Volume(clone.Parent.Volume)
+		}
+	})
+	return v, p, found
 }

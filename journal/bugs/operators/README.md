@@ -28,6 +28,7 @@
 - [`lab chaos` failed P4 on busy cores](chaos-failed-on-its-own-backlog.md)
 - [The check from outside blamed an old owner's last write during a release](check-blamed-a-last-write-during-a-release.md)
 - [The check from outside ran out of moments, and blamed a release](check-ran-out-of-moments.md)
+- [A clone was rolled back onto a lost parent](clone-was-rolled-back-onto-a-lost-parent.md)
 - [A new volume was open to every admitted client](closed-by-default.md)
 - [A process died when its log's reader went away](closed-log-kills-the-process.md)
 - [Commands acted on stale answers](commands-acted-on-stale-answers.md)
