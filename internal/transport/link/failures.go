@@ -58,7 +58,7 @@ func (s *steering) detourFailed(c *conn) {
 	s.failures.note(s.peer.clock)
 	s.soundRoute.noteFault(s.peer.clock)
 	if s.soundRoute.uses(c) {
-		s.soundRoute.left++
+		s.soundRoute.leave(s.peer.clock, s.peer.calls.bulky())
 	}
 }
 

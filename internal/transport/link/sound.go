@@ -46,6 +46,15 @@ func (m *soundRoute) recent(now time.Duration) int {
 	return m.faults
 }
 
+// leave notes that the sound path has failed. Large calls that meet its queue may leave before any round trip has timed that.
+// So a path that keeps failing under them, and that the surveys keep finding sound, is taken to be narrow.
+func (m *soundRoute) leave(now time.Duration, bulky bool) {
+	m.left++
+	if bulky && m.confirmed && m.left >= manyFailures {
+		m.narrowUntil = now + health.QueueMemory
+	}
+}
+
 // soughtInVain reports whether faults go on, though the survey has had its time.
 func (m *soundRoute) soughtInVain(now time.Duration) bool {
 	return m.recent(now) >= manyFailures && !m.settled && m.lastAt-m.firstAt >= timing.Survey
