@@ -51,7 +51,7 @@ func (a *app) managersAdd() *cobra.Command {
 			a.notef("Waiting for %s to copy the log...\n", name)
 			done, err := c.AddManager(ctx, name, args[1])
 			if _, refused := errors.AsType[*admin.Error](err); err != nil && !refused {
-				return fmt.Errorf("%s has no vote yet: check that it runs at %s, then run this again. If `causeway managers list` has it and you give up, run `causeway managers remove %[1]s`, or a restart of all managers waits for it", name, args[1])
+				return fmt.Errorf("%s has no vote yet: check that it runs at %s, and began on an empty folder with only the existing managers in its settings, then run this again. If `causeway managers list` has it and you give up, run `causeway managers remove %[1]s`, or a restart of all managers waits for it", name, args[1])
 			}
 			return a.committed(done, err, "%s is a manager. Add it to %s, and to the nodes' settings files.", name, config.ClusterPath(a.dir))
 		})

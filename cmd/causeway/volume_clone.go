@@ -83,7 +83,10 @@ func (a *app) volumeRollback() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.emit(v, func() { a.printf("Rolled %s back to %s. Its clients must mount it afresh.\n", volume, name) })
+			return a.emit(v, func() {
+				a.printf("Rolled %s back to %s. Its clients must mount it afresh.\n", volume, name)
+				a.printBarred(v)
+			})
 		}), &yes)
 }
 

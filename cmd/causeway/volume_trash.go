@@ -60,7 +60,10 @@ func (a *app) volumeUndelete() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.emit(v, func() { a.printf("Brought back %s (%s).\n", v.Name, formatSize(v.Size)) })
+			return a.emit(v, func() {
+				a.printf("Brought back %s (%s).\n", v.Name, formatSize(v.Size))
+				a.printBarred(v)
+			})
 		})
 	cmd.Flags().StringVar(&u.As, "as", "", "bring it back under this `name`")
 	cmd.Flags().Uint32Var((*uint32)(&u.ID), "id", 0, "bring back an older volume of the name, by its `ID` in the trash")

@@ -54,7 +54,7 @@ func (a *app) renewingClient(ctx context.Context, log *slog.Logger) (*admin.Clie
 		return nil, err
 	}
 	go host.FollowRenewals(ctx, creds, file.AdminCredential, log, func() {})
-	return admin.Dial(creds, file.Managers), nil
+	return admin.Dial(creds, file), nil
 }
 
 func (a *app) serveWeb(ctx context.Context, o webOptions) error {

@@ -28,7 +28,7 @@ func CredentialPath(dir, name string) string { return filepath.Join(dir, "creden
 type Cluster struct {
 	// Version is the file's format: 1.
 	Version int `toml:"version"`
-	// Name is the cluster's ID, from `causeway status`. With it `attach` uses no other cluster's gateway.
+	// Name is the cluster's ID, from `causeway status`. With it `attach` uses no other cluster's gateway, and commands no other's manager.
 	//
 	// Without it `attach` asks every gateway as it starts, and refuses if those that answer
 	// within a second belong to two, or theirs has never had half of those listed.

@@ -43,6 +43,9 @@ func (s *Service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Service) answerHTTP(w http.ResponseWriter, r *http.Request) Reply {
 	operator, refusal := s.authorise(r)
+	if refusal == nil {
+		refusal = s.checkIntended(r.Header)
+	}
 	if refusal != nil {
 		return s.failed(refusal)
 	}

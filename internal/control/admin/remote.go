@@ -35,15 +35,15 @@ func Open(dir string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Dial(creds, file.Managers), nil
+	return Dial(creds, file), nil
 }
 
-// Dial returns a client of the managers whose APIs listen at these addresses. It connects at the first call.
-func Dial(creds *pki.Credentials, managers []config.Endpoint) *Client {
+// Dial returns a client of the managers that a cluster file lists. It connects at the first call.
+func Dial(creds *pki.Credentials, file *config.Cluster) *Client {
 	pool := &connections{creds: creds}
-	endpoints := make([]Endpoint, len(managers))
-	for i, m := range managers {
-		endpoints[i] = remote{pool, m.Address}
+	endpoints := make([]Endpoint, len(file.Managers))
+	for i, m := range file.Managers {
+		endpoints[i] = remote{pool, m.Address, headersFor(file)}
 	}
 	return NewClient(endpoints...)
 }
@@ -73,8 +73,9 @@ func (c *connections) current() *http.Client {
 
 // remote is an Endpoint over HTTP.
 type remote struct {
-	pool *connections
-	addr string
+	pool    *connections
+	addr    string
+	headers http.Header
 }
 
 func (r remote) Call(ctx context.Context, c Call) (reply Reply, err error) {
@@ -82,6 +83,7 @@ func (r remote) Call(ctx context.Context, c Call) (reply Reply, err error) {
 	if err != nil {
 		return reply, err
 	}
+	req.Header = r.headers.Clone()
 	req.Header.Set("Content-Type", "application/json")
 	if c.ID != 0 {
 		req.Header.Set(idHeader, fmt.Sprint(c.ID))

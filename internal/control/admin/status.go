@@ -37,8 +37,11 @@ func (s *Service) status(ctx context.Context, c Call, _ none) (Status, error) {
 			state = "learner"
 		case p.Status.Waiting != "":
 			state = "waiting"
-			status.Waits = append(status.Waits, Wait{Node: p.Name, Command: ReleaseManagersCommand,
-				Reason: fmt.Sprintf("Manager %s does not vote: %s.", p.Name, p.Status.Waiting)})
+			wait := Wait{Node: p.Name, Reason: fmt.Sprintf("Manager %s does not vote: %s.", p.Name, p.Status.Waiting)}
+			if !p.Status.OtherLog {
+				wait.Command = ReleaseManagersCommand
+			}
+			status.Waits = append(status.Waits, wait)
 		case p.Status.Leading:
 			state = "leader"
 		}

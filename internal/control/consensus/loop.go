@@ -221,6 +221,7 @@ func (n *Node) publish() {
 		Applied:   n.applied.Index,
 		Members:   n.roster.Members,
 		Waiting:   n.waiting(),
+		OtherLog:  n.hasOtherLog(),
 		Stalled:   n.stalled(),
 		Undecided: n.timers.undecided > hungTicks,
 	}

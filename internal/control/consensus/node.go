@@ -78,6 +78,8 @@ type Status struct {
 	Members []Member
 	// Waiting says why this manager does not vote yet. It is empty once it does.
 	Waiting string
+	// OtherLog means that it waits because the leader has another cluster's log. No release ends that.
+	OtherLog bool `cbor:",omitempty"`
 	// Stalled says why this manager's disk stores nothing, if so.
 	Stalled string
 	// Undecided is set on a leader that has committed none of its entries for seconds.

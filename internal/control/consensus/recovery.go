@@ -53,6 +53,8 @@ type recovery struct {
 	// obstacle says why the census gives no recovery point.
 	obstacle string
 	logged   string
+	// foreignLeader has been heard to lead another log, unless a leader of this one has been heard since.
+	foreignLeader string
 }
 
 func (r *recovery) allows(m *pb.Message) bool {
@@ -169,10 +171,14 @@ func Seed(fs disk.FS, managers []cluster.Address, state []byte) error {
 	return seedStore(fs, genesis(cluster.NewNonce(), managers, state))
 }
 
+func (n *Node) hasOtherLog() bool { return n.recovery.foreignLeader != "" && n.leadership == nil }
+
 func (n *Node) waiting() string {
 	switch r := &n.recovery; {
 	case n.roster.Index > 0 && n.roster.find(n.cfg.Self.Name) < 0:
 		return "it is not one of the cluster's managers; add it or stop it"
+	case n.hasOtherLog():
+		return fmt.Sprintf("its log is from another cluster than that of the leader, %s, so it stores nothing; empty the folder of whichever manager is wrong", r.foreignLeader)
 	case r.done && n.last.Index == 0:
 		return "it waits for a leader to send it the log"
 	case r.done:
@@ -201,6 +207,9 @@ func (n *Node) Release(ctx context.Context) error {
 		c := n.census()
 		if c.last.Index == 0 {
 			return errors.New("no manager in reach has a log; start one that has, or restore a backup")
+		}
+		if 2*len(c.foreign) > len(c.roster.voters()) { // it could never follow their leader
+			return fmt.Errorf("this one is not released, since its log is from another cluster than that on %s; empty the folder of whichever manager is wrong", list(c.foreign))
 		}
 		n.cfg.Log.Warn("an operator released this manager", "unheard", c.missing, "damaged", c.damaged)
 		n.logID = c.log

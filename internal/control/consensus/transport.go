@@ -133,6 +133,9 @@ func (n *Node) step(p *peer, e envelope, m *pb.Message) {
 		return
 	}
 	foreign := e.Log != 0 && n.logID != 0 && e.Log != n.logID
+	if foreign && m.GetType() == pb.MsgHeartbeat {
+		n.recovery.foreignLeader = p.name
+	}
 	if e.To != n.boot || foreign || !n.recovery.allows(m) {
 		return
 	}
@@ -141,6 +144,7 @@ func (n *Node) step(p *peer, e envelope, m *pb.Message) {
 		n.timers.turn = 0
 	case pb.MsgApp, pb.MsgSnap, pb.MsgHeartbeat:
 		n.logID, n.timers.quiet, n.timers.turn = e.Log, 0, 0
+		n.recovery.foreignLeader = ""
 		if m.GetType() != pb.MsgHeartbeat && n.storing.backlog() >= maxStoreJobs {
 			return
 		}

@@ -1,0 +1,55 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/config"
+	"causeway/internal/control/consensus"
+	"causeway/internal/control/placement"
+)
+
+// A new manager whose settings list no existing one founds a second cluster, with the same authority. An operator's file
+// may list both, and a client takes the first answer. So each call says which cluster it is meant for.
+
+const (
+	// clusterHeader carries the ID in the caller's cluster file, and managerHeader the name of each manager there.
+	clusterHeader = "Causeway-Cluster"
+	managerHeader = "Causeway-Manager"
+)
+
+func headersFor(file *config.Cluster) http.Header {
+	h := http.Header{clusterHeader: {cluster.FormatID(file.ID())}}
+	for _, m := range file.Managers {
+		h.Add(managerHeader, m.Name)
+	}
+	return h
+}
+
+// checkIntended refuses a call for another cluster, in a way that has the client ask its other managers.
+// With no ID to go by, that is any call to a cluster which has never had a server, and lacks a manager that the caller lists.
+func (s *Service) checkIntended(h http.Header) *Error {
+	var own string
+	var hadServer bool
+	s.manager.View(func(state *placement.State) {
+		own = cluster.FormatID(state.Cluster())
+		hadServer = slices.ContainsFunc(state.Nodes(), func(n *placement.Node) bool { return n.Role == cluster.Server })
+	})
+	members := s.manager.Status().Members
+	strangers := slices.DeleteFunc(slices.Clone(h.Values(managerHeader)), func(name string) bool {
+		return slices.ContainsFunc(members, func(m consensus.Member) bool { return m.Name == name })
+	})
+	switch wanted := h.Get(clusterHeader); {
+	case own == "" || wanted == own:
+	case wanted != "":
+		return &Error{Code: Unavailable, Message: s.name + " manages cluster " + own + ", and not the one that cluster.toml names: correct that file, " +
+			"or if the managers have lost their disks, run `causeway managers restore`"}
+	case !hadServer && len(strangers) > 0:
+		return &Error{Code: Unavailable, Message: s.name + " manages a cluster with no servers, and without " + words.And(strangers) + ". " +
+			"To add it to another, start it on an empty folder, with only that one's managers in its settings. " +
+			"To use this one, put `cluster = \"" + own + "\"` in cluster.toml"}
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/pki"
+	"causeway/internal/control/manager"
+	"causeway/internal/storage/disk"
+)
+
+func TestAClusterAnswersNoCallThatIsMeantForAnother(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fleet) {
+		a := address("m4", cluster.Manager)
+		l := f.link(a)
+		m := must(manager.Start(t.Context(), manager.Config{Link: l, Self: a, Managers: []cluster.Address{a}, FS: disk.NewMem(1), Log: quiet}))(t)
+		defer m.Close()
+		f.services["m4"] = NewService(m, l, a.Name, Options{})
+		time.Sleep(5 * time.Second)
+
+		operator := must(must(pki.NewCA())(t).Issue(cluster.Identity{Name: "ops", Role: cluster.Admin}))(t).Certificate()
+		id := must(f.Status(t.Context()))(t).Cluster
+		for _, c := range []struct {
+			asked, id string
+			listed    []string
+			want      int
+		}{
+			{"m1", id, []string{"m1", "m4"}, http.StatusOK},
+			{"m4", id, []string{"m4"}, http.StatusServiceUnavailable},
+			{"m1", "", []string{"m1", "m4"}, http.StatusOK},
+			{"m4", "", []string{"m1", "m4"}, http.StatusServiceUnavailable},
+			{"m4", "", []string{"m4"}, http.StatusOK},
+			{"m4", "", nil, http.StatusOK},
+		} {
+			r, w := httptest.NewRequestWithContext(t.Context(), http.MethodGet, pathPrefix+"status", nil), httptest.NewRecorder()
+			r.Header = http.Header{"Causeway-Cluster": {c.id}, "Causeway-Manager": c.listed}
+			r.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{operator}}
+			f.services[c.asked].ServeHTTP(w, r)
+			if w.Code != c.want {
+				t.Errorf("%+v: got %d %.200s", c, w.Code, w.Body)
+			}
+		}
+	})
+}

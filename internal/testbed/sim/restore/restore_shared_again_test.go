@@ -1,0 +1,22 @@
+package restore
+
+import (
+	"testing"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/sim"
+)
+
+func TestANewTagWritesToASharedVolumeThatIsUndeletedAfterARestore(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		s.CrashAndRestore(s.BackUpManagers())
+		s.DeleteVolume("v", false)
+		s.Command(placement.Command{Undelete: &placement.Undelete{Name: "v"}})
+		refused := s.Tagged(s.Dial("w1", "g1"), "new").Write(sim.BlockOf('1'), 0) != nil
+		s.Release(true)
+		s.Write(s.Tagged(s.Dial("w1", "g1"), "new"), '2')
+		known.Bug(s, known.Always, refused, "a tag that was never used could not write until the volume was released")
+	})
+}
