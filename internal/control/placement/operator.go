@@ -53,6 +53,9 @@ func (t *txn) drain(sw Switch) error {
 	n.Draining, n.DrainedAgain = sw.On, sw.On && n.DrainedAsUnfit
 	t.choose5(choice5{Node: n.Name, Draining: sw.On})
 	t.touchNode(n)
+	if n.Role == cluster.Gateway && !t.before(7) {
+		t.followVerdicts() // another may now be the last in service, or no longer
+	}
 	switch {
 	case !sw.On:
 		t.decideAbout(n, ActionDrain, fact.Fact{Kind: fact.BackInService})

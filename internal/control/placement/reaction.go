@@ -213,18 +213,27 @@ func (t *txn) followVerdicts() {
 	}
 
 	// Never fence every gateway that is up: the one with the newest verdict stays open.
-	open := 0
+	// Nor every one that is not draining, or none would pass its health check.
+	open, inService := 0, 0
 	for _, n := range t.p.Nodes {
 		if n.Role == cluster.Gateway && !n.Removed && !want[n.ID].down {
 			open++
+			if !n.Draining {
+				inService++
+			}
 		}
 	}
 	for _, id := range accused {
-		if w := &want[id]; w.down {
+		w, draining := &want[id], t.Node(id).Draining
+		lastInService := !draining && inService == 1 && !t.before(7)
+		if w.down {
 			w.fenced = true
-		} else if !w.fenced && open > 1 {
+		} else if !w.fenced && open > 1 && !lastInService {
 			w.fenced = true
 			open--
+			if !draining {
+				inService--
+			}
 		}
 	}
 

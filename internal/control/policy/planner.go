@@ -6,6 +6,7 @@
 package policy
 
 import (
+	"slices"
 	"time"
 
 	"causeway/internal/cluster"
@@ -42,6 +43,8 @@ type Planner struct {
 	faults map[verdict.Key]*fault
 	// cutOff has, for each server, the gateways that have no route to it, and since when.
 	cutOff map[cluster.NodeID]map[cluster.NodeID]time.Duration
+	// neededAt has when each accused gateway last had no other to stand in for it.
+	neededAt map[cluster.NodeID]time.Duration
 	// swapDebt has, for each unit swapped of late, when its swaps are paid off.
 	swapDebt map[cluster.UnitID]time.Duration
 	// pausedSince has when this leader first saw each paused move.
@@ -78,6 +81,7 @@ func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *
 	b := &Planner{
 		state: s, matrix: m, classifier: verdict.New(now), term: term, start: now, now: now,
 		troubled:   map[cluster.NodeID]time.Duration{},
+		neededAt:   map[cluster.NodeID]time.Duration{},
 		searches:   map[cluster.NodeID]search{},
 		faults:     map[verdict.Key]*fault{},
 		swapDebt:   map[cluster.UnitID]time.Duration{},
@@ -142,6 +146,7 @@ func (b *Planner) Step(now time.Duration) *placement.Command {
 	b.result = b.classifier.Classify(now, b.matrix, b.state.Settings(), verdicts)
 	b.review(standing)
 	b.watchRoutes()
+	b.watchFences(verdicts)
 	b.watchStranded()
 	b.watchWriters()
 	b.watchProgress()
@@ -150,7 +155,7 @@ func (b *Planner) Step(now time.Duration) *placement.Command {
 	// Each stage plans on the state as it is, so it runs only if the ones before change nothing.
 	reactions := b.failedDisks()
 	if len(reactions) == 0 {
-		reactions = append(b.settle(standing), b.lift(standing)...)
+		reactions = slices.Concat(b.settle(standing), b.lift(standing), b.readmitNeeded(standing))
 	}
 	rested := now-b.planned >= time.Duration(b.state.Counts().Behind/behindPerTick)*Tick
 	if len(reactions) == 0 && rested && (now-b.planned >= replanEvery || b.plannedEpoch != b.state.Epoch()) {

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -66,13 +65,16 @@ func (b *Planner) Status() Status {
 		}
 		switch {
 		case v.Kind == cluster.VerdictGateway:
-			if g := b.state.Node(v.Gateways[0]); g.Fenced == 0 && !g.Down {
-				st.Notes = append(st.Notes, fmt.Sprintf("%s is not fenced, because that would leave no gateway: it goes on by detours.", g.Name))
-			}
+			st.Notes = b.noteUnfenced(st.Notes, v.Verdict)
 		case len(v.Servers) == 1 && (v.Kind == cluster.VerdictServer || v.Kind == cluster.VerdictDown || v.Kind == cluster.VerdictSlow):
 			v.MovesIn = b.movesIn[v.Servers[0]]
 		}
 		st.Verdicts = append(st.Verdicts, v)
+	}
+	for _, f := range b.result.New {
+		if b.accusesNeededGateway(f.Verdict) && b.standing(verdict.KeyOf(f.Verdict)) == nil {
+			st.Notes = b.noteUnfenced(st.Notes, f.Verdict)
+		}
 	}
 	st.Service = b.service(st.Waits)
 	st.absences = b.absences

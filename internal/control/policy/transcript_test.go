@@ -96,6 +96,8 @@ func (s *script) do(t *testing.T, words []string) {
 		s.add(words[1], words[2])
 	case "mute":
 		each(func(_ cluster.NodeID, n *modelNode) { n.muted = on })
+	case "small-only":
+		each(func(_ cluster.NodeID, n *modelNode) { n.smallOnly = on })
 	case "behind":
 		each(func(_ cluster.NodeID, n *modelNode) { n.behind = on })
 	case "fill": // percent

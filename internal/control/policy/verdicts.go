@@ -80,6 +80,9 @@ func (b *Planner) settle(standing []placement.Standing) []placement.Reaction {
 	}
 	var reactions []placement.Reaction
 	for _, f := range b.result.New {
+		if b.accusesNeededGateway(f.Verdict) {
+			continue
+		}
 		r := placement.Reaction{Settle: &f.Verdict, Action: settleActions[f.Kind], Reason: f.Reason, Evidence: f.Evidence, Alternatives: f.Rejected}
 		for _, i := range f.Replaces {
 			r.Lift = append(r.Lift, standing[i].Epoch)
@@ -110,7 +113,7 @@ func (b *Planner) lift(standing []placement.Standing) []placement.Reaction {
 			continue
 		}
 		r := placement.Reaction{Lift: []cluster.Epoch{v.Epoch}, Verdict: v.Kind, Action: placement.ActionLift, Reason: review.Reason,
-			Evidence: []string{fmt.Sprintf("This ends the verdict of epoch %d: %s", v.Epoch, v.Reason)}}
+			Evidence: []string{ends(v)}}
 		if v.Kind == cluster.VerdictGateway {
 			r.Action = placement.ActionReadmit
 		}
@@ -120,6 +123,10 @@ func (b *Planner) lift(standing []placement.Standing) []placement.Reaction {
 		reactions = append(reactions, r)
 	}
 	return reactions
+}
+
+func ends(v placement.Standing) string {
+	return fmt.Sprintf("This ends the verdict of epoch %d: %s", v.Epoch, v.Reason)
 }
 
 // someGatewayServes reports whether an unfenced gateway is known to reach every server that is not down.

@@ -54,6 +54,7 @@ type world struct {
 
 type modelNode struct {
 	dead, muted bool
+	smallOnly   bool
 	// A server that refuses copies says nothing of it. Its partners send it the same chunks again and again.
 	refuses bool
 	// A server that is narrow takes one copy at a time.
@@ -236,7 +237,7 @@ func (w *world) report(id cluster.NodeID) wire.Report {
 	if !n.behind {
 		n.applied = w.state.Epoch()
 	}
-	r := wire.Report{Joined: record.Joined, Seq: n.seq, Applied: n.applied, Status: n.status}
+	r := wire.Report{Joined: record.Joined, Seq: n.seq, Applied: n.applied, Status: n.status, SmallOnly: n.smallOnly}
 	far := w.servers
 	if record.Role == cluster.Server {
 		r.Status.Used, r.Status.Copies = w.used(id), w.copying(id)
