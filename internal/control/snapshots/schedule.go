@@ -101,12 +101,11 @@ func (s Set) Due(wall int64) *Request {
 	return &Request{Name: name, Lock: s.Schedule.Lock, Periods: periods, Due: wall}
 }
 
-// served reports whether the period that has a time of day has its snapshot, with a lock if the schedule sets one.
+// served reports whether the period that has a time of day has its snapshot. A second would push an older one out.
 func (s Set) served(p cluster.Period, wall int64) bool {
 	return slices.ContainsFunc(s.List, func(taken cluster.Snapshot) bool {
-		lacksLock := s.Schedule.Lock > 0 && taken.LockedUntil == 0
 		inPeriod := !start(p, taken.Wall).Before(start(p, wall))
-		return taken.State == cluster.SnapshotReady && slices.Contains(taken.Periods, p) && inPeriod && !lacksLock
+		return taken.State == cluster.SnapshotReady && slices.Contains(taken.Periods, p) && inPeriod
 	})
 }
 

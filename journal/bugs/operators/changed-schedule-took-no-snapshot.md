@@ -6,7 +6,7 @@
 
 **Cause.** A schedule has one time of its last snapshot, and every period was compared with that, whether or not the snapshot served it. And a period that keeps none needed no successor before it deleted.
 
-**Fix.** Until a changed schedule has taken a snapshot, it also asks for each period that has none yet, or none with the lock that it now sets. The leader decides that, so it needs no level.
+**Fix.** Until a changed schedule has taken a snapshot, it also asks for each period that has none yet. The leader decides that, so it needs no level.
 From level 7 a schedule deletes nothing until it has a snapshot to keep. Below it the gap lasts until the new snapshot can be taken.
 
 **Test.** The transcript `snapshots/testdata/changed_schedules`.
