@@ -49,6 +49,8 @@ func attachTwoPrograms(t *trial) {
 	c.works("after rivals had come and gone")
 	c.Drop()
 	more.Drop()
+	w.program().connect().shutOut("while an owner that had lost its connections still ran")
+	t.do("volume", "release", "v", "--no-bar", "--yes")
 	w.program().own().goodbye()
 	first.connect().shutOut("after another program had owned the volume")
 	v.audit("g2")

@@ -18,6 +18,12 @@ func Principal(identity string) string {
 	return identity
 }
 
+// TagOf returns an identity's tag, or "".
+func TagOf(identity string) string {
+	_, tag, _ := strings.Cut(identity, "/")
+	return tag
+}
+
 // IsAddress reports whether an identity is that of a client with neither a certificate nor a tag.
 func IsAddress(identity string) bool {
 	_, err := netip.ParseAddr(identity)

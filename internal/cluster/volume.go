@@ -89,6 +89,8 @@ type Remembered struct {
 	Outdated        bool     `cbor:",omitempty"`
 	Replaced        VolumeID `cbor:",omitempty"`
 	Guest, Untagged bool     `cbor:",omitempty"`
+	// Departed means that it has no tag and has said goodbye, so that it shuts out no other address.
+	Departed bool `cbor:",omitempty" json:",omitempty"`
 }
 
 // Units returns how many units the volume has.

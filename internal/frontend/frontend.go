@@ -38,8 +38,10 @@ type ClientInfo struct {
 	Credential cluster.Credential
 	// Viewer asks for a read-only export, whatever the client may do.
 	Viewer bool
-	// GoodbyeEndsCache means that the client keeps its tag for life, and drops its cache when it says goodbye.
-	GoodbyeEndsCache bool
+	// KeepsTag means that the client has one tag for life, as a system's iSCSI initiator does.
+	KeepsTag bool
+	// Cacheless means that the client is part of this process, and keeps nothing past its goodbye.
+	Cacheless bool
 	// Reinstates means that the client takes its handshake for the end of the connections that it has given up.
 	Reinstates bool
 }

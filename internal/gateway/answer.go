@@ -94,6 +94,9 @@ func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attache
 		return a, nil, wire.NotFound
 	}
 	a.Volume.ID = v.ID
+	if q.List != nil && q.List.Volume != v.ID {
+		return a, nil, wire.NotFound
+	}
 	if q.Register != nil && q.Register.Volume != v.ID || q.Own != nil && q.Own.Volume != v.ID || q.Leave != nil && q.Leave.Volume != v.ID {
 		return a, nil, wire.NotFound
 	}
@@ -104,8 +107,9 @@ func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attache
 		questions = g.attached.heard(who, q)
 		g.attached.house(who, q)
 	}
+	forWriter := q.Register != nil || q.Own != nil || q.List != nil && q.List.Lists != wire.ListViewer
 	switch {
-	case !write && (q.Register != nil || q.Own != nil), !read && q.Leave == nil:
+	case !write && forWriter, !read && q.Leave == nil:
 		return a, nil, wire.Denied
 	case !read: // one that has lost its access may still free the volume, and do no more
 		return a, v, nil
@@ -125,16 +129,32 @@ func (g *Gateway) askForAttach(ctx context.Context, from cluster.Caller, v *clus
 	vouch := func(w *cluster.Writer) { w.Identity, w.Attach, w.Caller = identityUnder(name, w.Identity), true, from }
 	switch {
 	case q.Register != nil:
-		q.Register.Name = v.Name
+		q.Register.Name, q.Register.Lists = v.Name, 0
 		vouch(&q.Register.Writer)
 		a.Registered, err = g.register(ctx, *q.Register)
 		a.Registered.Earlier = nil // they are settled
 	case q.Own != nil:
 		vouch(&q.Own.Writer)
+		q.Own.Tags = g.tagsUnder(name, q.Own.Tags)
 		a.Owning, err = g.member.Own(ctx, *q.Own)
 	case q.Leave != nil:
 		q.Leave.Name, q.Leave.Identity = v.Name, identityUnder(name, q.Leave.Identity)
 		err = g.passOn(ctx, *q.Leave)
+	case q.List != nil && q.List.Lists != 0:
+		q.List.Name = v.Name
+		vouch(&q.List.Writer)
+		a.Registered.Refusal, err = direct{g.member, g}.ListCache(ctx, *q.List)
 	}
 	return err
+}
+
+// tagsUnder returns the tags of an attach's claim as the log may have them.
+func (g *Gateway) tagsUnder(certificate string, claimed []string) (identities []string) {
+	if g.member.View().Level < wire.ListingLevel {
+		return nil
+	}
+	for _, identity := range claimed[:min(len(claimed), wire.MaxTags)] {
+		identities = append(identities, identityUnder(certificate, identity))
+	}
+	return identities
 }

@@ -302,7 +302,9 @@ func (w *Writer) refuse(why wire.Refusal) {
 	}
 	// A migration's target is replaced if its source reconnects. An error would end the guest that has just
 	// arrived, and a new connection lets it write. One that has written is refused, or two guests would take turns for ever.
-	if why == wire.Replaced && w.request.Plain && !w.wrote.Load() {
+	// An owner's session is replaced only if it was silent at a later login, so those cannot take turns.
+	mayReturn := !w.wrote.Load() || !w.volume.Shared
+	if why == wire.Replaced && w.request.Plain && mayReturn {
 		for _, s := range w.sessions {
 			s.HangUp()
 		}

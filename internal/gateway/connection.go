@@ -116,7 +116,7 @@ func (w *Writer) Open(ctx context.Context, s frontend.Session, own bool) (*Write
 	if err == nil {
 		return w, nil
 	}
-	w.withdraw(s)
+	w.Withdraw(s)
 	var refusal wire.Refusal
 	switch {
 	case errors.As(err, &refusal) && refusal != wire.Crowded:

@@ -144,7 +144,7 @@ func (e *export) Withdraw() {
 	e.meter.Close()
 	e.counts.clients.Add(-1)
 	if e.writer != nil {
-		e.writer.withdraw(e.session)
+		e.writer.Withdraw(e.session)
 	}
 }
 

@@ -177,6 +177,11 @@ func (r *Remote) NewWriter(v cluster.Volume, q wire.Register, log Registry, firs
 	return r.pipeline.newWriter(v, q, log, first)
 }
 
+// ListIfViewer returns a new export once the log lists it, if it is an initiator's write-protected disk.
+func (r *Remote) ListIfViewer(ctx context.Context, e frontend.Export, v *cluster.Volume, name ExportName, log Lister) (frontend.Export, error) {
+	return r.pipeline.listIfViewer(ctx, e, v, name, cluster.Tagged(r.cfg.Identity, name.Tag), log)
+}
+
 // NewExport returns a connection's export, which is read-only without a writer.
 // joinable means that a second connection would count as the same writer.
 func (r *Remote) NewExport(name ExportName, v wire.LookedUp, w *Writer, s frontend.Session, joinable bool) frontend.Export {

@@ -36,10 +36,12 @@ type ExportName struct {
 	Own bool
 	// start is new at each start of a guest's emulator.
 	start string
-	// mount is new at each mount. It says that the tag's earlier mounts are over, and that this one ends with its goodbye.
+	// mount is new at each mount. It says that the tag's earlier mounts are over.
 	mount string
 	// reinstates is set for an iSCSI login, which must end the sessions that its initiator has given up.
 	reinstates bool
+	// mayTurnWritable is set for an initiator that will ask again whether it may write, whenever it has reconnected.
+	mayTurnWritable bool
 	// patience, if it is longer, replaces the deadline for the client's requests.
 	patience time.Duration
 }
@@ -72,11 +74,12 @@ func splitExport(export string) (ExportName, error) {
 	return name, nil
 }
 
-// ExportFor returns what a client asks for. One whose goodbye ends its cache has a mount that never changes.
+// ExportFor returns what a client asks for. One that keeps its tag has a mount that never changes, by which the log knows it.
 func ExportFor(export string, client frontend.ClientInfo) (ExportName, error) {
 	name, err := splitExport(export)
 	name.reinstates = client.Reinstates
-	if client.GoodbyeEndsCache {
+	name.mayTurnWritable = client.Reinstates && !client.Viewer && name.Tag != "" && name.Snapshot == ""
+	if client.KeepsTag {
 		name.mount = "until its goodbye"
 	}
 	return name, err

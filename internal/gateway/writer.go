@@ -37,7 +37,9 @@ type Writer struct {
 	Forget   func()
 	// Cached, if set, reports whether its client may have a cache from an earlier connection, which this one's end does not speak for.
 	Cached func() bool
-	log    *slog.Logger
+	// Cacheless is as in frontend.ClientInfo. Its goodbye has the log forget it, as if it had never opened the volume.
+	Cacheless bool
+	log       *slog.Logger
 
 	numbers    numbering
 	fence      atomic.Uint64
@@ -188,8 +190,8 @@ func (w *Writer) lose() {
 	w.away = true
 }
 
-// withdraw removes a connection whose client never got the export.
-func (w *Writer) withdraw(s frontend.Session) {
+// Withdraw removes a connection whose client never got the export.
+func (w *Writer) Withdraw(s frontend.Session) {
 	w.mu.Lock()
 	w.unopened = !w.multiConn && !w.claimedAtOpen
 	w.mu.Unlock()
@@ -210,7 +212,7 @@ func (w *Writer) leave() {
 		err = w.registry.Leave(w.ctx, wire.Leave{
 			Volume: w.volume.ID, Name: w.volume.Name, Identity: w.record.Identity, Token: w.record.Token, Incarnation: w.record.Incarnation,
 			Generation: w.record.Generation, Orderly: w.cleared && w.orderly, Parted: !w.cleared && w.orderly,
-			Unopened: w.cleared && w.unopened, Drained: !w.doubtful.Load(),
+			Unopened: w.cleared && (w.unopened || w.Cacheless), Drained: !w.doubtful.Load(),
 		})
 	}
 	if err == nil || errors.Is(err, wire.NotFound) { // answerLife relies on this

@@ -67,6 +67,8 @@ type Attach struct {
 	Own      *Own      `cbor:",omitempty"`
 	Leave    *Leave    `cbor:",omitempty"`
 	Answer   *Question `cbor:",omitempty"`
+	// List is a registration with Lists set. It has a field of its own so that a gateway of an earlier release ignores it.
+	List *Register `cbor:",omitempty"`
 	// Patient makes a gateway that hears no leader wait for one, and not say Busy at once.
 	Patient bool `cbor:",omitempty"`
 	// Receipts are for the gateway to keep, as if it had been given them itself.
@@ -79,7 +81,7 @@ type Attach struct {
 
 // ForLeader reports whether the call's answer must come from the leader.
 func (q *Attach) ForLeader() bool {
-	return q.LookUp || q.Register != nil || q.Own != nil || q.Leave != nil
+	return q.LookUp || q.Register != nil || q.Own != nil || q.Leave != nil || q.List != nil
 }
 
 // Attached answers Attach. Whatever the code, Volume.ID is the volume that had the name in Epoch, or zero.

@@ -28,6 +28,8 @@ type Register struct {
 	Rival cluster.Nonce `cbor:",omitempty"`
 	// Fence lists writers of the same identity that showed no life, or that this one continues.
 	Fence []cluster.Generation `cbor:",omitempty"`
+	// Lists, if set, asks for no generation, and only has a cache remembered. With ListTag the Token is that of the tag's process.
+	Lists Listing `cbor:",omitempty"`
 	Register5
 }
 
@@ -45,6 +47,8 @@ type Registered struct {
 	Fence cluster.Generation
 	// Owner is the owner's identity, if the volume has one.
 	Owner string `cbor:",omitempty"`
+	// OwnerToken is the owner's, if that and this writer are processes of one identity.
+	OwnerToken cluster.Nonce `cbor:",omitempty"`
 	// MayReturn comes with Outdated. It means that this plain writer's client would be let in on a new connection, and rightly so.
 	MayReturn bool `cbor:",omitempty"`
 	// Follows means that the first write to a shared volume replaces earlier connections, and so needs an Own.
@@ -141,7 +145,12 @@ type Own struct {
 	Unproven bool `cbor:",omitempty"`
 	// Began is set for a first write to a shared volume, to the writer's first generation. It replaces the earlier connections of its identity.
 	Began cluster.Generation `cbor:",omitempty"`
+	// Tags lists up to MaxTags identities under which a process on an attach's socket has opened the volume. Its writes are no news to those.
+	Tags []string `cbor:",omitempty"`
 }
+
+// MaxTags bounds Own.Tags.
+const MaxTags = 64
 
 // Owning answers Own.
 type Owning struct {
@@ -164,7 +173,7 @@ type Leave struct {
 	// Name, which is the volume's, and Token find the writer even if it has been fenced or the volume deleted.
 	Name               string        `cbor:",omitempty"`
 	Token, Incarnation cluster.Nonce `cbor:",omitempty"`
-	// Unopened means that its client never got the export.
+	// Unopened means that its client never got the export, or has kept nothing of it.
 	Unopened bool `cbor:",omitempty"`
 	// Orderly means that the client sent NBD's disconnect. Only that frees the volume.
 	Orderly bool `cbor:",omitempty"`

@@ -25,7 +25,13 @@ type hashedTags struct {
 	Tags []uint64 // in order
 	// Changed rises with each addition. It tells a restore whether its backup has them all.
 	Changed cluster.Generation
+	// Bare has the same tags without their certificates, in order. No readmission removes one. See moved_tags.go.
+	Bare []uint64 `cbor:",omitempty" json:",omitempty"`
+	// Sharers are not outdated yet.
+	Sharers sharerHashes `cbor:",omitzero" json:",omitzero"`
 }
+
+func (h hashedTags) len() int { return max(len(h.Tags), len(h.Bare)) + len(h.Sharers.Tags) }
 
 // hashedByName has no empty entry.
 type hashedByName map[string]hashedTags
@@ -46,6 +52,16 @@ func hashTag(identity string, start cluster.Nonce, guest bool) uint64 {
 	}
 	sum := sha256.Sum256(name)
 	return binary.BigEndian.Uint64(sum[:])
+}
+
+func hashBare(identity string) uint64 { return hashTag(cluster.TagOf(identity), 0, false) }
+
+func insertHash(sorted []uint64, tag uint64) []uint64 {
+	at, found := slices.BinarySearch(sorted, tag)
+	if found {
+		return sorted
+	}
+	return slices.Insert(sorted, at, tag)
 }
 
 func (h hashedTags) has(tag uint64) bool {
@@ -75,15 +91,33 @@ func (t *txn) hashRun(name string, run visit) {
 
 func (t *txn) hash(name string, tag uint64) {
 	h := t.p.Hashed[name]
-	at, found := slices.BinarySearch(h.Tags, tag)
-	if found {
+	if h.has(tag) {
 		return
 	}
-	if t.p.Hashed == nil {
-		t.p.Hashed = hashedByName{}
-	}
 	t.p.Generation++
-	t.p.Hashed[name] = hashedTags{slices.Insert(h.Tags, at, tag), t.p.Generation}
+	h.Tags, h.Changed = insertHash(h.Tags, tag), t.p.Generation
+	t.setHashed(name, h)
+}
+
+// hashUnderAnyCertificate shuts out an identity's tag, if it has one.
+func (t *txn) hashUnderAnyCertificate(name, identity string) {
+	if t.before(7) || cluster.TagOf(identity) == "" {
+		return
+	}
+	h := t.p.Hashed[name]
+	h.Bare = insertHash(h.Bare, hashBare(identity))
+	t.setHashed(name, h)
+}
+
+func (t *txn) setHashed(name string, h hashedTags) {
+	switch {
+	case h.len() == 0:
+		delete(t.p.Hashed, name)
+	case t.p.Hashed == nil:
+		t.p.Hashed = hashedByName{name: h}
+	default:
+		t.p.Hashed[name] = h
+	}
 }
 
 // unhash forgets an identity's tag, and reports whether it was hashed. Its runs stay.
@@ -93,23 +127,15 @@ func (t *txn) unhash(name, identity string) bool {
 		return false
 	}
 	h.Tags = slices.DeleteFunc(h.Tags, func(tag uint64) bool { return slices.Contains(tags, tag) })
-	t.p.Hashed[name] = h
-	if len(h.Tags) == 0 {
-		delete(t.p.Hashed, name)
-	}
+	t.setHashed(name, h)
 	return true
 }
 
-// hashOldTags moves the oldest of a roster's outdated tags to its hashes.
+// hashOldTags moves the oldest of a roster's outdated tags to its hashes. A mount stays, since the next one has its tag.
 func (t *txn) hashOldTags(name string) {
 	r := t.p.Rosters[name]
-	spent := func(e visit) bool { return e.Parted && !e.current() }
-	excess := -keptByName
-	for _, e := range r {
-		if spent(e) {
-			excess++
-		}
-	}
+	spent := func(e visit) bool { return e.Parted && !e.current() && (e.Boot == 0 || !e.Departed) }
+	excess := r.count(spent) - keptByName
 	if excess <= 0 {
 		return
 	}
@@ -125,6 +151,7 @@ func (t *txn) hashOldTags(name string) {
 		}
 		if e.Start == 0 || !r.succeeded(e) {
 			t.hash(name, hashTag(e.Identity, 0, e.Guest))
+			t.hashUnderAnyCertificate(name, e.Identity)
 		}
 	}
 	t.p.Rosters[name] = kept

@@ -98,8 +98,8 @@ func TestALaterMountEndsTheEarlierOnesOfItsTag(t *testing.T) {
 	f.mustTurn("/other", asMount(4))
 	f.expect("a mount that reconnects", f.turn("/desk", asMount(3)), wire.Interrupted)
 	f.mustTurn("/desk", asMount(5))
-	if len(f.p.Rosters) > 0 {
-		t.Errorf("mounts that are over left %+v", f.p.Rosters)
+	if r := f.p.Rosters["v"]; len(r) != 2 || r[0].Boot != 4 || r[1].Boot != 5 {
+		t.Errorf("want only the last mount of each tag, and have %+v", r)
 	}
 }
 
@@ -108,7 +108,13 @@ func TestARestoreLetsInNoHashedClientThatHasTheLastWritersTag(t *testing.T) {
 		old     func(*wire.Register)
 		outdate func(*fixture)
 	}{
-		"a saved guest, after a tool": {asRun(1), func(f *fixture) { f.mountMany(asTool); f.mustTurn("/vm", asTool) }},
+		"a saved guest, after a tool": {asRun(1), func(f *fixture) {
+			f.mountMany(asTool)
+			hashed := f.p.Hashed["v"]
+			hashed.Bare = nil // as level 6 left it, which let such a tool in
+			f.p.Hashed["v"] = hashed
+			f.mustTurn("/vm", asTool)
+		}},
 		"a tool, after a guest": {asTool, func(f *fixture) {
 			for start := range cluster.Nonce(3 * keptByName) {
 				f.mustTurn("/vm", asRun(start+1))

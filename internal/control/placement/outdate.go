@@ -17,6 +17,7 @@ func (t *txn) outdateCaches(v *volume, stale func(visit) bool) {
 
 // outdateVisits marks some of a name's visits as outdated on a volume.
 func (t *txn) outdateVisits(name string, v *volume, stale func(visit) bool) {
+	t.outdateHashedSharers(name, stale)
 	r := t.p.Rosters[name]
 	for i := range r {
 		if stale(r[i]) {
@@ -33,13 +34,14 @@ func (v *volume) unseenBy(e visit) bool { return e.Volume != v.ID }
 //
 // An attach keeps its own old processes off it, even across a restart. To mark one would shut that socket's new
 // processes out too, and only guards against a relay. So that is done only for a clone, which has data to harm.
+// The same goes for a client that has left, and can take no new name.
 func (t *txn) outdateOnNew(v *volume) {
 	if t.before(7) || !t.hasClients(v.Name) {
 		return
 	}
 	t.outdateCaches(v, func(e visit) bool {
-		leftToAttach := e.Process && v.Inherited == 0
-		return v.unseenBy(e) && !leftToAttach
+		spared := (e.Process || e.mayStartAfresh()) && v.Inherited == 0
+		return v.unseenBy(e) && !spared
 	})
 }
 

@@ -151,6 +151,9 @@ func (t *txn) register(q *wire.Register) error {
 	o, w := &v.Ownership, q.Writer
 	a := &t.result.Registered
 	switch {
+	case q.Lists != 0 && t.before(7):
+	case q.Lists != 0:
+		a.Refusal = t.list(v, q)
 	case o.bars(w.Identity):
 		a.Refusal = wire.Barred
 	case o.mayBar(w):
@@ -161,6 +164,8 @@ func (t *txn) register(q *wire.Register) error {
 		a.Refusal = wire.Owned
 	case v.outdated(q):
 		a.Refusal, a.MayReturn = wire.Outdated, q.Plain && t.mayReturn(v, *q)
+	case q.Since != 0 && t.sessionEnded(v, w):
+		a.Refusal = wire.Replaced
 	default:
 		t.endWriters(v, true, func(old cluster.Writer) bool {
 			silent := old.Identity == w.Identity && slices.Contains(q.Fence, old.Generation)
@@ -174,9 +179,12 @@ func (t *txn) register(q *wire.Register) error {
 		default:
 			a.Generation, a.Refusal = t.admitWriter(v, q)
 		}
-		a.Earlier = append(a.Earlier, t.toSettle(v, w)...)
+		a.Earlier = slices.Concat(a.Earlier, t.toSettle(v, w), t.earlierSessions(v, q))
 	}
 	a.Fence, a.Owner = o.Required, o.ownerName()
+	if !q.Plain && o.Owner != nil && o.Owner.Identity == w.Identity {
+		a.OwnerToken = o.Owner.Token
+	}
 	t.close()
 	return nil
 }
@@ -272,6 +280,8 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 		a.Refusal = wire.Owned
 	case v.Shared || w.Generation <= o.Fence.Horizon || w.Generation > t.p.Generation:
 		a.Refusal = wire.Outdated
+	case t.sessionEnded(v, w):
+		a.Refusal = wire.Replaced
 	case q.Unproven && t.contested(v, w):
 		a.Refusal = wire.Contested
 	default:
@@ -290,7 +300,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 		}
 		o.Owner = &w
 		t.noteWriter(v, w)
-		t.editRoster(v.Name, func(r roster) roster { return r.wrote(v.ID, w, t.lost) })
+		t.editRoster(v.Name, func(r roster) roster { return r.wrote(v.ID, w, q.Tags, t.lost) })
 		t.hashOldTags(v.Name)
 	}
 	a.Owner = o.ownerName()
@@ -303,11 +313,16 @@ func (t *txn) leave(q *wire.Leave) error {
 	}
 	itself := func(w cluster.Writer) bool { return q.Token != 0 && w.Token == q.Token && w.Identity == q.Identity }
 	same := func(w cluster.Writer) bool { return itself(w) && w.Incarnation == q.Incarnation }
-	t.editRoster(q.Name, func(r roster) roster { return r.left(q, same) })
+	left := roster.left
+	if t.before(7) {
+		left = roster.left6
+	}
+	t.editRoster(q.Name, func(r roster) roster { return left(r, q, same) })
 	v, err := t.writable(q.Volume)
 	if err != nil {
 		return err
 	}
+	t.hashOldSharers(v)
 	o := &v.Ownership
 	final := q.Orderly || v.Shared // it ends a generation whose answer never arrived, too
 	ended := t.endWriters(v, !q.Drained, func(w cluster.Writer) bool {
@@ -478,7 +493,7 @@ func (t *txn) readmit(c *Readmit) error {
 		unknown = nil
 	}
 	outdated := func(e visit) bool { return e.Identity == c.Identity && v.outdates(e) }
-	listed := o.bars(c.Identity) || slices.ContainsFunc(t.p.Rosters[v.Name], outdated)
+	listed := o.bars(c.Identity) || slices.ContainsFunc(t.p.Rosters[v.Name], outdated) || t.tagIsOutdated(t.p.Rosters[v.Name], v, c.Identity, 0)
 	hashed := t.unhash(v.Name, c.Identity)
 	if !listed && !hashed && !unknown.mayBeOutdated(c.Identity) {
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
@@ -488,6 +503,7 @@ func (t *txn) readmit(c *Readmit) error {
 		// A guest that is not outdated stays. It may be saved, and the next write must outdate it.
 		return r.forget(func(e visit) bool { return outdated(e) || e.Identity == c.Identity && t.lost(e) && !e.Guest })
 	})
+	t.readmitTag(v, c.Identity)
 	unknown.clear(c.Identity)
 	o.Barred = slices.DeleteFunc(slices.Clone(o.Barred), func(barred string) bool { return barred == cluster.Principal(c.Identity) })
 	t.decideOwner(v, ActionReadmitWriter, fact.Fact{Kind: fact.Readmitted, Other: c.Identity})

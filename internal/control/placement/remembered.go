@@ -16,6 +16,7 @@ func (v *visit) remembered() cluster.Remembered {
 	return cluster.Remembered{
 		Identity: v.Identity, Start: v.Start, Boot: v.Boot, Generation: v.Generation,
 		Volume: v.Volume, Outdated: v.Outdated, Replaced: v.Replaced, Guest: v.Guest, Untagged: v.Untagged,
+		Departed: v.Untagged && v.Departed,
 	}
 }
 
@@ -23,6 +24,7 @@ func lostVisit(c cluster.Remembered) visit {
 	return visit{
 		Writer: cluster.Writer{Identity: c.Identity, Start: c.Start, Generation: c.Generation, Untagged: c.Untagged},
 		Boot:   c.Boot, Volume: c.Volume, Outdated: c.Outdated, Replaced: c.Replaced, Guest: c.Guest, Lost: true,
+		Parted: c.Departed, Departed: c.Departed,
 	}
 }
 

@@ -60,7 +60,7 @@ func (t *txn) renameVolume(c *RenameVolume) error {
 
 // roomToPassOn refuses a new name under which the log could not remember a volume's clients.
 func (t *txn) roomToPassOn(v *volume, to string) error {
-	visits, tags := len(t.p.Rosters[v.Name])+len(t.p.Rosters[to]), len(t.p.Hashed[v.Name].Tags)+len(t.p.Hashed[to].Tags)
+	visits, tags := len(t.p.Rosters[v.Name])+len(t.p.Rosters[to]), t.p.Hashed[v.Name].len()+t.p.Hashed[to].len()
 	if t.hasClients(to) && (visits > maxVisits || tags > maxHashed) {
 		return fmt.Errorf("the log cannot remember the clients of both %s and %s under one name: choose a name that no volume has had", v.Name, to)
 	}
@@ -76,12 +76,13 @@ func (t *txn) passClientsOn(v *volume, to string) {
 	from := v.Name
 	t.fenceAll(v)
 	v.SharedAt = v.Ownership.Fence.Horizon
+	t.outdateHashedSharers(from, v.openedBy)
 	t.copyClients(v, to)
 	t.returnToRosters(v, to)
 	for i, e := range t.p.Rosters[from] {
 		// A socket serves a deleted volume's namesake, and its attach keeps the old processes off that. Marking one would shut all out.
 		leftToAttach := e.Process && v.Trash != nil
-		t.p.Rosters[from][i].Renamed = e.Renamed || e.Volume == v.ID && !leftToAttach
+		t.p.Rosters[from][i].Renamed = e.Renamed || e.Volume == v.ID && !leftToAttach && !e.mayStartAfresh()
 	}
 	t.copyUnlisted(from, to)
 	if u := t.unlistedOn(from); u != nil {
@@ -130,6 +131,9 @@ func (t *txn) copyClients(v *volume, to string) {
 	for _, tag := range t.p.Hashed[from].Tags {
 		t.hash(to, tag)
 	}
+	hashed := t.p.Hashed[to]
+	hashed.Bare = distinct(slices.Concat(hashed.Bare, t.p.Hashed[from].Bare))
+	t.setHashed(to, hashed)
 }
 
 // copyUnlisted does the same for the clients that a restore has forgotten. If both names have some, nobody is vouched for.

@@ -28,8 +28,7 @@ const (
 // does. So a tag stays listed, and a client that starts afresh takes a new one.
 //
 // An identity with no tag may be several programs. So there every connection counts as a cache of its own when
-// it writes. But any of them may be an outdated one's return, even at another address. Only here must a goodbye be taken
-// for the end of a cache, or no tool could be run twice.
+// it writes. But any of them may be an outdated one's return, even at another address. goodbye.go says how a tool can be run twice.
 //
 // An attach tells the processes on its socket apart by their tokens. But behind a relay that forks, a client returns as a new
 // process. So the roster lists those too, and one that is outdated shuts its socket out.
@@ -63,11 +62,16 @@ type visit struct {
 	Ousted bool `cbor:",omitempty"`
 	// Parted means that all its connections ended with a goodbye. It is Lost too.
 	Parted bool `cbor:",omitempty"`
+	// Departed is set with Parted for a sharer, a mount or a client with no tag. Level 6 forgot those, so a rule about them needs no guard.
+	Departed bool `cbor:",omitempty" json:",omitempty"`
 	// Socket marks the writer of an attach's socket, on a shared volume. Process marks a process there, on any other.
 	Socket  bool `cbor:",omitempty"`
 	Process bool `cbor:",omitempty"`
 	// Sharer marks a visit to a shared volume.
 	Sharer bool `cbor:",omitempty"`
+	// Initiator marks the session of an iSCSI initiator that has a tag. Viewer marks one with a write-protected disk instead.
+	Initiator bool `cbor:",omitempty" json:",omitempty"`
+	Viewer    bool `cbor:",omitempty" json:",omitempty"`
 	// Outdated means that another has written to Volume since. Replaced says the same of a later volume of its name.
 	Outdated bool             `cbor:",omitempty"`
 	Replaced cluster.VolumeID `cbor:",omitempty"`
@@ -105,29 +109,17 @@ func (v *visit) outdate(on cluster.VolumeID) {
 
 func (r roster) forget(which func(visit) bool) roster { return slices.DeleteFunc(r, which) }
 
-// current reports whether nobody else has written under the volume's name since the visit began.
-func (v *visit) current() bool { return !v.Outdated && v.Replaced == 0 }
-
-// outlastsGoodbye reports whether a visit stays listed when its client disconnects in order. A shared volume's
-// clients know that others write, so there only a guest's does.
-func (v *visit) outlastsGoodbye() bool {
-	return v.Guest || !v.Untagged && v.Boot == 0 && !v.Sharer && !v.Socket
-}
-
-// left takes note of a connection's end.
-func (r roster) left(q *wire.Leave, itself func(cluster.Writer) bool) roster {
-	r = r.forget(func(v visit) bool {
-		// A process that may have kept its cache past its goodbye has kept its token too.
-		uncached := q.Orderly && !v.outlastsGoodbye() || q.Parted && v.Process || q.Unopened && !v.Lost
-		return itself(v.Writer) && uncached
-	})
-	for i := range r {
-		if q.Orderly && itself(r[i].Writer) {
-			r[i].Parted = true
+func (r roster) count(which func(visit) bool) (n int) {
+	for _, e := range r {
+		if which(e) {
+			n++
 		}
 	}
-	return r.lose(itself)
+	return n
 }
+
+// current reports whether nobody else has written under the volume's name since the visit began.
+func (v *visit) current() bool { return !v.Outdated && v.Replaced == 0 }
 
 // lose marks connections as lost. Each client keeps one visit for all those that it has lost on a volume.
 func (r roster) lose(which func(cluster.Writer) bool) roster {
@@ -144,6 +136,7 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 		all := &r[at]
 		all.Token, all.Parted, all.Renamed = 0, all.Parted && v.Parted, all.Renamed || v.Renamed
 		all.Outdated, all.Replaced = all.Outdated || v.Outdated, max(all.Replaced, v.Replaced)
+		all.Initiator = all.Initiator || v.Initiator
 		r = slices.Delete(r, i, i+1)
 	}
 	return r
@@ -152,7 +145,8 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 // alike reports whether two visits to one volume shut out the same connections once they are outdated.
 func (v *visit) alike(e visit) bool {
 	sameName := v.Identity == e.Identity && v.Start == e.Start && v.Boot == e.Boot
-	return sameName && v.Guest == e.Guest && v.Process == e.Process && v.Volume == e.Volume && !v.Socket && !e.Socket
+	sameKind := v.Guest == e.Guest && v.Process == e.Process && v.Viewer == e.Viewer && v.Departed == e.Departed
+	return sameName && sameKind && v.Volume == e.Volume && !v.Socket && !e.Socket
 }
 
 // wrote takes note of a new owner. It outdates every other cache. Its visit stands for
@@ -160,8 +154,8 @@ func (v *visit) alike(e visit) bool {
 //
 // An owner with no visit of its own takes nobody's place. Its claim may have arrived
 // after its connection's end, and those visits are then all that remembers its client. So it may
-// be a guest, unless it has an incarnation: then it is a process behind an attach.
-func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer, lost func(visit) bool) roster {
+// be a guest, unless it has an incarnation: then it is a process behind an attach, and may have tags.
+func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer, tags []string, lost func(visit) bool) roster {
 	own := visit{Writer: owner, Guest: owner.Incarnation == 0}
 	at := slices.IndexFunc(r, func(v visit) bool { return v.Is(owner) })
 	if at >= 0 {
@@ -171,7 +165,9 @@ func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer, lost func(visit
 		if r[i].mayHaveAnyTag(owner, own.Guest) && at >= 0 && r[i].current() {
 			r[i].Identity = owner.Identity
 		}
-		if i != at && !r[i].returnsAs(owner, own.Guest) {
+		ownTag := !r[i].Guest && slices.Contains(tags, r[i].Identity)
+		ownTool := r[i].Departed && r[i].Untagged && r[i].Identity == owner.Identity
+		if i != at && !r[i].returnsAs(owner, own.Guest) && !ownTag && !ownTool {
 			r[i].outdate(id)
 		}
 	}
@@ -234,17 +230,22 @@ func (t *txn) admitVisitor(v *volume, q *wire.Register) (a wire.Registered) {
 			return r
 		}
 		w.Generation = a.Generation
-		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Process: !q.Plain, Volume: v.ID}
+		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Process: !q.Plain, Volume: v.ID, Initiator: t.isInitiator(q)}
 		return append(r.forget(func(e visit) bool { return e.Is(w) }), own)
 	})
 	return a
 }
 
 // vet refuses a new connection that may be the return of an outdated client. It names those whose goodbye may be on its way.
-func (t *txn) vet(r roster, v *volume, q *wire.Register) (a wire.Registered) {
+func (t *txn) vet(r roster, v *volume, q *wire.Register) wire.Registered {
 	if q.Plain && t.unlistedFor(v).refuses(q) {
 		return wire.Registered{Refusal: wire.Unlisted}
 	}
+	return t.vetListed(r, v, q)
+}
+
+// vetListed is vet, but for the clients that a restore has forgotten.
+func (t *txn) vetListed(r roster, v *volume, q *wire.Register) (a wire.Registered) {
 	hashed := t.p.Hashed[v.Name]
 	if hashed.refuses(q) || r.answersForTools(q) && hashed.has(hashTag(q.Writer.Identity, 0, false)) {
 		return wire.Registered{Refusal: wire.Interrupted}
@@ -259,9 +260,12 @@ func (t *txn) vet(r roster, v *volume, q *wire.Register) (a wire.Registered) {
 			a.Refusal, a.Earlier = refusal, append(a.Earlier, e.Writer)
 		}
 	}
+	if a.Refusal == 0 && t.tagIsOutdated(r, v, q.Writer.Identity, q.Boot) {
+		return wire.Registered{Refusal: wire.Interrupted}
+	}
 	listed := slices.ContainsFunc(r, func(e visit) bool { return e.Identity == q.Writer.Identity })
 	newTag := q.Plain && !q.Writer.Untagged && !listed
-	if len(r) >= maxVisits && !v.Shared || newTag && len(hashed.Tags) >= maxHashed { // a shared volume's roster is measured by admitSharer
+	if len(r) >= maxVisits && !v.Shared || newTag && hashed.len() >= maxHashed { // a shared volume's roster is measured by admitSharer
 		return wire.Registered{Refusal: wire.Crowded}
 	}
 	return a
@@ -272,7 +276,7 @@ func (r roster) heldAgainst(v *volume, e visit, q *wire.Register) wire.Refusal {
 	switch {
 	case !v.outdates(e) || e.Process == q.Plain:
 		return 0
-	case q.Writer.MayHaveMovedFrom(e.Identity):
+	case e.mayHaveMovedTo(q.Writer):
 		return wire.Untagged
 	case e.before(q.Boot):
 		return 0
@@ -333,9 +337,10 @@ func (s *State) Visitors(id cluster.VolumeID) (all Visitors) {
 	for _, e := range r {
 		switch {
 		case e.Start != 0 && r.succeeded(e): // it shuts out only itself, and should never be readmitted
+		case e.Departed && e.Boot != 0 && !e.mayStartAfresh(): // so does a mount that is over
 		case v.outdates(e):
 			all.Outdated = append(all.Outdated, e.Identity)
-		case v.Shared, e.Socket, e.Covered: // see visit5
+		case v.Shared, e.Socket, e.Covered, e.Departed: // see visit5
 		case s.lost(e):
 			all.Away = append(all.Away, e.Identity)
 		case e.Generation > v.Ownership.Fence.Horizon && !e.Process:

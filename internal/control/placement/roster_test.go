@@ -89,14 +89,16 @@ func TestALostConnectionReturnsOnlyIfNoOtherHasWritten(t *testing.T) {
 	}
 }
 
-func TestAnOutdatedUntaggedConnectionShutsItsIdentityOutUntilItsGoodbye(t *testing.T) {
+func TestAnOutdatedUntaggedConnectionShutsItsIdentityOutUntilItIsReadmitted(t *testing.T) {
 	f := withVolume(t, false, 1)
 	viewer := f.arrive("a", asUntagged)
 	f.expect("another's turn", f.session("b"), 0)
 	f.expect("a second program", f.session("a", viewer), wire.Interrupted)
 	f.expect("the same, while the viewer is silent", f.session("a"), wire.Interrupted)
 	viewer.end(true)
-	f.expect("the same, after its goodbye", f.session("a"), 0)
+	f.expect("the same, after its goodbye", f.session("a"), wire.Interrupted)
+	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "a"}})
+	f.expect("the same, once readmitted", f.session("a"), 0)
 }
 
 // A registration that lists another identity's connections to be fenced leaves the state as if it had not.
@@ -176,7 +178,7 @@ func TestARestartOfItsHostEndsAClient(t *testing.T) {
 	f.connectAfter(2, "a").end(true) // which may be a late call from the start before
 	f.expect("a return after that", f.connectAfter(1, "a").answer.Refusal, wire.Interrupted)
 	f.expect("a client after a restart", f.connectAfter(2, "a").write(), 0)
-	if outdated := f.Visitors(1).Outdated; len(outdated) > 0 {
+	if outdated := f.Visitors(1).Outdated; !slices.Equal(outdated, []string{"b"}) {
 		t.Fatalf("the outdated are %q", outdated)
 	}
 }

@@ -68,7 +68,7 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 			return r
 		}
 		w.Generation = a.Generation
-		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, Sharer: true, Volume: v.ID}
+		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, Sharer: true, Volume: v.ID, Initiator: t.isInitiator(q)}
 		if own.Socket || at < 0 {
 			r = append(r.forget(func(e visit) bool { return e.Is(w) }), own)
 		}
@@ -97,7 +97,7 @@ func (t *txn) makeRoom(v *volume, w cluster.Writer) {
 
 // replaces reports whether a sharer's first write takes the place of another visit.
 func (v *visit) replaces(e visit) bool {
-	return !e.Socket && !e.Process && e.Identity == v.Identity && e.Generation < v.Generation && !e.Is(v.Writer) && e.Volume == v.Volume
+	return !e.Socket && !e.Process && !e.Departed && e.Identity == v.Identity && e.Generation < v.Generation && !e.Is(v.Writer) && e.Volume == v.Volume
 }
 
 // beginSharing takes note of a first write, by a writer that began with this generation.

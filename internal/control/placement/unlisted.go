@@ -148,7 +148,7 @@ func (s *State) lastWriterOf(v *volume) (identity string, guestsOnly bool) {
 		if e.Identity == last.Identity && e.Guest && e.Start != 0 && r.succeeded(e) {
 			return false
 		}
-		return e.outdatedOn(v.ID) && !tool(e) && (e.Identity == last.Identity || last.MayHaveMovedFrom(e.Identity))
+		return e.outdatedOn(v.ID) && !tool(e) && (e.Identity == last.Identity || e.mayHaveMovedTo(last))
 	}
 	u := s.unlistedOn(v.Name)
 	doubted := u.mayBeOutdated(v.LastWriter)

@@ -10,11 +10,10 @@ import (
 // An initiator's name is its tag, and its sessions are that tag's connections. A login cannot show whether it has a cache:
 // the session's ID is new at some initiators' reconnections, and the same after others' restarts.
 //
-// A workstation keeps its name for life, so something must end its cache, or it could never have a volume back. A logout
-// does: Linux, Windows and macOS remove the disk with the session. A lost connection does not.
+// Nor does a logout end a cache: a guest that used the disk may have been saved. But a workstation keeps its name for life,
+// so the log lets one that has logged out have a new, empty volume of the same name.
 //
-// An initiator within an emulator is the exception. It logs out when a guest is saved, and the guest's cache lives on. So, as
-// over NBD, nothing ends that. It may have any name, even its host's, but libiscsi and so QEMU draw their sessions' IDs
+// An initiator within an emulator is not spared. It may have any name, even its host's, but libiscsi and so QEMU draw their sessions' IDs
 // at random and say so, where Linux's and Windows' have their maker's number (RFC 7143, section 11.12.5).
 
 // qemuName is that of every qemu-img, and of every QEMU whose guest has none. So it is no tag at all.
@@ -22,8 +21,8 @@ const qemuName = "iqn.2008-11.org.linux-kvm"
 
 var unfitForTag = regexp.MustCompile(`[^a-z0-9._-]+`)
 
-// exportFor returns the name under which an initiator opens a volume, and whether its logout ends its cache.
-func exportFor(volume, initiator string, randomID bool) (export string, logoutEndsCache bool) {
+// exportFor returns the name under which an initiator opens a volume, and whether it keeps that tag for life.
+func exportFor(volume, initiator string, randomID bool) (export string, keepsTag bool) {
 	initiator = strings.ToLower(initiator)
 	if initiator == qemuName {
 		return volume, false

@@ -241,7 +241,7 @@ func (l *login) open(ctx context.Context) (err error) {
 		return nil
 	}
 	var name string
-	name, info.GoodbyeEndsCache = exportFor(l.target.Volume, l.initiator, l.in.Last.HasRandomID())
+	name, info.KeepsTag = exportFor(l.target.Volume, l.initiator, l.in.Last.HasRandomID())
 	info.Viewer, info.Reinstates = l.target.ReadOnly, true
 	ctx, cancel := context.WithTimeout(ctx, core.HandshakeTimeout)
 	defer cancel()

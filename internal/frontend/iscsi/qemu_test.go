@@ -33,7 +33,11 @@ func TestQEMURemembersNoHoles(t *testing.T) {
 	server := &iscsi.Server{Backend: nbdtest.Backend{"a": disk}, Budget: core.NewBudget(log), Log: log}
 	served := make(chan error)
 	go func() { served <- server.Serve(t.Context(), listener) }()
-	t.Cleanup(func() { <-served })
+	t.Cleanup(func() {
+		if err := <-served; err != nil {
+			t.Error(err)
+		}
+	})
 
 	url := "iscsi://" + listener.Addr().String() + "/" + target + "/0"
 	qemu := exec.CommandContext(t.Context(), "qemu-io", "-f", "raw", "-t", "writeback", url, "-c", "read -P 0 0 64k", "-c", "read -P 7 1M 4k")

@@ -203,6 +203,9 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 		a.checkSharers(ctx)
 		w, err = a.writerFor(ctx, found.Volume, name, client)
 	}
+	if w != nil && !w.Request().Plain && name.Tag != "" {
+		w, err = a.vetTag(ctx, w, name, client)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -211,5 +214,5 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if w != nil && found.Volume.Shared && client.Process != "" {
 		return a.share(e, w, client.Process)
 	}
-	return e, nil
+	return a.remote.ListIfViewer(ctx, e, &found.Volume, name, a)
 }

@@ -38,6 +38,8 @@ type program struct {
 	recorded atomic.Pointer[cluster.Caller]
 	// restored is wire.Attached.Restored as of its last registration.
 	restored atomic.Uint64
+	// tags are as in wire.Own. The attachment's mu guards them.
+	tags []string
 }
 
 // watchExits runs until ctx ends. Where /proc hides other users' processes and Linux is older than 6.9, a process
@@ -86,12 +88,15 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name gat
 	if q.Plain && client.Local && name.Tag == "" {
 		return a.readOnly(client, errUnknownProcess)
 	}
-	if q.EndsSiblings() {
+	if q.Reinstates {
 		q.Fence = a.givenUp(ctx, q)
 	}
 	for {
 		other, same := a.inTheWay(v.ID, p.process, q.Plain)
 		if other == nil {
+			break
+		}
+		if slices.Contains(q.Fence, other.Identity().Generation) {
 			break
 		}
 		if other.givenUpBy(ctx, q.Writer) {
@@ -124,10 +129,11 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name gat
 		}
 	}
 	a.addProgram(v, client.Session, p, q)
+	p.Cacheless = client.Cacheless
 	return p.Open(ctx, client.Session, name.Own)
 }
 
-// givenUp returns the generations of a sharer's earlier connections that answer nothing. A gateway cannot find that out.
+// givenUp returns the generations of an initiator's earlier sessions that answer nothing. A gateway cannot find that out.
 func (a *Attachment) givenUp(ctx context.Context, q wire.Register) []cluster.Generation {
 	programs := a.allPrograms()
 	silent := make([]cluster.Generation, len(programs))
@@ -239,9 +245,19 @@ func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registere
 	if err != nil || q.Plain || found.Registered.Generation == 0 {
 		return found.Registered, err
 	}
+	if owner := found.Registered.OwnerToken; owner != q.Writer.Token && p.a.stillRuns(q.Volume, owner) {
+		return found.Registered, wire.Owned
+	}
 	return found.Registered, p.a.changeTokens(p.Request().Volume, func(list []token) []token {
 		return p.a.withToken(list, token{Process: p.process, Token: q.Writer.Token, Generation: found.Registered.Generation})
 	})
+}
+
+// stillRuns reports whether a token is that of a process which has not exited. To the log, any process of a socket may take the
+// place of an owner that has lost its connection. But one that runs may return with writes in its cache.
+func (a *Attachment) stillRuns(volume cluster.VolumeID, owner cluster.Nonce) bool {
+	list, _ := a.tokens.of(volume) // storing the new token then fails too
+	return slices.ContainsFunc(list, func(k token) bool { return k.Token == owner && !a.cfg.Exited(k.Process) })
 }
 
 // hangUpIfRestored ends a plain connection if a restore has cost it its generation. A gateway's connections end
@@ -289,6 +305,7 @@ func (p *program) mayBeCached() bool {
 
 // Own implements gateway.Registry.
 func (p *program) Own(ctx context.Context, q wire.Own) (wire.Owning, error) {
+	q.Tags = p.allTags()
 	found, err := p.a.ask(ctx, wire.Attach{Own: &q})
 	p.noteRecorded(found, err)
 	return found.Owning, err
@@ -318,12 +335,15 @@ func (a *Attachment) changeTokens(volume cluster.VolumeID, f func([]token) []tok
 // dropToken forgets a process that has no cache. One that has said goodbye may have, unless the volume is shared.
 func (p *program) dropToken(unopened bool) {
 	if p.Request().Shared || unopened {
-		p.a.dropTokens(p.Request().Volume, func(k token) bool { return k.Token == p.Request().Writer.Token })
+		p.a.tidyTokens(p.Request().Volume, func(list []token) []token {
+			return slices.DeleteFunc(list, func(k token) bool { return k.Token == p.Request().Writer.Token })
+		})
 	}
 }
 
-func (a *Attachment) dropTokens(volume cluster.VolumeID, which func(token) bool) {
-	err := a.changeTokens(volume, func(list []token) []token { return slices.DeleteFunc(list, which) })
+// tidyTokens is changeTokens for a client's end. It is safe for that to fail.
+func (a *Attachment) tidyTokens(volume cluster.VolumeID, f func([]token) []token) {
+	err := a.changeTokens(volume, f)
 	if err != nil && !errors.Is(err, wire.NotFound) {
 		a.cfg.Log.Warn("cannot forget a client that has disconnected", "volume", a.cfg.Volume, "error", err)
 	}

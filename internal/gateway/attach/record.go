@@ -54,7 +54,7 @@ func (a *Attachment) record(ctx context.Context, programs []*program) {
 	for _, p := range programs {
 		if p.isWriting() {
 			w := p.Identity()
-			found, _, err := a.askAny(ctx, a.remote.Linked(), wire.Attach{Own: &wire.Own{Volume: p.Request().Volume, Writer: w}})
+			found, _, err := a.askAny(ctx, a.remote.Linked(), wire.Attach{Own: &wire.Own{Volume: p.Request().Volume, Writer: w, Tags: p.allTags()}})
 			p.noteRecorded(found, err)
 			if refusal := found.Owning.Refusal; p.isSharedSocket() && (refusal == wire.Outdated || refusal == wire.Barred) {
 				p.NoteFenced(w.Generation)

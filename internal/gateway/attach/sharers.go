@@ -11,7 +11,7 @@ import (
 
 // On a shared volume all the processes on an attach's socket are one writer. But each has a cache of its own, which
 // must not reach a later volume of the name, and which keeps the writer's goodbye from counting. So each also has
-// a token, from its first connection to the goodbye on its last. That token is never shown to the log.
+// a token, from its first connection until it exits. That token is never shown to the log.
 
 // sharers are the processes that have a shared volume open.
 type sharers struct {
@@ -48,7 +48,7 @@ func (a *Attachment) share(e frontend.Export, w *gateway.Writer, process fronten
 	if s == nil {
 		s = &sharer{}
 		err := a.changeTokens(key.volume, func(list []token) []token {
-			s.lost = slices.ContainsFunc(list, a.tokenOf(process))
+			s.lost = slices.ContainsFunc(list, func(k token) bool { return a.tokenOf(process)(k) && !k.Parted })
 			return a.withToken(list, token{Process: process, Token: cluster.NewNonce(), Generation: generation})
 		})
 		if err != nil {
@@ -89,13 +89,19 @@ func (c *sharing) part(orderly bool) {
 		return
 	}
 	delete(a.sharers.open, c.key)
-	if !s.lost {
-		a.dropTokens(c.key.volume, a.tokenOf(c.key.process))
+	if s.lost {
+		return
 	}
+	a.tidyTokens(c.key.volume, func(list []token) []token {
+		for i, k := range list {
+			list[i].Parted = k.Parted || a.tokenOf(c.key.process)(k)
+		}
+		return list
+	})
 }
 
-// remembersSharers reports whether a process that still runs may have a cache of a shared volume.
+// remembersSharers reports whether a process that still runs has a shared volume open, or has lost its connection to it.
 func (a *Attachment) remembersSharers(volume cluster.VolumeID) bool {
 	list, err := a.tokens.of(volume)
-	return err != nil || slices.ContainsFunc(list, func(k token) bool { return k.Process != "" && !k.Outdated && !a.cfg.Exited(k.Process) })
+	return err != nil || slices.ContainsFunc(list, func(k token) bool { return k.Process != "" && !k.Outdated && !k.Parted && !a.cfg.Exited(k.Process) })
 }

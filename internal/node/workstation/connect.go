@@ -51,7 +51,7 @@ func Connect(ctx context.Context, o Options, in cluster.Nonce) (*Connection, err
 		return nil, err
 	}
 	c.session.open, c.session.end = context.WithCancel(context.Background())
-	c.export, err = c.attachment.Open(ctx, o.Volume, frontend.ClientInfo{Session: &c.session})
+	c.export, err = c.attachment.Open(ctx, o.Volume, frontend.ClientInfo{Cacheless: true, Session: &c.session})
 	if err != nil {
 		c.stop()
 		return nil, err

@@ -60,6 +60,7 @@ func TestAnAttachInAContainerKeepsAnOutdatedProcessOut(t *testing.T) {
 				if !wrote {
 					r.Fatal("the first process could not write")
 				}
+				r.do("volume release v --no-bar --yes") // since the first process still runs
 				r.run("qemu-io", "-f", "raw", "-c", "write 0 4k", "nbd+unix:///v?socket=v.sock")
 			}
 			r.expectReadOnly(r.connectTo(socket), "a process that may be outdated")

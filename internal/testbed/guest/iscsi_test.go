@@ -48,6 +48,9 @@ func TestOpenISCSIKeepsItsFiles(t *testing.T) {
 	edit1.sh(unmountByHand(), a.logOut(""))
 
 	for _, w := range []*workstation{edit2, edit1} {
+		if w == edit1 {
+			a.handBack(w)
+		}
 		w.sh(a.logIn(""), fsck(), mountByHand())
 		a.save(w, true, "clip; clip")
 		a.check(w)
@@ -55,6 +58,19 @@ func TestOpenISCSIKeepsItsFiles(t *testing.T) {
 	}
 	edit2.sh(a.logIn(".read-only"), expectReadOnly(), fsck(), a.logOut(".read-only"))
 	a.awaitFree()
+}
+
+// handBack readmits the one workstation that had the volumes before another wrote.
+func (s *studio) handBack(w *workstation) {
+	w.sh(s.logIn(""), expectReadOnly(), s.logOut(""))
+	for _, v := range volumes {
+		var shown struct{ Outdated []string }
+		must(s.T, json.Unmarshal([]byte(s.causeway("volume", "show", v.name, "--json")), &shown))
+		if len(shown.Outdated) != 1 {
+			s.Fatalf("%q are outdated", shown.Outdated)
+		}
+		s.causeway("volume", "readmit", v.name, shown.Outdated[0], "--yes")
+	}
 }
 
 // initiator switches on a workstation that reaches the first gateway's portal.

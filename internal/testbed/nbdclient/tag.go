@@ -15,7 +15,9 @@ func HostTag(address string) string {
 // Tagged returns a volume's export for a connection, with its host's tag if it has an address and no tag yet. Such a client may return after a lost connection.
 func Tagged(volume string, conn net.Conn) string {
 	local, ok := conn.LocalAddr().(interface{ AddrPort() netip.AddrPort })
-	if !ok || strings.Contains(volume, "/") {
+	simulated, _ := conn.(interface{ PeerProcess() string })
+	onSocket := !ok || simulated != nil && simulated.PeerProcess() != ""
+	if onSocket || strings.Contains(volume, "/") {
 		return volume
 	}
 	return volume + "/" + HostTag(local.AddrPort().Addr().Unmap().String())

@@ -15,11 +15,13 @@
 - [A server that was cut off for good was "reached again"](dead-server-reached-again.md)
 - [A full connection held up the detour that would have emptied it](full-connection-blocks-its-detour.md)
 - [A write that was held for the log spent its deadline](held-write-spent-its-deadline.md)
+- [The last gateway was fenced beside a drained one](last-gateway-was-fenced-beside-a-drained-one.md)
 - [Lossy detours hid a clean route](lossy-detours-hide-a-clean-route.md)
 - [An only copy behind a lossy port answered nothing](lossy-only-copy-answered-nothing.md)
 - [A rack that lost most of its packets did more harm than a dead one](lossy-rack.md)
 - [A stale copy behind a lossy link holds up its unit](lossy-stale-copy-holds-up-its-unit.md)
 - [A move to a lossy server holds up its unit](lossy-target-holds-up-its-unit.md)
+- [The only working gateway was fenced](only-working-gateway-was-fenced.md)
 - [A paused gateway hung up on healthy clients](paused-gateway-drops-clients.md)
 - [A gateway's own pause used up a first write's deadline](paused-gateway-uses-up-a-deadline.md)
 - [A server that had been paused was dropped as lossy](paused-process-counted-as-lossy.md)

@@ -12,6 +12,7 @@
 
 <!-- generated: titles -->
 - [A second accepted loss, on a disk that was put back, took whole snapshots](a-second-loss-on-an-old-disk-took-snapshots.md)
+- [Adding a lock to a schedule destroyed a snapshot](added-lock-destroyed-a-snapshot.md)
 - [Alert timers restarted with the leader](alert-timers-restarted.md)
 - [A replica's answers left during its panic](answers-during-a-panic.md)
 - [The API removed a last witness unasked](api-removed-a-witness-unasked.md)
@@ -88,6 +89,7 @@
 - [`credential revoke` cut off a writer without asking](revoke-cut-off-a-writer-unasked.md)
 - [Revoking a name missed a credential from an earlier cluster](revoked-name-from-an-earlier-cluster.md)
 - [A revoked operator gave commands through a manager that was behind](revoked-operator-at-a-follower.md)
+- [A second, empty cluster answered operators' commands](second-cluster-answered-operators.md)
 - [A second accepted loss took snapshots that were whole](second-loss-took-whole-snapshots.md)
 - [A server that moved to another rack's machine counted as a second rack](server-moved-to-another-racks-machine.md)
 - [A server that ran but could not join still counted as a copy](server-that-cannot-join.md)

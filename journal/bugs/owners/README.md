@@ -13,15 +13,23 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 
 <!-- generated: titles -->
 - [A write that was given up landed on a fenced connection's](a-fenced-sibling-was-still-served.md)
+- [An iSCSI session's first write landed after the next login](a-first-write-outlived-the-next-login.md)
+- [A client with no tag, or a system's initiator, could return with its cache](a-goodbye-cleared-a-client-with-one-name.md)
+- [A goodbye cleared a tag that named its mount](a-goodbye-cleared-a-mount.md)
 - [A goodbye failed a write on a slow disk](a-goodbye-failed-a-write-on-a-slow-disk.md)
 - [A goodbye failed a write that waited behind other volumes](a-goodbye-failed-a-write-that-waited-behind-other-volumes.md)
 - [A goodbye failed requests that were being served](a-goodbye-failed-requests-that-were-being-served.md)
 - [A look made the log forget a tag's open connection](a-look-cleared-the-mark-of-an-open-connection.md)
 - [A volume that took a new name forgot who was outdated](a-new-name-forgot-who-was-outdated.md)
+- [A second process took the volume from an owner that was still running](a-second-process-took-a-running-owners-volume.md)
+- [A client that left a shared volume in order was forgotten](a-sharer-that-left-was-forgotten.md)
+- [`attach`'s socket ignored a client's tag](a-socket-ignored-tags.md)
 - [A write outlived its initiator's next login](a-write-outlived-its-initiators-next-login.md)
+- [A write-protected iSCSI disk turned writable, with its old cache](a-write-protected-disk-turned-writable.md)
 - [An aborted write kept a volume locked for an hour](aborted-write-locked-the-volume.md)
 - [An unforced `volume access` cut off an owner whose credential was renewed](access-cut-off-an-owner-after-a-renewal.md)
 - [After a restore, `volume show` advised a command that was refused](advice-to-readmit-an-address-was-refused.md)
+- [An outdated tag wrote under another host's certificate](an-outdated-tag-wrote-from-another-host.md)
 - [`attach` could not write after an undelete](attach-after-undelete.md)
 - [attach could crash after a failed registration](attach-crash-after-a-failed-registration.md)
 - [An attach kept dropping the only gateway for a unit](attach-forgets-a-units-gateway.md)

@@ -39,6 +39,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A held watch hid a rewound log](held-watch-hid-a-rewound-log.md)
 - [An incomplete copy passed for a whole one, and lost blocks read as zeros](incomplete-copy-passed-for-whole.md)
 - [A restore with `--gone` served a stale copy that nothing marked as stale](lone-copy-served-after-a-restore.md)
+- [A manager with another log was listed as a follower](manager-with-another-log-passed-for-a-follower.md)
 - [Managers that forgot the end of a move let the old copies serve](managers-forgot-the-end-of-a-move.md)
 - [A volume's new backups passed for the oldest](new-backups-passed-for-the-oldest.md)
 - [`release --no-bar` did nothing on a restored shared volume](no-bar-did-nothing-on-a-restored-shared-volume.md)
@@ -104,6 +105,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A second restore renamed or deleted a shared volume that was in use](second-restore-renamed-a-volume-in-use.md)
 - [A second restore shut out a volume's only guest](second-restore-shut-out-a-guest.md)
 - [A second restore took back a removed server](second-restore-took-back-a-removed-server.md)
+- [After a restore, a shared volume turns read-only for new tags](shared-volume-turned-read-only.md)
 - [A plain sharer behind attach never wrote again after a restore](sharer-behind-attach-never-wrote-after-a-restore.md)
 - [A third restore overwrote the writes of one of two opposite restores](third-restore-overwrote-a-rival-history.md)
 - [Of three sides, the only one that wrote was not offered](three-sides-offered-no-writer.md)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -86,21 +87,35 @@ func turn(s *sim.Story, c *iscsiclient.Client, b byte) {
 	s.Must(c.Logout())
 }
 
+// logInAgain is for an initiator that has had the volume before another wrote. It needs an operator.
+func logInAgain(s *sim.Story, host, portal string) *iscsiclient.Client {
+	s.Helper()
+	expectProtected(s, logIn(s, host, portal))
+	for _, identity := range s.Volume().Outdated {
+		if strings.Contains(identity, "/iscsi-"+host) {
+			s.Readmit(identity)
+		}
+	}
+	return logIn(s, host, portal)
+}
+
 func TestAVolumeIsHandedOverAndBack(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		_, detach := s.Socket("w2")
 		defer detach()
+		take := logIn
 		for round := range byte(3) {
-			owner := logIn(s, "w1", fmt.Sprint("g", 1+round%2))
+			owner := take(s, "w1", fmt.Sprint("g", 1+round%2))
 			expect(s, owner, 2*round)
 			s.Must(write(owner, 2*round+1))
 			expectProtected(s, logIn(s, "w2", "w2"))
 			expectProtected(s, logIn(s, "w3", "g1"))
 			s.Must(owner.Logout())
-			turn(s, logIn(s, "w2", "w2"), 2*round+2)
+			turn(s, take(s, "w2", "w2"), 2*round+2)
+			take = logInAgain
 		}
 		s.TakeTurn('n') // over NBD
-		turn(s, logIn(s, "w1", "g1"), '1')
+		turn(s, logInAgain(s, "w1", "g1"), '1')
 	})
 }
 
@@ -108,13 +123,14 @@ func TestAViewerTakesNothingAndIsNeverOutdated(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		_, detach := s.Socket("w1")
 		defer detach()
-		for _, portal := range []string{"g1", "w1"} {
-			expectProtected(s, logInOn(s, dial(s, "w1", portal), nameOf("w1"), true))
-			viewer := logInOn(s, dial(s, "w1", portal), nameOf("w1"), true)
-			turn(s, logIn(s, "w2", "g2"), '2')
+		for _, way := range [][2]string{{"w3", "g1"}, {"w1", "w1"}} {
+			host, portal := way[0], way[1]
+			expectProtected(s, logInOn(s, dial(s, host, portal), nameOf(host), true))
+			viewer := logInOn(s, dial(s, host, portal), nameOf(host), true)
+			turn(s, logInOn(s, dial(s, "w2", "g2"), nameOf("before-"+host), false), '2')
 			expect(s, viewer, '2')
 			viewer.Drop()
-			turn(s, logIn(s, "w1", portal), '1')
+			turn(s, logIn(s, host, portal), '1')
 		}
 	})
 }
@@ -130,7 +146,7 @@ func TestTheOwnerGoesOnAtAnyGateway(t *testing.T) {
 		hung.Deaf.Store(true)
 		turn(s, logIn(s, "w1", "g2"), '3')
 		turn(s, logIn(s, "w2", "g2"), '4')
-		turn(s, logIn(s, "w1", "g2"), '5')
+		turn(s, logInAgain(s, "w1", "g2"), '5')
 	})
 }
 
@@ -160,12 +176,11 @@ func TestAnInitiatorThatWasCutOffWhileAnotherWroteOnlyReads(t *testing.T) {
 		expectProtected(s, logIn(s, "w1", "g2"))
 		expectProtected(s, logIn(s, "w1", "g1"))
 		outdated := s.Volume().Outdated
-		if len(outdated) != 1 {
+		if len(outdated) != 2 {
 			s.Fatalf("%v are outdated", outdated)
 		}
-		s.Readmit(outdated[0])
-		turn(s, logIn(s, "w1", "g1"), '1')
-		turn(s, logIn(s, "w3", "g1"), '3')
+		turn(s, logInAgain(s, "w1", "g1"), '1')
+		turn(s, logInAgain(s, "w3", "g1"), '3')
 	})
 }
 
@@ -182,6 +197,8 @@ func TestALogoutDoesNotEndAGuestsCache(t *testing.T) {
 		expectProtected(s, as(qemu+":saved"))
 		turn(s, as(qemu+":fresh"), '4')
 
+		expectProtected(s, as(qemu))
+		s.Release(true)
 		tool := as(qemu)
 		s.Must(write(tool, '5'))
 		tool.Drop()

@@ -38,6 +38,7 @@ func TestAProcessThatAnotherFollowedNeverWritesAgain(t *testing.T) {
 		lost.Close()
 		s.Connect("w1+b", "w1").Disconnect(s.Context())
 		expectOwner(s, "w1") // a goodbye from one that only looked frees nothing
+		s.Release(true)
 		next := s.Connect("w1+c", "w1")
 		s.Write(next, '2')
 		next.Disconnect(s.Context())

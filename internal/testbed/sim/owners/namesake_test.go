@@ -57,7 +57,7 @@ func TestAGuestOnASocketIsSettledBeforeItWritesToASharedNamesake(t *testing.T) {
 	})
 }
 
-func TestASharedVolumeForgetsUntaggedReadersThatLeaveInOrder(t *testing.T) {
+func TestUntaggedReadersThatLeaveASharedVolumeInOrderShutOutOnlyTheirAddress(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		dial := s.Dial("w1", "g1")
 		first, second, third := s.Untagged(dial), s.Untagged(dial), s.Untagged(dial)
@@ -71,6 +71,7 @@ func TestASharedVolumeForgetsUntaggedReadersThatLeaveInOrder(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		_, err := s.Admin().SetShared(s.Context(), "v", false)
 		s.Must(err)
-		runTool(s, dial, '2')
+		expectReadOnly(s, s.Untagged(dial))
+		runTool(s, s.Dial("w2", "g1"), '2')
 	})
 }

@@ -43,6 +43,7 @@ func TestAWriterThatIsPutBackWithItsMemoryIsRefused(t *testing.T) {
 						s.Expect(c, '2')
 
 						c.Disconnect(s.Context())
+						s.Exited.Store(true)
 						c = s.Connect("w1+b", front)
 						s.Write(c, '3')
 						s.Expect(c, '3')
@@ -119,6 +120,7 @@ func TestAWriterThatIsPutBackWithItsMemoryIsRefusedByItsOtherUnits(t *testing.T)
 				_, detach = s.Socket("w1")
 				defer detach()
 				s.ExpectRefused(s.Connect("w1", "w1")) // the same program, with the same cache
+				s.Exited.Store(true)
 				c = s.Connect("w1+b", "w1")
 				s.Write(c, '3')
 				s.Expect(c, '3')

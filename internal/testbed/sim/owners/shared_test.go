@@ -131,7 +131,8 @@ func TestAVolumeIsSharedAndUnsharedOnlyWhileClosed(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		refused(false)
 		s.Command(placement.Command{SetShared: &placement.SetShared{Name: "v"}}) // the fence holds even without that check
-		s.Write(s.Connect("w1", "g1"), '5')
+		expectReadOnly(s, s.Connect("w1", "g1"))                                 // the other wrote after it
+		s.Write(s.Tagged(s.Dial("w1", "g1"), "afresh"), '5')
 		s.Isolate(false, "g3")
 		if other.Write(sim.BlockOf('x'), 0) == nil {
 			s.Fatal("a writer of the shared volume writes beside its owner")

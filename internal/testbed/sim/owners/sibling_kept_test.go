@@ -45,7 +45,7 @@ func TestASharerWithTwoConnectionsToAPortIsOutdatedOnANamesake(t *testing.T) {
 	})
 }
 
-func TestAMigrationsSourceIsRememberedOnlyIfItIsKilled(t *testing.T) {
+func TestAMigrationsSourceIsRememberedHoweverItEnds(t *testing.T) {
 	t.Parallel()
 	for name, orderly := range map[string]bool{"that says goodbye": true, "that is killed": false} {
 		t.Run(name, func(t *testing.T) {
@@ -62,10 +62,8 @@ func TestAMigrationsSourceIsRememberedOnlyIfItIsKilled(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				_, err := s.Admin().SetShared(s.Context(), "v", false)
 				s.Must(err)
-				if !orderly {
-					expectReadOnly(s, s.Tagged(s.Dial("w2", "g2"), "vm"))
-					s.Readmit("/vm")
-				}
+				expectReadOnly(s, s.Tagged(s.Dial("w2", "g2"), "vm"))
+				s.Readmit("/vm")
 				s.Write(s.Tagged(s.Dial("w2", "g2"), "vm"), '3')
 			})
 		})

@@ -81,11 +81,19 @@ func TestAnUntaggedClientIsOutdatedByAnotherAtItsAddress(t *testing.T) {
 func TestUntaggedToolsThatDisconnectInOrderTakeTurns(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		s.Tagged(s.Dial("w3", "g3"), "viewer") // it stays connected
-		for range 3 {
+		handBack := func(host string) {
+			expectReadOnly(s, s.Untagged(s.Dial(host, "g1")))
+			s.Readmit(simnet.Addr(host).String())
+		}
+		for round := range 3 {
 			runTool(s, s.Dial("w1", "g1"), '1')
 			s.Untagged(s.Dial("w1", "g2")).Disconnect(s.Context())
 			runTool(s, s.Dial("w1", "g2"), '2')
+			if round > 0 {
+				handBack("w2")
+			}
 			runTool(s, s.Dial("w2", "g2"), '3')
+			handBack("w1")
 		}
 	})
 }

@@ -33,6 +33,7 @@ func TestATrimOfAnIncompleteUnitLandsOnceAcrossAFailover(t *testing.T) {
 	const size = 1 << 30
 	sim.Tell(t, admin.NewVolume{Size: size, UnitSize: size, Shared: true}, func(s *sim.Story) {
 		acceptAnEmptyCopy(s)
+		s.ReadmitW1()
 		trimmer, other := s.Connect("w1", "g1"), s.Connect("w2", "g2")
 		s.Write(trimmer, 'A')
 		s.Write(other, 'A')

@@ -67,7 +67,7 @@ func TestAnUntaggedClientThatKeepsItsCachePastAGoodbyeIsOutdated(t *testing.T) {
 		s.Write(c, '1')
 		c.Disconnect(s.Context())
 		s.TakeTurn('2')
-		known.Bug(s.T, known.Always, !s.Reopen(c).Info().ReadOnly, "a client with no tag got a writable export after another had written")
+		expectReadOnly(s, s.Reopen(c))
 	})
 }
 

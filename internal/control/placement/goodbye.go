@@ -1,0 +1,82 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// A goodbye shows nothing about a cache: an emulator says one as it saves its guest. So every plain client stays
+// listed past it, and is outdated by another's write. Up to level 6 only guests, and some tags, did.
+//
+// A client that cannot take a new name, because it has no tag or is a system's initiator, then needs an operator to
+// have the volume back. Three things spare it that where no other identity's data is at stake. The tools of one identity
+// do not outdate each other once they have left. One that has left shuts out no other address. And a new, empty volume
+// of the name is open to it until another writes.
+
+// left takes note of a connection's end.
+func (r roster) left(q *wire.Leave, itself func(cluster.Writer) bool) roster {
+	at := slices.IndexFunc(r, func(v visit) bool { return itself(v.Writer) })
+	if at < 0 {
+		return r
+	}
+	own := r[at]
+	// A process that may have kept its cache past its goodbye has kept its token too.
+	leftToAttach := q.Orderly && own.Socket || (q.Orderly || q.Parted) && own.Process
+	cleared := q.Orderly && (own.Viewer || r.overtakenByOwnTool(own))
+	neverOpened := q.Unopened && !own.Lost
+	if leftToAttach || cleared || neverOpened {
+		return slices.Delete(r, at, at+1)
+	}
+	if q.Orderly {
+		r[at].part()
+		r = r.forget(own.outlives)
+	}
+	return r.lose(itself)
+}
+
+// left6 is left for the entries before level 7.
+func (r roster) left6(q *wire.Leave, itself func(cluster.Writer) bool) roster {
+	r = r.forget(func(v visit) bool {
+		uncached := q.Orderly && !v.outlastsGoodbye6() || q.Parted && v.Process || q.Unopened && !v.Lost
+		return itself(v.Writer) && uncached
+	})
+	for i := range r {
+		if q.Orderly && itself(r[i].Writer) {
+			r[i].Parted = true
+		}
+	}
+	return r.lose(itself)
+}
+
+func (v *visit) outlastsGoodbye6() bool {
+	return v.Guest || !v.Untagged && v.Boot == 0 && !v.Sharer && !v.Socket
+}
+
+// part takes note of a goodbye.
+func (v *visit) part() { v.Parted, v.Departed = true, !v.outlastsGoodbye6() }
+
+// mayStartAfresh reports whether a client has said goodbye, and has only this name to come by when it has no cache.
+func (v *visit) mayStartAfresh() bool {
+	system := v.Initiator && v.Boot != 0
+	return v.Departed && (v.Untagged || system)
+}
+
+// mayHaveMovedTo reports whether a writer may be the visit's client, at a new address.
+func (v *visit) mayHaveMovedTo(w cluster.Writer) bool {
+	return w.MayHaveMovedFrom(v.Identity) && !v.Departed
+}
+
+// outlives reports whether a visit is a later mount than another of its identity, which has said goodbye.
+func (v *visit) outlives(e visit) bool {
+	return e.Departed && e.Identity == v.Identity && e.Generation < v.Generation && e.before(v.Boot)
+}
+
+// overtakenByOwnTool reports whether a client with no tag was outdated only by a tool of its own
+// identity. Any other write would have outdated that tool too, which stays listed for both.
+func (r roster) overtakenByOwnTool(v visit) bool {
+	return v.Untagged && !v.current() && slices.ContainsFunc(r, func(e visit) bool {
+		return e.Untagged && e.Identity == v.Identity && e.Volume == v.Volume && e.Boot == v.Boot && e.current()
+	})
+}

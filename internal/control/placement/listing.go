@@ -1,0 +1,70 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster/wire"
+)
+
+// These caches have no writer of their own. Nothing can be asked about their life, so each is listed as lost from the start.
+
+const (
+	// maxViewerSessions bounds the sessions of one viewer that are told apart. Past that, no logout clears it.
+	maxViewerSessions = 8
+	// maxViewers keeps those who may only read from filling a roster.
+	maxViewers = maxVisits / 2
+)
+
+// list takes a registration that asks only to be remembered.
+func (t *txn) list(v *volume, q *wire.Register) (refusal wire.Refusal) {
+	t.editRoster(v.Name, func(r roster) roster {
+		if q.Lists == wire.ListViewer {
+			r, refusal = t.listViewer(r, v, q)
+		} else {
+			r, refusal = t.listTag(r, v, q)
+		}
+		return r
+	})
+	t.hashOldSharers(v)
+	return refusal
+}
+
+// listViewer remembers an initiator that is given a write-protected disk. Unlike an NBD client, it asks again whether
+// it may write whenever it has reconnected. The log does not see the owner's further writes, so it is outdated at once.
+func (t *txn) listViewer(r roster, v *volume, q *wire.Register) (roster, wire.Refusal) {
+	if v.Shared || v.Ownership.ownerName() == q.Writer.Identity { // others' writes are expected there, and the owner must be able to return
+		return r, 0
+	}
+	own := visit{Writer: q.Writer, Boot: q.Boot, Volume: v.ID, Viewer: true, Lost: true, Outdated: true}
+	sibling := func(e visit) bool { return e.Viewer && e.Identity == own.Identity && e.Volume == v.ID }
+	switch {
+	case slices.ContainsFunc(r, func(e visit) bool { return sibling(e) && (e.Token == 0 || e.Token == own.Token) }):
+		return r, 0
+	case r.count(sibling) >= maxViewerSessions:
+		r, own.Token = r.forget(sibling), 0
+	case len(r) >= maxVisits, r.count(func(e visit) bool { return e.Viewer }) >= maxViewers:
+		return r, wire.Crowded
+	}
+	return append(r, own), 0
+}
+
+// listTag vets and remembers the tag of a process on an attach's socket. Its cache may go on in another process, as a
+// saved guest's does. The process owns the volume, and names its tags when it claims that, so that they stay current.
+func (t *txn) listTag(r roster, v *volume, q *wire.Register) (roster, wire.Refusal) {
+	o := &v.Ownership
+	if !v.Shared && len(o.Writers) > 0 && o.Writers[0].Token != q.Writer.Token { // its writes would go unnoticed
+		return r, wire.Owned
+	}
+	t.p.Generation++
+	own := visit{Writer: q.Writer, Boot: q.Boot, Volume: v.ID, Sharer: v.Shared, Lost: true}
+	own.part()
+	own.Token, own.Generation = 0, t.p.Generation
+	refusal := t.vetListed(r, v, q).Refusal
+	switch {
+	case refusal != 0, slices.ContainsFunc(r, func(e visit) bool { return e.Lost && e.alike(own) }):
+		return r, refusal
+	case len(r) >= maxVisits:
+		return r, wire.Crowded
+	}
+	return append(r.forget(own.outlives), own), 0
+}

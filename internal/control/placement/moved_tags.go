@@ -1,0 +1,44 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// A cache keeps its tag when it moves, as a saved guest does to another host. Its certificate, and so its identity,
+// may change. So a tag that is outdated under one identity is refused under every other.
+//
+// That ends once the tag has a visit that is not outdated. Such a one was let in by this rule, or by an operator, and has seen
+// every write since. Otherwise a guest that has rightly moved would be shut out by what it left behind.
+
+// tagIsOutdated reports whether a client's tag is outdated under any identity. Boot is its mount, if it names one.
+func (t *txn) tagIsOutdated(r roster, v *volume, identity string, boot cluster.Nonce) bool {
+	tag := cluster.TagOf(identity)
+	if t.before(7) || tag == "" || identity == v.LastWriter { // after a restore, the last writer may have no visit
+		return false
+	}
+	_, outdated := slices.BinarySearch(t.p.Hashed[v.Name].Bare, hashBare(identity))
+	for _, e := range r {
+		switch {
+		case cluster.TagOf(e.Identity) != tag, e.Viewer: // a reader must not be able to shut a writer's tag out
+		case !v.outdates(e):
+			return false
+		case !e.before(boot):
+			outdated = true
+		}
+	}
+	return outdated
+}
+
+// readmitTag lets an identity use its tag, though that is still outdated under another.
+func (t *txn) readmitTag(v *volume, identity string) {
+	t.editRoster(v.Name, func(r roster) roster {
+		if !t.tagIsOutdated(r, v, identity, 0) {
+			return r
+		}
+		own := visit{Writer: cluster.Writer{Identity: identity}, Volume: v.ID, Sharer: v.Shared, Lost: true}
+		own.part()
+		return append(r, own)
+	})
+}
