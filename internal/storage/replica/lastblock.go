@@ -12,7 +12,8 @@ import (
 
 // CoversLastBlock reports whether a write does that. end is where the volume ends in its unit.
 func CoversLastBlock(write *wire.IO, end int64) bool {
-	return write.Offset+write.Length == end && write.Length >= end%cluster.BlockSize
+	inVolume := end % cluster.BlockSize
+	return inVolume > 0 && write.Offset+write.Length == end && write.Length >= inVolume
 }
 
 // neededEdges returns the blocks without whose old content a write cannot be made.
