@@ -2,7 +2,7 @@
 # unless -short left it out of a package that another stage runs in full.
 # The packages that passed come first, so that the end of a log has the failures.
 
-BEGIN { run_in_full = "^causeway/(model|packaging|internal/testbed/(sim/.*|bench|bench/.*|e2e))$" }
+BEGIN { run_in_full = "^causeway/(cmd/causeway|model|packaging|internal/testbed/(sim/.*|bench|bench/.*|e2e))$" }
 
 /^(panic|fatal error): / { crashed = 1 }
 crashed && !/^FAIL\t/ { trouble = trouble $0 "\n"; next }
