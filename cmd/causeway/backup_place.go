@@ -128,7 +128,7 @@ func (a *app) backupPrune() *cobra.Command {
 			}
 			doomed, err := archive.Surplus(ctx, keep)
 			if err != nil {
-				return a.goOnDeleting(ctx, r, archive, err, yes)
+				return err
 			}
 			return a.deleteBackups(ctx, r, archive, doomed, yes)
 		})
@@ -144,32 +144,15 @@ func (a *app) backupDelete() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			doomed, err := archive.Named(ctx, r.which)
+			doomed, err := archive.Doomed(ctx, r.which)
 			if err != nil {
-				return a.goOnDeleting(ctx, r, archive, err, yes)
+				return err
 			}
 			if r.which == "" || len(doomed) > 1 {
 				return fmt.Errorf("say which backup to delete, as `causeway backup list` names it, such as %s", doomed[0].Ref())
 			}
 			return a.deleteBackups(ctx, r, archive, doomed, yes)
 		}), &yes)
-}
-
-// goOnDeleting frees what an interrupted deletion has left, if the refusal is that there is no such backup. Otherwise it returns the refusal.
-func (a *app) goOnDeleting(ctx context.Context, r *backupRun, archive *backup.Archive, refusal error, yes bool) error {
-	if !errors.Is(refusal, backup.ErrNoBackup) {
-		return refusal
-	}
-	found, err := archive.HasLeftovers(ctx)
-	if !found {
-		return errors.Join(refusal, err)
-	}
-	loss := fmt.Sprintf("there is no such backup, but this destroys for good the data that deleted ones have left in %s", r.place.Name(r.volume))
-	if err := a.confirm(ctx, yes, loss); err != nil {
-		return err
-	}
-	r.watcher.Notef("There is no such backup. Going on with an interrupted deletion.")
-	return a.deleteBackups(ctx, r, archive, nil, yes)
 }
 
 func (a *app) deleteBackups(ctx context.Context, r *backupRun, archive *backup.Archive, doomed []backup.Backup, yes bool) error {

@@ -128,8 +128,7 @@ func TestWhatAVolumeGainedDuringItsBasesSnapshotIsCopied(t *testing.T) {
 
 func TestABackupThatGoesOnReplacesWhatItHasLost(t *testing.T) {
 	r, v := newRig(t), newVolume("a", 1)
-	r.create(v.write(0, 8))
-	delete(r.objects, r.keys(manifestSuffix)[0])
+	r.interrupt(v.write(0, 8), Options{})
 	delete(r.objects, r.keys(packSuffix)[0])
 	r.create(v)
 	r.restores(r.all()[0], v.live)
@@ -243,15 +242,14 @@ func TestEveryDamagedObjectIsNamed(t *testing.T) {
 			r.objects[key] = damage(intact)
 			checked, err := r.Verify(t.Context(), r.all())
 			r.must(err)
-			looksUnfinished := kind == "lost" && strings.HasSuffix(key, manifestSuffix)
-			if got := checked[0]; got.State == Whole || !looksUnfinished && !strings.Contains(fmt.Sprint(got.Faults), key) {
+			if got := checked[0]; got.State == Whole || !strings.Contains(fmt.Sprint(got.Faults), key) {
 				t.Errorf("with %s %s, the backup is %s: %v", key, kind, got.State, got.Faults)
 			}
 			_, err = r.Choose(t.Context(), "", "a")
 			if err == nil {
 				err = r.Restore(t.Context(), b, newImage())
 			}
-			if err == nil || !looksUnfinished && !strings.Contains(err.Error(), key) {
+			if err == nil || !strings.Contains(err.Error(), key) {
 				t.Errorf("with %s %s, a restore gives %v", key, kind, err)
 			}
 			r.objects[key] = intact

@@ -118,6 +118,10 @@ func (a *Archive) refresh(ctx context.Context, c *catalog) error {
 		if err != nil || c.names != nil && maps.Equal(names, c.names) {
 			return err
 		}
+		finished, err := list(ctx, a.place, a.finishedDir()) // before the manifests are read, since a mark follows its manifest
+		if err != nil {
+			return err
+		}
 		found := map[string]bool{}
 		for name := range names {
 			if parts := recordName.FindStringSubmatch(name); parts != nil {
@@ -133,14 +137,17 @@ func (a *Archive) refresh(ctx context.Context, c *catalog) error {
 		if err != nil {
 			return err
 		}
-		a.findLostManifests(backups)
+		a.findLostManifests(backups, finished)
 		*c = catalog{names, backups}
 	}
 }
 
-// findLostManifests marks as damaged each backup that looks unfinished, though a later one found it whole.
-func (a *Archive) findLostManifests(backups []Backup) {
+// findLostManifests marks as damaged each backup that looks unfinished, though a mark or a later backup says that it was whole.
+func (a *Archive) findLostManifests(backups []Backup, finished map[string]int64) {
 	wasWhole := map[string]bool{}
+	for id := range finished {
+		wasWhole[id] = true
+	}
 	for _, b := range backups {
 		wasWhole[b.Base], wasWhole[b.record.Follows] = true, true
 	}
@@ -169,8 +176,7 @@ func (a *Archive) List(ctx context.Context) ([]Backup, error) {
 	return c.backups, err
 }
 
-// ErrNoBackup means that a place lists no backup of that name.
-var ErrNoBackup = errors.New("no backup")
+var errNoBackup = errors.New("no backup")
 
 // Named returns the backups that have an ID, or else a snapshot's name. Without a name it returns all. It fails if there is none.
 func (a *Archive) Named(ctx context.Context, name string) ([]Backup, error) {
@@ -193,7 +199,7 @@ func (a *Archive) named(all []Backup, name string) ([]Backup, error) {
 	if name != "" {
 		wanted += "@" + name
 	}
-	return nil, fmt.Errorf("%s has %w of %s: `causeway backup list` shows what it has", a.place.Name(""), ErrNoBackup, wanted)
+	return nil, fmt.Errorf("%s has %w of %s: `causeway backup list` shows what it has", a.place.Name(""), errNoBackup, wanted)
 }
 
 // Choose returns the backup to restore into a cluster: the latest whole one of those that Named finds.
@@ -229,9 +235,8 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 	for _, b := range slices.Backward(found) {
 		otherVolume := b.Origin != chosen.Origin
 		notOlder := !otherVolume && b.ID != chosen.ID && !b.precedes(chosen)
-		mayBeLater := b.number() >= chosen.number() || notOlder || b.unknown() && !chosen.fresh()
-		// A volume that gets its name back may copy a snapshot from before the other volume's time.
-		nameReturned := otherVolume && b.Cluster == chosen.Cluster && (mayBeLater || b.VolumeID > chosen.VolumeID && !chosen.fresh())
+		sibling := otherVolume && b.Cluster == chosen.Cluster
+		mayBeLater := b.number() >= chosen.number() || notOlder || !chosen.fresh() && (b.unknown() || sibling && !b.predates(chosen))
 		otherCluster := b.Cluster != chosen.Cluster && chosen.Cluster != intoCluster
 		switch {
 		case b.State == Damaged && mayBeLater:
@@ -240,7 +245,7 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 			a.Notef("Backup %s is unfinished: there is no %s.", b.Ref(), a.place.Name(a.recordKey(b.ID, manifestSuffix)))
 		case b.State == Whole && (otherCluster || otherVolume && name != ""):
 			return Backup{}, fmt.Errorf("%s and %s are backups of different volumes with one name: %s", b.Ref(), chosen.Ref(), remedy)
-		case b.State == Whole && (notOlder || nameReturned):
+		case b.State == Whole && (notOlder || sibling && mayBeLater):
 			return Backup{}, fmt.Errorf("nothing shows which of %s and %s has the later data: %s", b.Ref(), chosen.Ref(), remedy)
 		}
 	}

@@ -24,6 +24,8 @@ type copier struct {
 	begun  record
 	// since is the base's snapshot, or nil if nothing may be shared.
 	since *Snapshot
+	// wary trusts no pack of an earlier run without reading it.
+	wary  bool
 	blind sync.Once
 }
 
@@ -108,6 +110,11 @@ func (c *copier) copySegment(ctx context.Context, segment, counted int64) (strin
 	if err != nil {
 		return "", nil, err
 	}
+	if c.wary {
+		if err := c.forgetRotten(ctx, segment, present); err != nil {
+			return "", nil, err
+		}
+	}
 	if name, x := c.copiedEarlier(ctx, segment, present); x != nil {
 		c.Total.Add(-counted)
 		return name, x, nil
@@ -150,6 +157,25 @@ func (c *copier) copySegment(ctx context.Context, segment, counted int64) (strin
 	}
 	name := indexName(c.begun.ID, data)
 	return name, x, c.put(ctx, c.objectKey(segment, name), data)
+}
+
+// forgetRotten takes this backup's packs that do not read back out of a listing, so that they are stored again.
+func (c *copier) forgetRotten(ctx context.Context, segment int64, present map[string]int64) error {
+	var packs []pack
+	for name, size := range present {
+		mayBeUsed := size > 0 && size <= packSize
+		if c.made(name) && strings.HasSuffix(name, packSuffix) && mayBeUsed {
+			packs = append(packs, pack{Name: name, Size: size})
+			c.Total.Add(size)
+		}
+	}
+	faults, err := c.verifyPacks(ctx, segment, packs)
+	for i, fault := range faults {
+		if fault != nil {
+			delete(present, packs[i].Name)
+		}
+	}
+	return err
 }
 
 // copiedEarlier returns the index that an interrupted run stored for a segment, if all its packs are there.

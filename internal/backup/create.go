@@ -81,6 +81,9 @@ func (a *Archive) Create(ctx context.Context, source Source, o Options) (Backup,
 			b.record.Shape = c.shape
 		}
 		done, err := c.finish(ctx, b.record, o)
+		if errors.Is(err, errOvertaken) {
+			continue
+		}
 		if errors.Is(err, ErrUnreadable) && o.Snapshot == "" {
 			c.passOver(ctx, b, err)
 			continue
@@ -95,12 +98,21 @@ func (a *Archive) Create(ctx context.Context, source Source, o Options) (Backup,
 			c.finishedFull = done.ID
 		}
 	}
-	begun, err := c.begin(ctx, o)
-	if err != nil {
-		return Backup{}, err
+	for {
+		begun, err := c.begin(ctx, o)
+		if err != nil {
+			return Backup{}, err
+		}
+		done, err := c.finish(ctx, begun, o)
+		if !errors.Is(err, errOvertaken) {
+			return done, err
+		}
+		a.Notef("Beginning again, since %v.", err)
 	}
-	return c.finish(ctx, begun, o)
 }
+
+// errOvertaken means that a full backup is still to be made. The other run cannot spare a snapshot whose begun record it has not seen.
+var errOvertaken = errors.New("another run has made a later backup, and deleted this one's snapshot")
 
 // creation is one call of Create.
 type creation struct {
@@ -216,28 +228,50 @@ func (c *creation) begin(ctx context.Context, o Options) (record, error) {
 
 // finish takes a backup from its begun record to its manifest.
 func (c *creation) finish(ctx context.Context, begun record, o Options) (Backup, error) {
-	done, failure := c.copyAndCommit(ctx, begun)
+	done, failure := c.copyAndCommit(ctx, begun, o)
 	if err := c.look(ctx); err != nil && failure == nil {
 		c.Notef("Earlier backups' snapshots stay until the next: %v.", err)
 		return done, nil
 	}
 	if failure == nil {
+		if err := c.markFinished(ctx, c.backups); err != nil {
+			c.Notef("Until the next backup, the loss of this one's manifest would not show: %v.", err)
+		}
 		c.dropSuperseded(ctx, done)
 		return done, nil
 	}
 	// A run that overtakes this one deletes its snapshot. That run's backup has all that this one was to have.
+	overtaken := false
 	for _, b := range slices.Backward(c.backups) {
-		later := o.Snapshot == "" && !o.Full && b.Snapshot.ID > begun.Snapshot.ID && c.holds(b)
-		if b.State == Whole && (b.ID == begun.ID || later) {
+		later := o.Snapshot == "" && b.Snapshot.ID > begun.Snapshot.ID && c.holds(b)
+		if b.State != Whole || b.ID != begun.ID && !later {
+			continue
+		}
+		wasIncremental := b.ID == begun.ID && b.Base != "" // so Create goes on to a full one
+		if !o.Full || wasIncremental || c.isSoundAndFull(ctx, b) {
 			c.Notef("Another run has made backup %s meanwhile.", b.Ref())
 			return b, nil
 		}
+		overtaken = overtaken || later
+	}
+	if overtaken && !c.holds(describe(&begun, Unfinished)) {
+		return Backup{}, errOvertaken
 	}
 	return Backup{}, fmt.Errorf("%w: run the command again to go on, or give up with `causeway backup delete %s@%s`",
 		cmp.Or(context.Cause(ctx), failure), c.volume, begun.ID)
 }
 
-func (c *creation) copyAndCommit(ctx context.Context, begun record) (Backup, error) {
+// isSoundAndFull reads a backup that another run has finished, since that run may have trusted rotten packs.
+func (c *creation) isSoundAndFull(ctx context.Context, b Backup) bool {
+	if b.Base != "" {
+		return false
+	}
+	c.Total.Add(b.Added)
+	checked, err := c.Verify(ctx, []Backup{b})
+	return err == nil && len(checked) == 1 && checked[0].State == Whole
+}
+
+func (c *creation) copyAndCommit(ctx context.Context, begun record, o Options) (Backup, error) {
 	device, err := c.source.Open(ctx, begun.Snapshot)
 	if err != nil {
 		return Backup{}, err
@@ -257,6 +291,7 @@ func (c *creation) copyAndCommit(ctx context.Context, begun record) (Backup, err
 			run.since = &base.Snapshot
 		}
 	}
+	run.wary = o.Full && run.since == nil // a full backup is the remedy for rot
 	manifest, err := run.copyAll(ctx)
 	if err != nil {
 		return Backup{}, err

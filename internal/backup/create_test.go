@@ -140,7 +140,7 @@ func TestTheSnapshotOfADeletedBackupGoesWithTheNext(t *testing.T) {
 	r, v := newRig(t), newVolume("a", 1).write(0, 8)
 	hasOne := func() {
 		t.Helper()
-		claims := len(r.objects) - len(r.contents())
+		claims := len(r.under("snapshots"))
 		if len(v.snapshots) != 1 || claims != 1 {
 			t.Fatalf("the volume has %v, and the place %v", v.snapshots, r.keys(""))
 		}

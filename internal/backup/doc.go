@@ -14,4 +14,6 @@
 //     By rule 1 that maker is deleted, and by rule 2 nobody will come to share the object.
 //  4. No single answer shows that a backup is deleted. A sweep guards every backup that it has ever seen, but for those that it
 //     deleted itself. It asks for any other maker's records by name. A record that is listed and cannot be read stops it.
+//  5. Nor does silence. A deletion first stores a mark (see marks.go), and a sweep frees only the objects of marked makers.
+//     It frees nothing while there is data that neither a record nor a mark accounts for (see survey.go).
 package backup

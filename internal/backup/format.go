@@ -28,6 +28,8 @@ const (
 )
 
 var (
+	backupID     = regexp.MustCompile(`^\d{8}-[0-9a-f]{8}$`)
+	partialName  = regexp.MustCompile(`^(\d{8}-[0-9a-f]{8})(?:\.begun|\.manifest|-[0-9a-f]{8}\.proposal)\.\d+\.partial$`)
 	recordName   = regexp.MustCompile(`^(\d{8}-[0-9a-f]{8})\.(?:begun|manifest)$`)
 	proposalName = regexp.MustCompile(`^(\d{8}-[0-9a-f]{8})-[0-9a-f]{8}\.proposal$`)
 	claimName    = regexp.MustCompile(`^backup-[0-9a-f]{8}-(\d{8}-[0-9a-f]{8})$`)

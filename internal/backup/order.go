@@ -22,6 +22,12 @@ func (b Backup) precedes(o Backup) bool {
 	return b.Origin == o.Origin && compareAge(b, o) < 0 && !unordered
 }
 
+// predates reports whether every sign says that a backup has older data than one of another volume of its cluster.
+// The order of the backups does not, since a volume that gets a name may copy a snapshot from before the other's time.
+func (b Backup) predates(o Backup) bool {
+	return b.VolumeID < o.VolumeID && b.Snapshot.ID <= o.Snapshot.ID && !b.Snapshot.Taken.After(o.Snapshot.Taken)
+}
+
 // disputed reports whether two backups are of different histories, and a later one could not place itself after either.
 // The cluster may then have returned to the earlier history.
 func disputed(x, y Backup, later []Backup) bool {

@@ -1,8 +1,12 @@
 package backup
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/testbed/known"
 )
 
 // The cluster is put back, backed up, and put forward again. Then a snapshot from before all that is copied.
@@ -36,6 +40,20 @@ func TestAnOldSnapshotIsNotTheLatestAfterTheClusterReturns(t *testing.T) {
 	}
 }
 
+// The cluster comes forward only as far as Monday, and its clock ran backwards. So it looks like one that never returned.
+func TestAnOldSnapshotWithAWrongTimeIsNotTheLatestAfterTheClusterPartlyReturns(t *testing.T) {
+	r, v := newRig(t), newVolume("a", 1)
+	for _, name := range []string{"sunday", "monday"} {
+		_, _ = v.write(0, 1).Take(t.Context(), name)
+	}
+	r.create(v.write(0, 1))
+	r.create(newVolume("a", 1))
+	v.snapshots, v.history = v.snapshots[:2], v.history[:2]
+	monday := r.createOf(v, "monday")
+	chosen, _ := r.Choose(t.Context(), "", "a")
+	known.Bug(t, known.Always, chosen.ID == monday.ID, "a restore takes Monday's data unasked")
+}
+
 func TestAVolumeThatGetsItsNameBackPassesNoLaterBackup(t *testing.T) {
 	r, first, second := newRig(t), newVolume("a", 1), newVolume("a", 2)
 	chooses := func(want *volume) {
@@ -63,4 +81,21 @@ func TestABackupIsNotRankedBelowOneThatItCouldNotRead(t *testing.T) {
 	latest := r.failing("get", unread.ID).create(v.write(0, 1))
 	r.must(r.prune(1))
 	r.has(latest, unread)
+}
+
+func TestAnOldSnapshotPassesNoLaterBackupOfAStandIn(t *testing.T) {
+	for _, standIn := range []cluster.VolumeID{1, 3} {
+		for _, rotten := range []bool{false, true} {
+			r, v, spare := newRig(t), newVolume("a", 2), newVolume("a", standIn)
+			_, _ = v.write(0, 1).Take(t.Context(), "monday")
+			spare.history = slices.Clone(v.history) // a cluster numbers all its snapshots in one series
+			friday := r.create(spare.write(0, 1))
+			r.createOf(v, "monday")
+			if rotten {
+				r.objects[r.recordKey(friday.ID, begunSuffix)] = []byte("rot")
+			}
+			_, err := r.Choose(t.Context(), "", "a")
+			r.refused(err, "VOLUME@ID")
+		}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 )
@@ -76,6 +75,24 @@ func (a *Archive) Delete(ctx context.Context, doomed []Backup) (freed int64, _ e
 			return 0, fmt.Errorf("nothing was deleted, since %s has been finished meanwhile: run the command again", b.Ref())
 		}
 	}
+	found, err := s.survey(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var ids []string
+	for _, b := range doomed {
+		ids = append(ids, b.ID)
+	}
+	if len(doomed) > 0 { // or else an interruption would make strays of those whose data only the doomed need
+		ids = append(ids, found.cleared...)
+	}
+	if s.markDeleted(ctx, ids) != nil { // a full place has room for the marks only afterwards
+		defer func() {
+			if err := s.markDeleted(ctx, ids); err != nil {
+				a.Notef("The deletion has left no mark: %v.", err)
+			}
+		}()
+	}
 	for _, b := range doomed {
 		for _, suffix := range []string{begunSuffix, manifestSuffix} { // rule 1
 			if err := a.remove(ctx, a.recordKey(b.ID, suffix)); err != nil {
@@ -83,23 +100,21 @@ func (a *Archive) Delete(ctx context.Context, doomed []Backup) (freed int64, _ e
 			}
 		}
 		delete(s.guarded, b.ID)
+		maps.DeleteFunc(s.proposals, func(_ string, p *record) bool { return p.ID == b.ID })
+	}
+	for _, id := range ids {
+		s.deleted[id] = true
+	}
+	if strays := slices.DeleteFunc(found.strays, func(id string) bool { return s.deleted[id] }); len(strays) > 0 {
+		return 0, s.strayError(strays)
 	}
 	if err := s.look(ctx); err != nil {
 		return 0, err
 	}
-	err = s.run(ctx, func(segment int64, unused map[string]int64) error {
-		names := slices.Collect(maps.Keys(unused))
-		err := each(ctx, len(names), questionsAtOnce, func(ctx context.Context, i int) error {
-			a.Done.Add(unused[names[i]])
-			return a.remove(ctx, a.objectKey(segment, names[i]))
-		})
-		if err != nil {
-			return err
-		}
-		for _, size := range unused {
-			freed += size
-		}
-		return nil
+	err = s.eachSegment(ctx, func(segment int64, u usage) error {
+		size, err := s.free(ctx, segment, u)
+		freed += size
+		return err
 	})
 	if err != nil {
 		return freed, err
@@ -114,18 +129,30 @@ func (a *Archive) Delete(ctx context.Context, doomed []Backup) (freed int64, _ e
 			return freed, fmt.Errorf("%s still has a record of %s: run the command again", a.place.Name(a.recordsDir()), b.Ref())
 		}
 	}
-	return freed, s.removeProposals(ctx)
+	return freed, s.tidy(ctx)
 }
 
-// HasLeftovers reports whether an interrupted deletion has left objects, which a Delete of no backups would free.
-func (a *Archive) HasLeftovers(ctx context.Context) (bool, error) {
+// Doomed returns the backups that a deletion by name means. That may be one with no records: a stray, given its exact ID,
+// or else one whose marked deletion has left data. No mark has a snapshot's name, so any name goes on with that.
+func (a *Archive) Doomed(ctx context.Context, name string) ([]Backup, error) {
+	named, refusal := a.Named(ctx, name)
+	if !errors.Is(refusal, errNoBackup) || name == "" {
+		return named, refusal
+	}
 	s, err := a.newSweep(ctx)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	err = s.run(ctx, func(int64, map[string]int64) error { return fs.SkipAll })
-	if errors.Is(err, fs.SkipAll) {
-		return true, nil
+	found, err := s.survey(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return false, err
+	id := name
+	if len(found.strays) == 0 && len(found.leftovers) > 0 {
+		id = slices.Max(slices.Collect(maps.Keys(found.leftovers)))
+		a.Notef("There is no such backup, but the deletion of %s@%s has left data.", a.volume, id)
+	} else if !slices.Contains(found.strays, name) {
+		return nil, refusal
+	}
+	return []Backup{{Description: Description{ID: id, Volume: a.volume}, State: Damaged}}, nil
 }

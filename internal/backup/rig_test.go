@@ -49,7 +49,7 @@ func (m memory) do(call, key string, f func()) error {
 }
 
 func (m memory) Put(_ context.Context, key string, data []byte) error {
-	return m.do("put", key, func() { m.objects[key] = bytes.Clone(data) })
+	return m.do("put", key, func() { m.objects[key] = append([]byte{}, data...) })
 }
 
 func (m memory) PutNew(_ context.Context, key string, data []byte) error {
@@ -374,9 +374,15 @@ func (r rig) keys(suffix string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.objects)), func(key string) bool { return !strings.HasSuffix(key, suffix) })
 }
 
-// contents returns every key but the claims to snapshots, which must outlast the backups.
+// contents returns every key but the claims to snapshots and the marks, which are empty.
 func (r rig) contents() []string {
-	return slices.DeleteFunc(r.keys(""), func(key string) bool { return strings.HasPrefix(key, "masters/snapshots/") && len(r.objects[key]) == 0 })
+	return slices.DeleteFunc(r.keys(""), func(key string) bool {
+		return slices.Contains([]string{"snapshots", "finished", "deleted"}, strings.Split(key, "/")[1]) && len(r.objects[key]) == 0
+	})
+}
+
+func (r rig) under(folder string) []string {
+	return slices.DeleteFunc(r.keys(""), func(key string) bool { return !strings.HasPrefix(key, "masters/"+folder+"/") })
 }
 
 func (r rig) stored(suffix string) (n int64) {

@@ -40,7 +40,8 @@ func (c *creation) dropSuperseded(ctx context.Context, done Backup) {
 	for _, s := range c.snapshots {
 		needed := slices.ContainsFunc(c.usable(Unfinished), func(other Backup) bool {
 			isBase := func(b Backup) bool { return b.ID == other.Base && b.Snapshot.is(s) }
-			goesOn := other.Snapshot.ID > done.Snapshot.ID || other.ID == c.unreadable
+			fuller := other.Base == "" && done.Base != ""
+			goesOn := other.Snapshot.ID > done.Snapshot.ID || fuller || other.ID == c.unreadable
 			return goesOn && (other.Snapshot.is(s) || slices.ContainsFunc(c.backups, isBase))
 		})
 		if c.took(s) && s.ID < done.Snapshot.ID && !needed {

@@ -22,21 +22,21 @@ func notFreed(b Backup, fault error) error {
 	return fmt.Errorf("%w, since %w: run the command again once that is back, or run `causeway backup delete %s`", ErrNotFreed, fault, b.Ref())
 }
 
-// sweep is one command's search for the objects that rules 3 and 4 let it delete.
+// sweep is one command's search for the objects that rules 3 to 5 let it delete.
 type sweep struct {
 	*Archive
 	listed catalog
 	// guarded has every backup that the sweep has seen and has not deleted itself, by its ID. One that goes from the
 	// listing stays here: another command may have deleted it, but the place may as well be away for a moment.
 	guarded map[string]Backup
-	// gone has the makers whose records were asked for by name, and not found.
-	gone map[string]bool
+	// deleted has the backups that have no records, and whose deletion is proven.
+	deleted map[string]bool
 	// proposals has those of whole backups, by their names.
 	proposals map[string]*record
 }
 
 func (a *Archive) newSweep(ctx context.Context) (*sweep, error) {
-	s := &sweep{Archive: a, guarded: map[string]Backup{}, gone: map[string]bool{}, proposals: map[string]*record{}}
+	s := &sweep{Archive: a, guarded: map[string]Backup{}, deleted: map[string]bool{}, proposals: map[string]*record{}}
 	return s, s.look(ctx)
 }
 
@@ -48,8 +48,19 @@ func (s *sweep) look(ctx context.Context) error {
 	return err
 }
 
-// run calls found with the unused objects of each segment that has any, and their sizes.
-func (s *sweep) run(ctx context.Context, found func(segment int64, unused map[string]int64) error) error {
+// usage is what the records show of a segment's objects. A file with a foreign name is not among them.
+type usage struct {
+	makers map[string]bool
+	// unused has the size of each that nothing readable leads to.
+	unused map[string]int64
+	// doubt is why a backup may need them all the same.
+	doubt error
+}
+
+// errChanging is the doubt about something that another command has probably just removed. The next sweep will know.
+var errChanging = errors.New("the place is changing")
+
+func (s *sweep) eachSegment(ctx context.Context, f func(segment int64, u usage) error) error {
 	folders, err := list(ctx, s.place, s.dataDir())
 	if err != nil {
 		return err
@@ -59,73 +70,104 @@ func (s *sweep) run(ctx context.Context, found func(segment int64, unused map[st
 		if err != nil {
 			continue
 		}
-		unused, err := s.unused(ctx, segment)
-		if err == nil && len(unused) > 0 {
-			err = found(segment, unused)
-		}
+		objects, err := list(ctx, s.place, s.segmentDir(segment))
 		if err != nil {
+			return err
+		}
+		if err := s.look(ctx); err != nil { // rule 3
+			return err
+		}
+		if err := f(segment, s.usage(ctx, segment, objects)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// unused returns the objects of a segment that may be deleted. A file with a foreign name is never among them.
-func (s *sweep) unused(ctx context.Context, segment int64) (map[string]int64, error) {
-	objects, err := list(ctx, s.place, s.segmentDir(segment))
-	if err != nil {
-		return nil, err
-	}
-	if err := s.look(ctx); err != nil {
-		return nil, err
-	}
-	// indexes has those that are guarded, and whether a backup that is still listed needs each.
-	indexes := map[string]bool{}
-	for _, b := range s.guarded {
-		switch {
-		case b.State == Damaged && s.listed.has(b.ID):
-			return nil, notFreed(b, errors.New(words.And(b.Faults)))
-		case b.State == Damaged:
-			return nil, nil
-		}
-		name := b.record.Indexes[segment]
-		indexes[name] = indexes[name] || s.listed.has(b.ID)
-	}
-	err = s.readProposals(ctx)
-	if errors.Is(err, fs.ErrNotExist) { // probably withdrawn, as the next listing will show
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+// guardedIndexes returns those of a segment, and whether a backup that is still listed needs each. With a doubt there may be more.
+func (s *sweep) guardedIndexes(ctx context.Context, segment int64) (indexes map[string]bool, doubt error) {
+	indexes = map[string]bool{}
+	doubt = s.readProposals(ctx)
+	if errors.Is(doubt, fs.ErrNotExist) {
+		doubt = errChanging
 	}
 	for _, p := range s.proposals {
 		name := p.Indexes[segment]
 		indexes[name] = indexes[name] || s.listed.has(p.ID)
 	}
+	for _, b := range s.guarded {
+		switch {
+		case b.State != Damaged:
+		case s.isDeleted(ctx, b.ID): // a deletion is between its two records
+			continue
+		case s.listed.has(b.ID):
+			doubt = notFreed(b, errors.New(words.And(b.Faults)))
+		default:
+			doubt = cmp.Or(doubt, errChanging)
+		}
+		name := b.record.Indexes[segment]
+		indexes[name] = indexes[name] || s.listed.has(b.ID)
+	}
+	return indexes, doubt
+}
+
+func (s *sweep) usage(ctx context.Context, segment int64, objects map[string]int64) usage {
+	indexes, doubt := s.guardedIndexes(ctx, segment)
+	makers := map[string]bool{}
 	maps.DeleteFunc(objects, func(name string, _ int64) bool {
 		maker, _ := splitName(name)
+		if maker == "" {
+			return true
+		}
+		makers[maker] = true
 		b, makerStays := s.guarded[maker]
 		_, isGuardedIndex := indexes[name]
 		leftOver := b.State == Whole && strings.HasSuffix(name, place.Partial)
-		return maker == "" || isGuardedIndex || makerStays && !leftOver
+		return isGuardedIndex || makerStays && !leftOver
 	})
 	for name, needed := range indexes {
 		if len(objects) == 0 {
 			break
 		}
 		x, err := s.readIndex(ctx, segment, name)
-		if isDamage(err) {
-			if needed {
-				s.Notef("%v, so nothing beside it is freed. Delete the backups that `causeway backup verify` names.", err)
-			}
-			return nil, nil
-		} else if err != nil {
-			return nil, err
+		if isDamage(err) && !needed {
+			err = errChanging
 		}
+		doubt = cmp.Or(doubt, err)
 		for _, p := range x {
 			delete(objects, p.Name)
 		}
 	}
-	return objects, s.checkMakersGone(ctx, objects)
+	return usage{makers, objects, doubt}
+}
+
+// free deletes a segment's unused objects, and returns their size.
+func (s *sweep) free(ctx context.Context, segment int64, u usage) (freed int64, _ error) {
+	switch {
+	case errors.Is(u.doubt, errChanging):
+		return 0, nil
+	case isDamage(u.doubt) && !errors.Is(u.doubt, ErrNotFreed):
+		s.Notef("%v, so nothing beside it is freed. Delete the backups that `causeway backup verify` names.", u.doubt)
+		return 0, nil
+	case u.doubt != nil:
+		return 0, u.doubt
+	}
+	names := slices.Collect(maps.Keys(u.unused))
+	for _, name := range names {
+		freed += u.unused[name]
+		if strings.HasSuffix(name, place.Partial) {
+			continue
+		}
+		maker, _ := splitName(name)
+		deleted, err := s.provenDeleted(ctx, maker)
+		if !deleted { // it has arrived since the survey
+			return 0, cmp.Or(err, s.strayError([]string{maker}))
+		}
+	}
+	return freed, each(ctx, len(names), questionsAtOnce, func(ctx context.Context, i int) error {
+		s.Done.Add(u.unused[names[i]])
+		return s.remove(ctx, s.objectKey(segment, names[i]))
+	})
 }
 
 // readProposals leaves out those of unfinished backups, whose begun records guard all that they can name.
@@ -147,34 +189,29 @@ func (s *sweep) readProposals(ctx context.Context) error {
 	return nil
 }
 
-// removeProposals removes those of deleted backups.
-func (s *sweep) removeProposals(ctx context.Context) error {
-	for name := range s.listed.names {
-		parts := proposalName.FindStringSubmatch(name)
-		if parts == nil || s.guarded[parts[1]].ID != "" {
-			continue
-		}
-		if err := s.remove(ctx, s.recordsDir()+"/"+name); err != nil {
-			return err
+// tidy removes the proposals and the marks as finished of deleted backups, and the records that killed runs left half written.
+func (s *sweep) tidy(ctx context.Context) error {
+	finished, err := list(ctx, s.place, s.finishedDir())
+	if err != nil {
+		return err
+	}
+	var keys []string
+	for id := range finished {
+		if s.deleted[id] {
+			keys = append(keys, s.finishedDir()+"/"+id)
 		}
 	}
-	return nil
+	for name := range s.listed.names {
+		proposal, partial := proposalName.FindStringSubmatch(name), partialName.FindStringSubmatch(name)
+		if proposal != nil && s.deleted[proposal[1]] || partial != nil && s.isPast(partial[1]) {
+			keys = append(keys, s.recordsDir()+"/"+name)
+		}
+	}
+	return each(ctx, len(keys), questionsAtOnce, func(ctx context.Context, i int) error { return s.remove(ctx, keys[i]) })
 }
 
-// checkMakersGone asks by name for the records of each maker that no listing had.
-func (s *sweep) checkMakersGone(ctx context.Context, objects map[string]int64) error {
-	for name := range objects {
-		maker, _ := splitName(name)
-		_, seen := s.guarded[maker]
-		if seen || s.gone[maker] {
-			continue
-		}
-		_, err := s.load(ctx, maker, nil)
-		if !errors.Is(err, fs.ErrNotExist) {
-			return cmp.Or(err, fmt.Errorf("%s does not list backup %s, but nothing else shows that it is gone: run the command again",
-				s.place.Name(s.recordsDir()), maker))
-		}
-		s.gone[maker] = true
-	}
-	return nil
+// isPast reports whether a backup is deleted, or one that began no earlier is whole. A run that still writes its record then writes it again.
+func (s *sweep) isPast(id string) bool {
+	return s.deleted[id] || len(s.listed.backups) == 0 ||
+		slices.ContainsFunc(s.listed.backups, func(b Backup) bool { return b.State == Whole && b.number() >= numberOf(id) })
 }

@@ -2,8 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -45,26 +43,10 @@ func (a *Archive) Verify(ctx context.Context, backups []Backup) ([]Backup, error
 	if err != nil {
 		return nil, err
 	}
-	return a.withoutDeleted(ctx, backups)
-}
-
-// withoutDeleted leaves out the damaged backups that another command has deleted, as both a listing and a question by name must show.
-func (a *Archive) withoutDeleted(ctx context.Context, backups []Backup) ([]Backup, error) {
-	if !slices.ContainsFunc(backups, func(b Backup) bool { return b.State == Damaged }) {
-		return backups, nil
-	}
-	var now catalog
-	if err := a.refresh(ctx, &now); err != nil {
-		return nil, err
-	}
 	return slices.DeleteFunc(backups, func(b Backup) bool {
-		if b.State != Damaged || now.has(b.ID) {
-			return false
-		}
-		_, err := a.load(ctx, b.ID, nil)
-		deleted := errors.Is(err, fs.ErrNotExist)
+		deleted := b.State == Damaged && a.isDeleted(ctx, b.ID)
 		if deleted {
-			a.Notef("Backup %s has been deleted meanwhile.", b.Ref())
+			a.Notef("Backup %s has been deleted.", b.Ref())
 		}
 		return deleted
 	}), nil
@@ -87,14 +69,7 @@ func (a *Archive) verifySegment(ctx context.Context, segment int64, indexes []st
 			users[p.Name] = append(users[p.Name], name)
 		}
 	}
-	results := make([]error, len(packs))
-	err := each(ctx, len(packs), packsAtOnce, func(ctx context.Context, i int) error {
-		return a.withMemory(packs[i], func(memory []byte) error {
-			_, results[i] = a.readPack(ctx, segment, packs[i], memory)
-			a.Done.Add(packs[i].Size)
-			return nil
-		})
-	})
+	results, err := a.verifyPacks(ctx, segment, packs)
 	for i, fault := range results {
 		if fault == nil {
 			continue
@@ -104,4 +79,17 @@ func (a *Archive) verifySegment(ctx context.Context, segment int64, indexes []st
 		}
 	}
 	return faults, err
+}
+
+// verifyPacks returns what is wrong with each pack, if anything.
+func (a *Archive) verifyPacks(ctx context.Context, segment int64, packs []pack) ([]error, error) {
+	results := make([]error, len(packs))
+	err := each(ctx, len(packs), packsAtOnce, func(ctx context.Context, i int) error {
+		return a.withMemory(packs[i], func(memory []byte) error {
+			_, results[i] = a.readPack(ctx, segment, packs[i], memory)
+			a.Done.Add(packs[i].Size)
+			return nil
+		})
+	})
+	return results, err
 }

@@ -76,10 +76,10 @@ func (b *bucket) PutNew(ctx context.Context, key string, data []byte) error {
 	var ifNone minio.PutObjectOptions
 	ifNone.SetMatchETagExcept("*")
 	err := b.put(ctx, key, data, ifNone)
-	switch minio.ToErrorResponse(err).StatusCode {
-	case http.StatusPreconditionFailed:
+	switch refusal := minio.ToErrorResponse(err); {
+	case refusal.StatusCode == http.StatusPreconditionFailed:
 		return fs.ErrExist
-	case http.StatusNotImplemented:
+	case refusal.StatusCode == http.StatusNotImplemented, refusal.Code == minio.NotImplemented:
 		return b.Put(ctx, key, data)
 	}
 	return err

@@ -94,15 +94,18 @@ func (f *Folder) open(create bool) (handle, error) {
 
 // Put implements Place.
 func (f *Folder) Put(ctx context.Context, key string, data []byte) error {
-	return f.put(ctx, key, data, handle.rename)
+	if len(data) == 0 {
+		return f.put(ctx, key, func(h handle) error { return f.create(h, key, unix.O_TRUNC, nil) })
+	}
+	return f.put(ctx, key, func(h handle) error { return f.stage(h, key, data, h.rename) })
 }
 
 // PutNew implements Place.
 func (f *Folder) PutNew(ctx context.Context, key string, data []byte) error {
-	return f.put(ctx, key, data, handle.renameIfFree)
+	return f.put(ctx, key, func(h handle) error { return f.stage(h, key, data, h.renameIfFree) })
 }
 
-func (f *Folder) put(ctx context.Context, key string, data []byte, rename func(h handle, from, to string) error) error {
+func (f *Folder) put(ctx context.Context, key string, store func(handle) error) error {
 	h, err := f.open(true)
 	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return err
@@ -110,22 +113,35 @@ func (f *Folder) put(ctx context.Context, key string, data []byte, rename func(h
 	if err := makeFolders(h, key); err != nil {
 		return err
 	}
-	partial := fmt.Sprint(key, ".", rand.Uint64(), Partial)
-	file, err := h.open(partial, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL)
-	if err != nil {
-		return err
-	}
-	err = errors.Join(f.write(file, data), file.Close())
-	if err == nil {
-		err = rename(h, partial, key)
-	}
-	if err != nil {
-		_ = h.remove(partial)
+	err = store(h)
+	if errors.Is(err, fs.ErrNotExist) { // a sweep took the partial file for a killed run's
+		err = store(h)
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return cmp.Or(h.sync(filepath.Dir(key)), err) // whoever was first may not have synced yet
+}
+
+// stage writes a file under another name first, so that nobody sees a part of it.
+func (f *Folder) stage(h handle, key string, data []byte, rename func(from, to string) error) error {
+	partial := fmt.Sprint(key, ".", rand.Uint64(), Partial)
+	err := f.create(h, partial, unix.O_EXCL, data)
+	if err == nil {
+		err = rename(partial, key)
+	}
+	if err != nil {
+		_ = h.remove(partial)
+	}
+	return err
+}
+
+func (f *Folder) create(h handle, name string, flags int, data []byte) error {
+	file, err := h.open(name, unix.O_RDWR|unix.O_CREAT|flags)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.write(file, data), file.Close())
 }
 
 // makeFolders syncs even those that exist, since whoever made them may not have yet.
@@ -207,7 +223,7 @@ func (f *Folder) List(ctx context.Context, dir string) (map[string]int64, error)
 	sizes := map[string]int64{}
 	folder, err := h.open(dir, unix.O_RDONLY|unix.O_DIRECTORY)
 	if errors.Is(err, fs.ErrNotExist) {
-		return sizes, nil
+		return sizes, h.checkLinks(dir)
 	} else if err != nil {
 		return nil, err
 	}
@@ -218,6 +234,9 @@ func (f *Folder) List(ctx context.Context, dir string) (map[string]int64, error)
 	}
 	for _, name := range names {
 		info, err := h.stat(filepath.Join(dir, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = cmp.Or(h.checkLinks(filepath.Join(dir, name)), err)
+		}
 		switch {
 		case errors.Is(err, fs.ErrNotExist): // it has just been renamed or deleted
 		case err != nil && dir == "": // it may be a volume's folder, whose backups would go unmentioned

@@ -2,6 +2,7 @@ package place
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -46,6 +47,21 @@ func (h handle) open(key string, flags int) (file *os.File, _ error) {
 func (h handle) stat(key string) (info unix.Stat_t, _ error) {
 	err := h.at("stat", key, func(dir int) error { return unix.Fstatat(dir, key, &info, 0) })
 	return info, err
+}
+
+// checkLinks fails if a path is missing because a link in it leads nowhere. What lies beyond that is away, not absent.
+func (h handle) checkLinks(key string) error {
+	for ; key != "" && key != "."; key = filepath.Dir(key) {
+		var own unix.Stat_t
+		err := h.at("lstat", key, func(dir int) error { return unix.Fstatat(dir, key, &own, unix.AT_SYMLINK_NOFOLLOW) })
+		if err != nil || own.Mode&unix.S_IFMT != unix.S_IFLNK {
+			continue
+		}
+		if _, err := h.stat(key); err != nil {
+			return fmt.Errorf("the link %s leads nowhere: mount its disk, or remove it", filepath.Join(h.dir.Name(), key))
+		}
+	}
+	return nil
 }
 
 func (h handle) mkdir(key string) error {

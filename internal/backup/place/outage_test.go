@@ -98,3 +98,20 @@ func TestAFileThatCannotBeExaminedHidesNoOther(t *testing.T) {
 		t.Fatalf("it lists %v (%v)", listed, err)
 	}
 }
+
+func TestAServerMayRefuseConditionsWithAnyStatus(t *testing.T) {
+	for _, status := range []int{http.StatusNotImplemented, http.StatusBadRequest} {
+		p, _ := bucketAfter(t, status, "<Error><Code>NotImplemented</Code></Error>")
+		must(t, p.PutNew(t.Context(), "a/b", []byte("x")))
+	}
+}
+
+func TestALinkToADiskThatIsAwayIsNoEmptyFolder(t *testing.T) {
+	path := t.TempDir()
+	must(t, os.Symlink(filepath.Join(t.TempDir(), "away"), filepath.Join(path, "a")))
+	for _, dir := range []string{"", "a", "a/b"} {
+		if listed, err := open(t, path, place.Server{}).List(t.Context(), dir); err == nil {
+			t.Errorf("%q lists as %v", dir, listed)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package volumes
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -62,10 +63,22 @@ func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Ba
 		return admin.Volume{}, fmt.Errorf("%w: run the command again to go on, or give up with `causeway volume delete %s --now --force`",
 			cmp.Or(context.Cause(ctx), err), name)
 	}
-	if err := c.checkNoLoss(ctx, v); err != nil { // in the moment before the rename
-		return admin.Volume{}, fmt.Errorf("volume %s may lack data (%w): delete it, and run the command again", v.Name, err)
+	return v, c.checkPublished(ctx, v)
+}
+
+var errLoss = errors.New("a loss of writes")
+
+// checkPublished looks for a loss in the moment before the rename. Only one that it finds is a reason to delete the volume.
+func (c *Cluster) checkPublished(ctx context.Context, v admin.Volume) error {
+	err := c.checkNoLoss(ctx, v)
+	switch {
+	case errors.Is(err, errLoss):
+		return fmt.Errorf("volume %s may lack data (%w): delete it, and run the command again", v.Name, err)
+	case err != nil:
+		return fmt.Errorf("volume %s is restored, but a last check got no answer (%w): it is whole unless `causeway decisions` shows "+
+			"that a loss of its writes was accepted after epoch %d", v.Name, err, c.epoch)
 	}
-	return v, nil
+	return nil
 }
 
 // checkNoLoss fails if an operator has chosen another copy of one of a volume's units since this command began.
@@ -84,7 +97,7 @@ func (c *Cluster) checkNoLoss(ctx context.Context, v admin.Volume) error {
 			return err
 		}
 		if slices.ContainsFunc(accepted.Changes, func(u admin.Change) bool { return u.ID.Volume() == v.ID }) {
-			return fmt.Errorf("a loss of writes to %s was accepted in epoch %d", v.Name, d.Epoch)
+			return fmt.Errorf("%w to %s was accepted in epoch %d", errLoss, v.Name, d.Epoch)
 		}
 	}
 	return nil
@@ -122,7 +135,7 @@ func (c *Cluster) adopt(ctx context.Context, from *backup.Archive, b backup.Back
 		return err
 	}
 	for _, v := range left {
-		fits := v.Size == b.Snapshot.Size && slices.ContainsFunc(earlier, func(e backup.Backup) bool { return t.unfinished(e) == v.Name })
+		fits := v.Size <= b.Snapshot.Size && slices.ContainsFunc(earlier, func(e backup.Backup) bool { return t.unfinished(e) == v.Name })
 		if hasOwn || !fits {
 			from.Notef("Volume %s is of another restore. Unless that is running, delete it with `causeway volume delete %[1]s --now --force`.", v.Name)
 			continue
@@ -170,13 +183,18 @@ func (c *Cluster) create(ctx context.Context, name string, b backup.Backup, w *b
 }
 
 func (c *Cluster) fill(ctx context.Context, v admin.Volume, from *backup.Archive, b backup.Backup) error {
-	if v.Size != b.Snapshot.Size {
+	if v.Size > b.Snapshot.Size {
 		return fmt.Errorf("%s has been resized", v.Name)
 	}
 	// An earlier release, or an operator, may have left it open to others.
 	_, err := c.admin.SetAccess(ctx, admin.Access{Name: v.Name, Writers: []string{c.client}, Force: true})
 	if logged(err) != nil {
 		return err
+	}
+	if v.Size < b.Snapshot.Size { // it was made for an earlier backup
+		if _, err := c.admin.ResizeVolume(ctx, v.Name, b.Snapshot.Size); err != nil {
+			return err
+		}
 	}
 	to, err := c.open(ctx, v.Name, v.ID, 0)
 	if err != nil {

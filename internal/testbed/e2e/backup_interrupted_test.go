@@ -10,6 +10,7 @@ import (
 
 	"causeway/internal/backup"
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/lab"
 )
 
@@ -55,18 +56,52 @@ func TestInterruptedBackupCommandsGoOn(t *testing.T) {
 
 	// The last backup's deletion stops once its records are gone.
 	backupAnswer[any](v, "delete --yes "+first.Ref())
-	for _, again := range []string{"delete " + second.Ref(), "prune masters --keep 1"} {
-		for _, record := range v.files("masters/backups/*") {
-			r.must(os.Remove(record))
-		}
-		v.refuses(again, "--yes")
-		backupAnswer[any](v, again+" --yes")
-		if left := v.files("masters/data/*/*"); len(left) > 0 {
-			t.Fatalf("%s left %v", again, left)
-		}
-		v.refuses(again+" --yes", "has no backup of")
-		backupAnswer[any](v, "create masters")
+	for _, record := range v.files("masters/backups/*") {
+		r.must(os.Remove(record))
 	}
+	again := "delete masters@" + second.Snapshot.Name
+	for _, line := range []string{again, "prune masters --keep 1"} { // without its mark, the records may only be away
+		v.refuses(line+" --yes", "has no backup of")
+	}
+	r.must(os.WriteFile(filepath.Join(v.address, "masters/deleted", second.ID), nil, 0o600))
+	v.refuses(again, "--yes")
+	backupAnswer[any](v, again+" --yes")
+	if left := v.files("masters/data/*/*"); len(left) > 0 {
+		t.Fatalf("%s left %v", again, left)
+	}
+	v.refuses(again+" --yes", "has no backup of")
+}
+
+func TestARestoreGoesOnAfterItsVolumeGrewOrItsBackupWasPruned(t *testing.T) {
+	r := newRigWith(t, lab.Options{Managers: 1, Servers: 3, Gateways: 1})
+	v := vault{rig: r, address: t.TempDir()}
+	r.do("volume create masters --size 2MiB")
+	r.scribble("masters", 0, 2<<20)
+	backupAnswer[any](v, "create masters")
+	startsOver := func(between func()) bool {
+		v.interruptRestore()
+		half := v.halfRestored()[0]
+		between()
+		got := backupAnswer[admin.Volume](v, "restore masters --as back")
+		if !bytes.Equal(r.wholeExport("back"), r.wholeExport("masters")) {
+			t.Fatal("the restored volume differs")
+		}
+		r.do("volume delete back --now --force --yes")
+		return got.ID != half.ID
+	}
+	afterGrowth := startsOver(func() {
+		r.do("volume resize masters --size 6MiB")
+		r.scribble("masters", 5<<20, 4096)
+		backupAnswer[any](v, "create masters")
+	})
+	if afterGrowth {
+		t.Fatal("it started over, since the volume had grown")
+	}
+	afterPrune := startsOver(func() {
+		backupAnswer[any](v, "create masters")
+		backupAnswer[any](v, "prune masters --keep 1 --yes")
+	})
+	known.Bug(t, known.Always, afterPrune, "it started over, since its first backup was pruned")
 }
 
 // The paused gateway holds the restore up just after it has made its volume.

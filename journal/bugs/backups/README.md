@@ -9,20 +9,28 @@
 ## Entries
 
 <!-- generated: titles -->
+- [No backup finished if conditions were refused with status 400](conditions-refused-with-another-status.md)
 - [`create --full` copied twice, or failed though its backup was whole](full-backup-did-not-go-on.md)
+- [A plain `create` deleted the snapshot of a `--full` that began with it](full-backup-lost-its-snapshot.md)
 - [A backup that was called full shared a rotten pack](full-backup-shared-a-pack.md)
+- [`create --full` trusted the packs of an interrupted run](full-backup-trusted-an-earlier-run.md)
+- [A restore told its operator to delete a good volume](good-restore-was-to-be-deleted.md)
 - [A half-restored volume was open to others](half-restored-volume-was-open.md)
+- [Killed runs left files that no prune removed](half-written-records-stayed.md)
 - [An interrupted `delete` did not go on](interrupted-delete-did-not-go-on.md)
 - [A late manifest replaced a good one](late-manifest-replaced-a-good-one.md)
+- [A lost manifest had one witness, or none](lost-manifest-had-no-witness.md)
 - [A lost manifest passed `verify`](lost-manifest-passed-for-unfinished.md)
 - [An old snapshot's backup passed for the latest](old-snapshot-passed-for-the-latest.md)
 - [One rotten record on S3 blocked every backup of its volume](one-rotten-record-blocked-all.md)
+- [A prune destroyed data whose records had yet to arrive](prune-took-absent-records-for-deleted.md)
 - [A restore succeeded though its writes had been given up](restore-missed-an-accepted-loss.md)
 - [An interrupted restore started over after a new backup](restore-started-over.md)
 - [A backup that went on had its first attempt's access lists](resumed-backup-had-old-lists.md)
 - [A prune destroyed the backups that it kept](sweep-believed-an-absence.md)
 - [An unfinished backup made `restore` take an older one](unfinished-backup-changed-the-latest.md)
 - [`verify` called a pruned backup damaged](verify-reported-a-pruned-backup.md)
+- [`verify` passed when a disk went away, and failed beside a prune](verify-took-an-absent-disk-for-a-deletion.md)
 - [A backup was called whole though packs went past its disk](whole-though-its-disk-was-away.md)
 - [A place deleted another's snapshots, and forgot its own](whose-snapshot-is-it.md)
 <!-- end -->

@@ -12,3 +12,5 @@ A server that answers `NoSuchKey` to the DELETE of a missing object no longer st
 **Tests.** `TestInterruptedBackupCommandsGoOn` and `TestAServerMayRefuseToDeleteWhatItLacks`.
 
 **Cost.** A mistyped name is refused only after each segment is listed.
+
+**Later.** This [destroyed data whose records were away](prune-took-absent-records-for-deleted.md). Now only `delete` goes on, and only by a mark.

@@ -12,3 +12,5 @@ For the latest backup nothing can tell. `restore` notes that it is unfinished, a
 **Test.** `TestALostManifestIsDamageIfALaterBackupSawIt`.
 
 **Cost.** Such a backup stops sweeps until it is deleted, as any damaged one does.
+
+**Later.** A [mark](lost-manifest-had-no-witness.md) tells for the latest too.

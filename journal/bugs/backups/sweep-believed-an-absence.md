@@ -22,3 +22,5 @@ A tombstone would be positive proof, but a full disk could then free nothing, an
 
 **Cost.** A deletion reads the records once more, and makes two requests for each deleted maker. Data that only two backups shared stays until the next prune if both are deleted at once.
 A place that denies a backup's records in S3's own words, in every listing and by name, from a command's start, cannot be told from one that has lost them.
+
+**Later.** Deletions [store marks](prune-took-absent-records-for-deleted.md) after all.

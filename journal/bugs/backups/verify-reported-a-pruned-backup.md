@@ -11,3 +11,5 @@
 **Test.** `TestAVerificationLeavesOutWhatIsPrunedMeanwhile`.
 
 **Cost.** The records are read again if there are faults.
+
+**Later.** That [also excused a disk that was away](verify-took-an-absent-disk-for-a-deletion.md).
