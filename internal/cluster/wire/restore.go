@@ -133,6 +133,8 @@ type Holding struct {
 	Loss cluster.Epoch `cbor:",omitempty" json:",omitempty"`
 	// Inherits is set, in an Inventory, if it leaves blocks to a parent of which the catalog does not tell.
 	Inherits bool `cbor:",omitempty" json:",omitempty"`
+	// Terms is set only in an Inventory, for a copy with no Standing.
+	Terms cluster.Terms `cbor:",omitempty" json:",omitempty"`
 	// Standing is set only in an Inventory, and only if the disk has it.
 	Standing *Standing `cbor:",omitempty"`
 	// Kept goes with Standing.Aside.

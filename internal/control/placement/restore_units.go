@@ -43,10 +43,15 @@ func (c found) accepted() cluster.Epoch {
 	return max(c.Loss, c.Standing.Accepted)
 }
 
-// mayHavePassedOver reports whether the copy was written under a record that another has not had, and of which no catalog tells.
-// That may have been an accepted loss, so the other may have writes that it lacks.
+// mayHavePassedOver reports whether the copy went on without some of another's writes, under a record of which no catalog tells.
+// That may have been an accepted loss, even if the term is Unbroken: a stale copy's process can outlast its partner.
 func (c found) mayHavePassedOver(other found) bool {
-	return c.Standing == nil && c.Head.Epoch > other.heard()
+	if c.Standing != nil || c.Head.Epoch <= other.heard() {
+		return false
+	}
+	termsUnknown := c.Since == 0 || other.Since == 0 || len(c.Terms) >= cluster.RecentTerms
+	later := c.Terms.After(other.Since)
+	return termsUnknown || len(later) > 0 && other.Head.Compare(later[0].Inherited) > 0
 }
 
 // heedHead corrects the standing of a copy that was set aside, and has been written since.

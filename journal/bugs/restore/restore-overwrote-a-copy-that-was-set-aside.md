@@ -7,9 +7,10 @@ The managers were restored from an earlier backup, and one bit of the partner's 
 
 **Cause.** A restore learns of an accepted loss only from the backup and the catalogs. With neither, the higher head won, and the other copy passed for a stale one.
 
-**Fix.** If the newest copy has no catalog, and was written under a record that another copy never had, that one is set aside. Nothing says what that record did.
-To compare the copies' terms would spare the merely stale ones, but would put up to 1,024 terms for each copy into the inventory, for a case that already takes a lost log and a lost catalog.
+**Fix.** A copy with no catalog puts its terms in the inventory. If it is the newest, any other that has more than its next term inherited is set aside.
 
-**Cost.** In that case a copy that is merely stale is set aside too, until `discard-aside`. It needs no level.
+The first form did without the terms, and set aside every copy that was behind. The first release's disks have no catalogs, so after a restore of those the cluster never got back to two copies, and `TestWhatTheReleasesStoredOpensWhole` failed.
+
+**Cost.** With no catalog, a stale copy that has an unanswered write is set aside too, until `discard-aside`. So is any stale one, if the terms are too many to be all there. It needs no level.
 
 **Test.** `TestARestoreKeepsACopyThatOnlyALostCatalogKnewToBeAside`, which fails without the fix.

@@ -142,3 +142,15 @@ func TestDamagedFilesOutlastWhatGoesOnWithoutThem(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreWithoutACatalogRefillsACopyThatIsOnlyStale(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		leaveOnlyThePair(s)
+		backup := s.BackUpManagers()
+		s.WriteAloneOnA()
+		restoreWithoutCatalog(s, backup, s.A)
+		if u := s.Unit(); u.Degraded || len(u.Aside) > 0 {
+			s.Errorf("the unit is %+v", u)
+		}
+	})
+}
