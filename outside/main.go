@@ -26,7 +26,7 @@ type scenario struct {
 var scenarios = slices.Concat(threeScenarios, machineScenarios, randomScenarios,
 	steadyScenarios, mendingScenarios, briefScenarios, hastyScenarios, hedgeScenarios, cutScenarios, routeScenarios, unitScenarios,
 	powerScenarios, diskScenarios, logScenarios, lossScenarios, readScenarios, ownerScenarios, guestScenarios, claimScenarios, lastCopyScenarios,
-	closerScenarios, attachScenarios, lateScenarios, operatorScenarios, iscsiScenarios, snapshotScenarios)
+	closerScenarios, attachScenarios, lateScenarios, operatorScenarios, iscsiScenarios, snapshotScenarios, cloneScenarios)
 
 type options struct {
 	binary  string
