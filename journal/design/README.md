@@ -11,6 +11,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Accepting a loss, and restoring the managers](accepted-losses.md)
 - [Groups in access lists](access-groups.md)
 - [Operators' calls: race the managers, and let the log ignore repeats](admin-api.md)
+- [Aiming random faults at operations](aimed-faults.md)
 - [Deadlines allow for the longest queue](allowing-for-queues.md)
 - [How fast to approve degraded writes](approval-speed.md)
 - [`attach` on Windows and macOS](attach-on-windows-and-macos.md)

@@ -36,13 +36,20 @@ func (c *Cluster) keepCount(ending *Process) {
 	}
 }
 
+// UsedBytes returns the bytes that a running server says it stores.
+func (c *Cluster) UsedBytes(server string) int64 {
+	n, _ := counter(c.Server(server).Collector(), "causeway_server_used_bytes")
+	return n
+}
+
+// counter reads a gauge too.
 func counter(of prometheus.Collector, name string) (n int64, found bool) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(of)
 	families, _ := registry.Gather() // whatever could be gathered
 	for _, f := range families {
 		if f.GetName() == name {
-			return int64(f.Metric[0].GetCounter().GetValue()), true
+			return int64(f.Metric[0].GetCounter().GetValue() + f.Metric[0].GetGauge().GetValue()), true
 		}
 	}
 	return 0, false

@@ -127,21 +127,27 @@ func (s *Story) ExpectHungUpOn(c *nbdclient.Client, outcome error) {
 // Rot flips a bit in every stored copy of the block on one server.
 func (s *Story) Rot(server string, content []byte) {
 	s.Helper()
-	d, flipped := s.Disk(server), 0
+	if s.RotWhere(server, len(content), func(page []byte) bool { return bytes.Equal(page, content) }) == 0 {
+		s.Fatalf("%s has no such block", server)
+	}
+}
+
+// RotWhere shows chosen the first bytes of each page in a server's data files, and flips a bit in those that it picks.
+func (s *Story) RotWhere(server string, size int, chosen func(page []byte) bool) (flipped int) {
+	s.Helper()
+	d := s.Disk(server)
 	names, err := d.List()
 	s.Must(err)
-	page := make([]byte, len(content))
+	page := make([]byte, size)
 	for _, name := range names {
 		f, err := d.Open(name)
 		s.Must(err)
 		for _, at := range d.Written(name) {
-			if _, err := f.ReadAt(page, at); err == nil && bytes.Equal(page, content) && strings.HasPrefix(name, "data") && d.FlipBit(name, at+99) {
+			if _, err := f.ReadAt(page, at); err == nil && strings.HasPrefix(name, "data") && chosen(page) && d.FlipBit(name, at+99) {
 				flipped++
 			}
 		}
 		s.Must(f.Close())
 	}
-	if flipped == 0 {
-		s.Fatalf("%s has no such block in %v", server, names)
-	}
+	return flipped
 }
