@@ -264,7 +264,7 @@ func (c *committer) replay() error {
 		return err
 	}
 	n := -1
-	return each(func(r *record) error {
+	err = each(func(r *record) error {
 		if n++; n == len(effects) {
 			return damaged("the journal changed while it was read")
 		}
@@ -276,6 +276,10 @@ func (c *committer) replay() error {
 			return c.withRoom(func() error { return c.blocks.apply(r, e) })
 		})
 	})
+	if err != nil {
+		return err
+	}
+	return c.punchAgain(effects)
 }
 
 // forgetWriteError lets one restart do for all files, once a disk has been mended.
