@@ -52,6 +52,31 @@ func TestMaintenanceWaitsForAPartnerThatIsReachedOnlyThroughTheServer(t *testing
 	})
 }
 
+func TestMaintenanceWaitsOnThroughTheSilenceOfAllGateways(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.PauseMoves(true)
+		s.CutBetween(true, []string{s.B}, slices.Concat(s.Besides("s", s.A, s.B), s.Named("g")))
+		time.Sleep(20 * time.Second)
+		for _, gateway := range s.Named("g") {
+			s.Isolate(true, gateway)
+		}
+		time.Sleep(5 * time.Second)
+		expectLeaving(s, s.B+" is cut off from the gateways")
+	})
+}
+
+func TestMaintenanceWaitsWhileTheManagersAreReachedOnlyThroughTheServer(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.PauseMoves(true)
+		s.CutBetween(true, s.Named("m"), []string{s.B})
+		time.Sleep(20 * time.Second)
+		expectLeaving(s, "")
+		s.CutBetween(true, s.Named("m"), slices.Concat(s.Besides("s", s.A), s.Named("g")))
+		time.Sleep(20 * time.Second)
+		expectLeaving(s, s.B+" is cut off from most managers")
+	})
+}
+
 // Nothing tells the cluster that a reboot has been ordered.
 func TestMaintenanceDoesNotEndBeforeTheRebootBegins(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {

@@ -40,7 +40,7 @@ func (a *app) volumeRelease() *cobra.Command {
 					return err
 				}
 				return a.emit(v, func() {
-					a.printf("Nobody owns %s, so there was nothing to release. A workstation that is silent no longer keeps it open.\n", v.Name)
+					a.printf("Nobody owns %s, so there was nothing to release. The gateways that answered have forgotten its silent readers.\n", v.Name)
 				})
 			}
 			if err := a.confirmRelease(ctx, yes, how, "volume "+v.Name, from); err != nil {

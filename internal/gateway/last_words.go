@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,13 +24,14 @@ type lastWords struct {
 type lastWord struct {
 	process cluster.Nonce
 	opening wire.Opening
+	busy    bool
 	heard   time.Time
 }
 
 func (w lastWord) expired() bool { return time.Since(w.heard) > lastWordKept }
 
 func (l *lastWords) note(who holder, q *wire.Attach) {
-	word := lastWord{q.Process, q.Opening, time.Now()}
+	word := lastWord{q.Process, q.Opening, !q.Idle, time.Now()}
 	if q.Stopping {
 		word.opening = wire.Stopped
 	}
@@ -52,12 +54,13 @@ func (l *lastWords) answer(_ context.Context, _ cluster.Identity, q wire.LastWor
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for who, w := range l.words {
+		meant := q.Forget && (len(q.Only) == 0 || slices.Contains(q.Only, who.identity))
 		switch {
 		case who.volume != q.Volume:
-		case w.expired(), q.Forget && w.opening.Open():
+		case w.expired(), meant && (w.opening.Open() || w.opening == 0 && w.busy):
 			delete(l.words, who)
 		default:
-			words = append(words, wire.LastWord{Identity: who.identity, Process: w.process, Opening: w.opening, Age: time.Since(w.heard)})
+			words = append(words, wire.LastWord{Identity: who.identity, Process: w.process, Opening: w.opening, Age: time.Since(w.heard), Busy: w.busy})
 		}
 	}
 	return words, wire.OK

@@ -88,7 +88,7 @@ type Report struct {
 	Lead time.Duration `cbor:",omitempty"`
 	// NoRoute lists the nodes that not even a detour reaches.
 	NoRoute []cluster.NodeID
-	// CutManagers lists the managers to which the direct link is cut. It is only shown.
+	// CutManagers lists the managers to which the direct link is cut. No verdict rests on it.
 	CutManagers []string `cbor:",omitempty"`
 	// Late lists nodes whose machines answer while their processes do not. It counts against
 	// one only if it has also stopped reporting, since it shows nothing about a link.

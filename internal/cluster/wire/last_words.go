@@ -22,6 +22,8 @@ type LastWords struct {
 	Volume cluster.VolumeID
 	// Forget first drops those that had it open. An attach that lives says so again with its next heartbeat.
 	Forget bool `cbor:",omitempty"`
+	// Only, unless empty, limits that to some credentials.
+	Only []string `cbor:",omitempty"`
 }
 
 // LastWord is the last that a gateway has heard from the attaches of one credential, and how long ago.
@@ -30,4 +32,6 @@ type LastWord struct {
 	Process  cluster.Nonce
 	Opening  Opening
 	Age      time.Duration
+	// Busy means that it was not Idle. That is all that an attach of c42e6f0d tells, which counts no Opening.
+	Busy bool `cbor:",omitempty"`
 }

@@ -18,10 +18,14 @@ const (
 // checkBounds leaves malformed arguments to their decoder.
 func checkBounds(op string, args []byte) error {
 	decoder, objects := json.NewDecoder(bytes.NewReader(args)), 0
+	decoder.UseNumber() // or one that is out of range would end the check
 	for {
 		token, err := decoder.Token()
 		if err != nil {
 			return nil //nolint:nilerr // the end, or a mistake that the decoder words better
+		}
+		if number, ok := token.(json.Number); ok {
+			token = number.String()
 		}
 		if text, ok := token.(string); ok && len(text) > maxText {
 			return errorf(Invalid, "%s takes no text of over %d bytes, and was given %.40q...", op, maxText, text)

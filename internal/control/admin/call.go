@@ -35,6 +35,8 @@ type Call struct {
 	Operator string
 	// Credential is that certificate, for the leader to check: the manager that was asked may not have heard of its revocation.
 	Credential cluster.Credential
+	// OnlyNote, from level 7, says that another manager has made this release of managers, and that the log should remember it.
+	OnlyNote bool `cbor:",omitempty"`
 
 	stale  bool // no leader was in reach
 	closed closed

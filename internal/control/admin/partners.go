@@ -7,7 +7,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/manager"
-	"causeway/internal/control/placement"
 )
 
 var opUnreadyPartners = op[departure, []UnreadyPartner]{"unready-partners", question}
@@ -51,17 +50,21 @@ func (s *Service) unreadyPartners(ctx context.Context, c Call, d departure) ([]U
 		}
 	}
 	answers := s.manager.HoldingsOfEach(ctx, partners)
+	managers := s.manager.Status().Members
 	units := map[UnreadyPartner]int{}
 	s.manager.Inspect(func(e manager.Evidence) {
-		reached := reachedWithout(e, leaving)
+		left := remainderOf(e, leaving)
+		hasGateway, hasManagers := left.reachGateways(), left.reachManagers(managers)
 		obstacle := func(partner cluster.NodeID) string {
 			switch {
 			case slices.Contains(leaving, partner):
 				return "is to be stopped too"
 			case answers[partner] == nil:
 				return "does not answer"
-			case !reached[partner]:
-				return "is cut off from the gateways without it"
+			case !hasGateway[partner]:
+				return "is cut off from the gateways without it, or none of them reports"
+			case !hasManagers[partner]:
+				return "is cut off from most managers without it"
 			}
 			return ""
 		}
@@ -82,38 +85,4 @@ func (s *Service) unreadyPartners(ctx context.Context, c Call, d departure) ([]U
 	}
 	slices.SortFunc(unready, func(a, b UnreadyPartner) int { return cmp.Or(compareNames(a.Of, b.Of), compareNames(a.Name, b.Name)) })
 	return unready, nil
-}
-
-// reachedWithout returns the servers that a chain of links would still join to a gateway, were some servers stopped.
-// With no gateway running it returns all, since no stop could cut a client off.
-func reachedWithout(e manager.Evidence, stopped []cluster.NodeID) map[cluster.NodeID]bool {
-	var frontier, servers []*placement.Node
-	for _, n := range e.State.Nodes() {
-		switch {
-		case n.Removed || n.Maintenance || slices.Contains(stopped, n.ID):
-		case n.Role == cluster.Server:
-			servers = append(servers, n)
-		case e.Matrix.Fresh(n.ID):
-			frontier = append(frontier, n)
-		}
-	}
-	reached := map[cluster.NodeID]bool{}
-	for _, n := range servers {
-		reached[n.ID] = len(frontier) == 0
-	}
-	for ; len(frontier) > 0; frontier = frontier[1:] {
-		from := frontier[0]
-		var rest []*placement.Node
-		for _, n := range servers {
-			cell := e.Matrix.Cell(from.ID, n.ID)
-			untried := cell == cluster.Unknown && from.Role == cluster.Server // servers watch only their partners
-			if cell == cluster.Cut || untried {
-				rest = append(rest, n)
-				continue
-			}
-			reached[n.ID], frontier = true, append(frontier, n)
-		}
-		servers = rest
-	}
-	return reached
 }

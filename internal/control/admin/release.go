@@ -32,7 +32,7 @@ type release struct {
 	Owner string `json:"owner"`
 	// Shown, unless null, has the only identities that the volume may be taken from.
 	Shown []string `json:"shown"`
-	// OnlySilent takes the volume from no writer. As in any release, it no longer counts as open through an attach that is silent.
+	// OnlySilent takes the volume from no writer. It then no longer counts as open through an attach that is silent.
 	OnlySilent bool `json:"only_silent,omitempty"`
 	Releasing
 }
@@ -86,10 +86,20 @@ func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume,
 		}
 	}
 	v, err := s.commitVolume(ctx, c, cmd)
-	if committed := err == nil || IsPending(err); committed && !repeated {
-		s.manager.ForgetSilentAttaches(ctx, v.ID)
+	committed, released := err == nil || IsPending(err), releasedPrincipals(before)
+	if committed && !repeated && len(released) > 0 {
+		s.manager.ForgetSilentAttaches(ctx, v.ID, released...)
 	}
 	return v, err
+}
+
+// releasedPrincipals names the credentials that a release takes a volume from. It says nothing of other readers.
+func releasedPrincipals(before placement.Ownership) []string {
+	identities := each(before.Writers, func(w cluster.Writer) string { return w.Identity })
+	if before.Owner != nil {
+		identities = append(identities, before.Owner.Identity)
+	}
+	return each(identities, cluster.Principal)
 }
 
 // forgetSilent acts on the gateways alone, so the log only notes the call.

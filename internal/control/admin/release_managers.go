@@ -14,24 +14,57 @@ func (s *Service) releaseManagers(ctx context.Context, c Call, _ none) (Done, er
 	if first, found := s.answered(c); found {
 		return Done{first.Epoch}, nil
 	}
+	if c.OnlyNote {
+		s.proposeNote(ctx, c)
+		return s.done(nil)
+	}
 	err := s.manager.Release(ctx)
 	if err == nil && c.ID != 0 {
-		s.noteRelease(ctx, c)
+		s.awaitNote(ctx, c)
 	}
 	return s.done(err)
 }
 
-// noteRelease gives up if no leader comes: too few managers may be running. The release holds all the same.
-func (s *Service) noteRelease(ctx context.Context, c Call) {
-	const electionWait = 5 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, electionWait)
+// awaitNote lets the call end if no leader comes: too few managers may be running. The release holds all the same,
+// so its note is owed for as long as this manager runs.
+func (s *Service) awaitNote(ctx context.Context, c Call) {
+	const electionWait, lookEvery = 5 * time.Second, 250 * time.Millisecond
+	soon, cancel := context.WithTimeout(ctx, electionWait)
 	defer cancel()
-	for !s.repeated(c) && wait.Sleep(ctx, leaderCheck) {
-		switch status := s.manager.Status(); {
-		case status.Leading:
-			_, _ = s.manager.Propose(ctx, &placement.Command{Operator: c.Operator, Request: c.ID, RequestKey: c.Key}) // the loop looks at the outcome
-		case status.Leader != "" && status.Leader != s.name:
-			s.viaLeader(ctx, c)
-		}
+	for !s.repeated(c) && wait.Sleep(soon, leaderCheck) {
+		s.askForNote(soon, c, true)
 	}
+	go func() {
+		owed := context.WithoutCancel(ctx)
+		for !s.repeated(c) {
+			select {
+			case <-s.manager.Done():
+				return
+			case <-time.After(lookEvery):
+			}
+			try, cancel := context.WithTimeout(owed, electionWait)
+			refusal := s.askForNote(try, c, false)
+			cancel()
+			if refusal != nil && refusal.Code == Denied { // so would its repeats be
+				return
+			}
+		}
+	}()
+}
+
+// askForNote makes one attempt. Below level 7 another manager can only be asked to release again, which is right only during the call.
+func (s *Service) askForNote(ctx context.Context, c Call, mayRelease bool) *Error {
+	s.manager.View(func(state *placement.State) { c.OnlyNote = state.Level() >= 7 })
+	switch status := s.manager.Status(); {
+	case status.Leading:
+		s.proposeNote(ctx, c)
+	case status.Leader != "" && status.Leader != s.name && (c.OnlyNote || mayRelease):
+		return s.viaLeader(ctx, c).Error
+	}
+	return nil
+}
+
+// proposeNote may fail unseen, since whoever wants the note looks for it in the log.
+func (s *Service) proposeNote(ctx context.Context, c Call) {
+	_, _ = s.manager.Propose(ctx, &placement.Command{Operator: c.Operator, Request: c.ID, RequestKey: c.Key})
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"causeway/internal/control/placement"
 )
@@ -57,7 +58,8 @@ func (s *Service) runOnce(ctx context.Context, c Call) Reply {
 
 // refusal returns the entry that records a call's error. Below level 7 it has no code, and repeats get Refused.
 func (s *Service) refusal(c Call, e *Error) *placement.Command {
-	cmd := &placement.Command{Operator: c.Operator, Request: c.ID, RequestKey: c.Key, Refusal: e.Message}
+	message := fmt.Sprintf("%.*s", maxText, e.Message) // it may quote any of the call
+	cmd := &placement.Command{Operator: c.Operator, Request: c.ID, RequestKey: c.Key, Refusal: message}
 	s.manager.View(func(state *placement.State) {
 		if e.Code != Refused && state.Level() >= 7 {
 			cmd.RefusalCode = string(e.Code)

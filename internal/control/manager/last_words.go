@@ -8,9 +8,9 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// ForgetSilentAttaches has the gateways forget the attaches that last said that they have a volume open.
-func (m *Manager) ForgetSilentAttaches(ctx context.Context, id cluster.VolumeID) {
-	m.askLastWords(ctx, wire.LastWords{Volume: id, Forget: true})
+// ForgetSilentAttaches has the gateways forget the attaches that last said that they have a volume open: those of some credentials, or else all.
+func (m *Manager) ForgetSilentAttaches(ctx context.Context, id cluster.VolumeID, only ...string) {
+	m.askLastWords(ctx, wire.LastWords{Volume: id, Forget: true, Only: only})
 }
 
 // askLastWords asks every gateway, and names those that did not answer.
@@ -50,7 +50,7 @@ func leftOpen(words []wire.LastWord) (identities []string) {
 		}
 	}
 	for identity, w := range latest {
-		if openings[process{identity, w.Process}].Open() {
+		if opening := openings[process{identity, w.Process}]; opening.Open() || opening == 0 && w.Busy {
 			identities = append(identities, identity)
 		}
 	}

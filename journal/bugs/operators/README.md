@@ -53,7 +53,9 @@
 - [A key that was used again with other arguments ran both commands](key-used-with-other-arguments.md)
 - [An attach found its only gateway after the deadline](last-gateway-of-many.md)
 - [A volume with a long name could not become a device](long-names-could-not-connect.md)
+- [An invalid call put 30 MiB into the managers' log](long-number-filled-the-log.md)
 - [`accept-loss` and `disk-lost` could not be run for a large volume](loss-commands-for-a-large-volume.md)
+- [`maintenance on` believed silent gateways, and overlooked the managers](maintenance-believed-silent-gateways.md)
 - [`maintenance on` called a reboot safe that gave errors](maintenance-called-a-reboot-safe.md)
 - [`maintenance off` returned while the server was down](maintenance-ended-with-the-server-down.md)
 - [A manager panicked on an entry that it could not decode](manager-panics-on-a-later-format.md)
@@ -75,6 +77,7 @@
 - [A spent quota gave EIO](quotas.md)
 - [`attach` took an outdated refusal as final](refusal-from-a-gateway-that-was-behind.md)
 - [Refused commands stayed in every snapshot](refused-commands-grew-the-log.md)
+- [A release of managers that brought no leader acted again](release-with-no-leader-was-not-noted.md)
 - [A removed gateway stayed healthy, and served the wrong volume](removed-gateway-served-on.md)
 - [Removing an awaited gateway asked nothing](removing-a-gateway-asked-nothing.md)
 - [Revoking a renewed attach's old serial gave an error](renewal-during-an-outage.md)
@@ -97,6 +100,7 @@
 - [`rollback` and `delete` went ahead beside a sleeping `attach`](silent-attach-was-not-counted.md)
 - [A silent gateway was called drained](silent-gateway-called-drained.md)
 - [Restarted copies gave a silent gateway 2 s, and then served old data](silent-gateway-was-given-two-seconds.md)
+- [A sleeping `attach` was forgotten in three more ways](sleeping-attach-was-forgotten-again.md)
 - [A stalled log stopped failover](stalled-log-stops-failover.md)
 - [A crawling resync had a second left](time-left-of-a-crawling-resync.md)
 - [The trash made gateways forget their receipts](trash-made-gateways-forget.md)

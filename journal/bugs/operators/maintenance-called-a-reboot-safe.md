@@ -17,4 +17,4 @@ and searches the matrix for a chain of links from a gateway to it that avoids th
 **Not chosen.** Waiting while a verdict names the partner would miss a cut that is still settling, and hold up a repair for a partner that can serve by a detour.
 Passing a server whose port refuses would end the wait at a restart.
 
-**What remains.** The matrix has no links to managers. A partner is taken to reach them if it reaches a gateway.
+**Later.** It had [two holes](maintenance-believed-silent-gateways.md).

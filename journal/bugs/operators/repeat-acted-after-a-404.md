@@ -14,4 +14,4 @@ One check before all handlers gives a repeat its first error. From level 7 the l
 **Cost.** One entry for each such error. A call that was `invalid` has used its key up.
 
 **The same mistake.** `release-managers` acts with no leader, and remembered no key, so its repeat also ended the wait after the next power cut (`TestARepeatReleasesNoManagersAfterALaterPowerCut`).
-It now waits up to 5 s for a leader, and has that note the key. With no leader in that time, or at a manager whose own disk lacks the note, a repeat still acts.
+It now waits up to 5 s for a leader, and has that note the key. A [later leader](release-with-no-leader-was-not-noted.md) does so too. At a manager whose own disk lacks the note, a repeat still acts.

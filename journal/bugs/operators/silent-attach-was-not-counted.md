@@ -16,5 +16,5 @@ From level 7 the leader asks all gateways, and takes the highest count of the cr
 
 **Not chosen.** Remembering every `attach` until it says that it stops would let one that was killed while idle block these commands. Listing readers in the log would cost an entry for each connection.
 
-**What remains.** A gateway that restarts forgets (`TestASilentAttachOutlastsItsGateways`). An earlier release's `attach` sends no count.
+**What remains.** A gateway that restarts forgets (`TestASilentAttachOutlastsItsGateways`). There were [three more ways](sleeping-attach-was-forgotten-again.md).
 A silent reader of a snapshot is not counted, or a killed backup would block the volume.

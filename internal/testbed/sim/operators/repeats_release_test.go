@@ -24,3 +24,21 @@ func TestARepeatReleasesNoManagersAfterALaterPowerCut(t *testing.T) {
 		}
 	})
 }
+
+func TestARepeatReleasesNoManagersThoughTheFirstCallBroughtNoLeader(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		release := s.Repeatable("release-managers", nil)
+		s.PowerCut("m3", func() {})
+		s.Must(s.Stop("m2", true))
+		first := release()
+		s.Must(s.Start("m2"))
+		s.Must(s.Start("m3"))
+		time.Sleep(10 * time.Second)
+		s.PowerCut("m3", func() {})
+		again := release()
+		time.Sleep(10 * time.Second)
+		if status := s.Status(); first != nil || again != nil || !status.Stale {
+			s.Fatalf("the calls gave %v and %v, and the leader is %q", first, again, status.Leader)
+		}
+	})
+}

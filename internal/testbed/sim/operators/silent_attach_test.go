@@ -1,6 +1,7 @@
 package operators
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +61,46 @@ func TestASilentAttachOutlastsItsGateways(t *testing.T) {
 		s.Expect(c, 0)
 		s.Unplug(true, "w1")
 		s.Restart(s.Named("g")...)
+		time.Sleep(10 * time.Second)
+		err := tryToDelete(s)
+		if err != nil {
+			s.ExpectRefusal(err, "in use by w1")
+		}
+		known.Bug(s, known.Always, err == nil, "a volume is deleted while it is open through a silent attach")
+	})
+}
+
+func TestReleasingAnOwnerForgetsNoOtherSilentAttach(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		reader, detach := s.ConnectByAttach("w1")
+		defer detach()
+		s.Expect(reader, 0)
+		owner, detachOwner := s.ConnectByAttach("w2")
+		defer detachOwner()
+		s.Write(owner, '1')
+		s.Unplug(true, "w1")
+		s.Unplug(true, "w2")
+		time.Sleep(time.Minute)
+		_, err := s.Admin().ReleaseVolume(s.Context(), s.Volume(), admin.Releasing{})
+		s.Must(err)
+		err = tryToDelete(s)
+		s.ExpectRefusal(err, "in use by w1")
+		if strings.Contains(err.Error(), "w2") {
+			s.Fatalf("the old owner still counts: %v", err)
+		}
+	})
+}
+
+// A second process with a credential is taken for a reboot of the first.
+func TestASilentAttachOutlastsAnotherWithItsCredential(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c, detach := s.ConnectByAttach("w1")
+		defer detach()
+		s.Expect(c, 0)
+		s.Unplug(true, "w1")
+		time.Sleep(10 * time.Second)
+		_, detachTwin := s.ConnectByAttach("w1+b")
+		detachTwin()
 		time.Sleep(10 * time.Second)
 		err := tryToDelete(s)
 		if err != nil {

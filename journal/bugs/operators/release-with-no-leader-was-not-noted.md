@@ -1,0 +1,14 @@
+# A release of managers that brought no leader acted again
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** `release-managers` got 200 while only one manager ran. After a later power cut, a repeat of its key ended that wait too.
+
+**Cause.** The [first fix](repeat-acted-after-a-404.md) gave up on noting the key after 5 s.
+
+**Fix.** The manager goes on trying for as long as it runs. Handing the call itself to a late leader would have been a second release, so from level 7 it asks for the note alone.
+Refusing a release that brings no leader would have broken releasing one manager before another is started.
+
+**Test.** `TestARepeatReleasesNoManagersThoughTheFirstCallBroughtNoLeader`.
+
+**Cost.** None. Only the log keeps keys, so a repeat still acts if that manager stops before any leader comes, or below level 7 if another leads.
