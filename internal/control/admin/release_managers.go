@@ -32,7 +32,7 @@ func (s *Service) awaitNote(ctx context.Context, c Call) {
 	soon, cancel := context.WithTimeout(ctx, electionWait)
 	defer cancel()
 	for !s.repeated(c) && wait.Sleep(soon, leaderCheck) {
-		s.askForNote(soon, c, true)
+		_ = s.askForNote(soon, c, true)
 	}
 	go func() {
 		owed := context.WithoutCancel(ctx)

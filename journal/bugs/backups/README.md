@@ -27,6 +27,7 @@
 - [A restore succeeded though its writes had been given up](restore-missed-an-accepted-loss.md)
 - [An interrupted restore started over after a new backup](restore-started-over.md)
 - [A backup that went on had its first attempt's access lists](resumed-backup-had-old-lists.md)
+- [A volume that got its name back still restored older data](stand-in-was-taken-for-the-earlier.md)
 - [A prune destroyed the backups that it kept](sweep-believed-an-absence.md)
 - [An unfinished backup made `restore` take an older one](unfinished-backup-changed-the-latest.md)
 - [`verify` called a pruned backup damaged](verify-reported-a-pruned-backup.md)

@@ -13,3 +13,5 @@
 **Test.** `TestInterruptedBackupCommandsGoOn`.
 
 **Cost.** Each restore lists the cluster's volumes.
+
+**Later.** A volume of a smaller backup is now taken over too, and resized. One whose backup was pruned is still left, since only that backup's record showed that it was the earlier (`TestARestoreGoesOnAfterItsVolumeGrewOrItsBackupWasPruned`).
