@@ -48,8 +48,9 @@ func (t *txn) upgrade() {
 	if t.cmd.format >= byte(cluster.FirstLevel) {
 		t.p.Format = t.cmd.format
 	}
-	if reaches7 {
+	if reaches7 && !t.p.Restoring { // an epoch taken now would pass for the lost log's next: see restoration.rebuild
 		t.outdateOnUnwritten()
+		t.close()
 	}
 }
 

@@ -39,25 +39,45 @@ func (t *txn) outdateOnNew(v *volume) {
 	if t.before(7) || !t.hasClients(v.Name) {
 		return
 	}
+	admitted := t.admittedTo(v)
 	t.outdateCaches(v, func(e visit) bool {
 		spared := (e.Process || e.mayStartAfresh()) && v.Inherited == 0
-		return v.unseenBy(e) && !spared
+		return v.unseenBy(e) && !spared && !admitted[e.Identity]
 	})
+}
+
+// admittedTo returns the identities that level 6 has let into a volume, and vouches for them.
+// They may have it mounted, and an upgrade stops nobody.
+func (t *txn) admittedTo(v *volume) map[string]bool {
+	admitted, forgotten := map[string]bool{}, t.unlistedOn(v.Name)
+	for _, e := range t.p.Rosters[v.Name] {
+		if !v.openedBy(e) || !e.current() {
+			continue
+		}
+		admitted[e.Identity] = true
+		if !e.Untagged && !e.Process && !forgotten.mayBeOutdated(e.Identity) {
+			forgotten.clear(e.Identity)
+		}
+	}
+	return admitted
 }
 
 // outdateOnUnwritten does that, at the upgrade to level 7, for the volumes that were made before. A first write has done it for the others.
 func (t *txn) outdateOnUnwritten() {
+	inTrash := map[string]bool{}
+	for _, v := range t.trash {
+		inTrash[v.Name] = true
+	}
 	for _, v := range t.p.Volumes {
 		if v.Trash != nil || v.Shared || v.LastWriter != "" {
 			continue
 		}
-		// A restore doubts the clients of every name. Those of an empty volume that it found have seen no other data.
+		// A restore doubts the clients of every name. Those of an empty volume that it found have seen no other data, unless it has had a namesake.
 		foundEmpty := v.Inherited == 0 && v.Records[0].Born <= t.p.Restored
-		if !foundEmpty || slices.ContainsFunc(t.p.Rosters[v.Name], v.unseenBy) {
+		if !foundEmpty || inTrash[v.Name] || slices.ContainsFunc(t.p.Rosters[v.Name], v.unseenBy) {
 			t.outdateOnNew(v)
 		}
 	}
-	t.close()
 }
 
 // returnToRosters is called as a volume leaves the trash or is renamed. It has data that the clients of other volumes of its

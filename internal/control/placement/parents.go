@@ -43,7 +43,7 @@ func (s *State) LacksParent(name string) bool {
 
 // statedInheritance checks an operator's word on a recovered clone's parent, and returns how far that reaches.
 //
-// A snapshot that was itself recovered has its volume's last size, which may be too large. That is the safe side: it has no data there.
+// A snapshot that was itself recovered has its volume's last size, which may be too large. Only a unit's own word lowers that, since too small a reach gives zeros for data.
 func (s *State) statedInheritance(v *volume, c *StateSizes, layout cluster.Layout) (int64, error) {
 	if c.Parent == (cluster.Parent{}) {
 		return 0, nil
@@ -61,5 +61,11 @@ func (s *State) statedInheritance(v *volume, c *StateSizes, layout cluster.Layou
 	case layout != parent.Layout():
 		return 0, fmt.Errorf("a clone has its parent's layout: give the one that `causeway volume show %s` prints", parent.Name)
 	}
-	return min(snapshot.Size, roundUp(c.Size, sector)), nil
+	inherited := min(snapshot.Size, roundUp(c.Size, sector))
+	for unit, end := range v.Written.ParentEnds {
+		if end < layout.UnitSize {
+			inherited = min(inherited, layout.VolumeOffset(unit, end))
+		}
+	}
+	return inherited, nil
 }

@@ -70,6 +70,7 @@ func PlanRestore(snapshot []byte, q RestoreRequest) (*Restored, error) {
 	if err != nil {
 		return nil, err
 	}
+	reaches7 := t.Level() < 7 && level >= 7
 	t.cmd.format = byte(level)
 	t.upgrade()
 	t.close()
@@ -86,7 +87,7 @@ func PlanRestore(snapshot []byte, q RestoreRequest) (*Restored, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.rebuild(servers, q)
+	r.rebuild(servers, q, reaches7)
 	t.p.keepFrom(&persistent{})
 	return &Restored{Previous: r.backup.p.Restored, State: wire.Deflate(&t.p), Decisions: t.result.Decisions}, nil
 }
@@ -153,7 +154,7 @@ func (r *restoration) checkServers(givenUp []string) ([]Inventory, error) {
 	return servers, r.checkRacks(servers)
 }
 
-func (r *restoration) rebuild(servers []Inventory, q RestoreRequest) {
+func (r *restoration) rebuild(servers []Inventory, q RestoreRequest, reaches7 bool) {
 	if r.line.backupIsRival {
 		r.forgetBackup()
 	}
@@ -179,6 +180,9 @@ func (r *restoration) rebuild(servers []Inventory, q RestoreRequest) {
 	r.recallDone()
 	r.separateMachines(nil)
 	r.doubtClients()
+	if reaches7 {
+		r.outdateOnUnwritten()
+	}
 	for _, v := range r.p.Volumes {
 		r.fenceAll(v) // the lost log may have had writers that nothing remembers
 	}

@@ -51,9 +51,7 @@ func (r *restoration) restoreVolumes() {
 		for _, c := range r.copies[id] {
 			reach[id.Volume()] = reach[id.Volume()].with(c, r.surelyUsed(c))
 		}
-		if r.copies[id][0].Inherits {
-			reach[id.Volume()].clone = true
-		}
+		reach[id.Volume()].noteInheritance(r.copies[id][0])
 	}
 	known := func(id cluster.VolumeID) bool { return r.volumes[id] != nil || !r.Destroyed(id) }
 	for _, d := range r.catalog.Volumes {
@@ -98,12 +96,22 @@ type reach struct {
 	used   map[int]int64 // how much of each unit with data the volume surely had
 	stored bool          // some copy has data
 	clone  bool          // some unit leaves blocks to a parent
+
+	parentEnds map[int]int64
+}
+
+// noteInheritance takes a unit's newest copy. One that a client has written has been told how far its parent reaches.
+func (r *reach) noteInheritance(c found) {
+	r.clone = r.clone || c.Inherits
+	if c.Since != 0 && !c.Empty && c.Head != (cluster.Head{}) {
+		r.parentEnds[c.Unit.Index()] = c.Inherited
+	}
 }
 
 // with takes copies in the order of their units.
 func (r *reach) with(c found, used int64) *reach {
 	if r == nil {
-		r = &reach{written: written{Ends: map[int]int64{}}, used: map[int]int64{}}
+		r = &reach{written: written{Ends: map[int]int64{}}, used: map[int]int64{}, parentEnds: map[int]int64{}}
 	}
 	if c.Unit.Index() >= r.units {
 		r.units, r.Last = c.Unit.Index()+1, 0
@@ -217,7 +225,9 @@ func (r *restoration) makeRoom(id cluster.VolumeID, found *reach) {
 	if v.SizesUnknown {
 		v.Written = &found.written
 		v.Written.Partly = len(r.gone) > 0 || r.anyOld
-		v.Written.Inherits = found.clone && !r.before(7)
+		if found.clone && !r.before(7) {
+			v.Written.Inherits, v.Written.ParentEnds = true, found.parentEnds
+		}
 		r.note(fact.Fact{Kind: fact.SizesUnknown, Name: v.Name})
 		if found.clone {
 			r.note(fact.Fact{Kind: fact.ParentUnknown, Name: v.Name, On: r.before(7)})
@@ -236,16 +246,28 @@ func (r *restoration) spareName(id cluster.VolumeID) string {
 	return name
 }
 
+// missedWhole reports whether nothing has described a volume since the last restore, as if that did not know of it.
+func (r *restoration) missedWhole(v *volume) bool {
+	return r.describedAt[v.ID] < r.line.lastRestore()
+}
+
 // separateNames leaves a name that has been used again with the volume that had it last, whose clients may return by it.
-// A name that an earlier restore missed, and takeMissed has just dated, has had no clients since.
+// A name that an earlier restore missed, and takeMissed has just dated, has had no clients since. Nor has a volume that it missed.
 func (r *restoration) separateNames() {
 	hadName := func(v *volume) cluster.Epoch {
-		if v.Dates.Defined == r.p.Restored {
+		if v.Dates.Defined == r.p.Restored || r.missedWhole(v) {
 			return 0
 		}
 		return v.Dates.Defined
 	}
 	inOrder := slices.SortedStableFunc(slices.Values(r.p.Volumes), func(a, b *volume) int { return cmp.Compare(hadName(a), hadName(b)) })
+	bearers := map[string]int{}
+	for _, v := range inOrder {
+		bearers[v.Name]++
+	}
+	for _, v := range inOrder {
+		r.redefined[v.ID] = r.redefined[v.ID] || r.missedWhole(v) && bearers[v.Name] > 1
+	}
 	clear(r.volumeNames)
 	var older []*volume
 	for _, v := range slices.Backward(inOrder) {

@@ -30,6 +30,8 @@ type written struct {
 	Partly bool `cbor:",omitempty"`
 	// Inherits is set, from level 7, if some unit's newest copy leaves blocks to a parent.
 	Inherits bool `cbor:",omitempty" json:",omitempty"`
+	// ParentEnds then has where that parent ends, in each unit that has been written.
+	ParentEnds map[int]int64 `cbor:",omitempty" json:",omitempty"`
 }
 
 // endOf returns where in a volume the data ends, if it reaches so far into some units.

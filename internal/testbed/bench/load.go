@@ -193,7 +193,10 @@ func Load(ctx context.Context, c LoadConfig) (result LoadResult, err error) {
 			return fmt.Errorf("create volume %s: %w", specs[i].Name, err)
 		}
 		created[i] = v
-		return nil
+		if len(v.Outdated) > 0 || v.Restricted { // an earlier run had this name, and the same tags
+			_, err = c.Admin.ReleaseVolume(ctx, v, admin.Releasing{NoBar: true})
+		}
+		return err
 	}); err != nil {
 		return result, err
 	}

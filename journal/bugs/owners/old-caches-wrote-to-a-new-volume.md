@@ -25,3 +25,14 @@ After a restore of the managers, so does any plain client of a name that is used
 
 **Tests.** `TestANewVolumeOutdatesTheClientsOfItsName` has four kinds of client, four ways to part and both kinds of volume. `TestTheUpgradeOutdatesClientsOnVolumesThatNobodyHasWritten` has the same, with and without a restore.
 `TestNoOldCacheWritesHoweverNamesPassOn` has lost its exception for empty volumes. Tests that required the old client's write now require its refusal, and then readmit it.
+
+## What the first form broke
+
+An independent tester (a model) found the first three on real processes. Their tests are in `outdate_upgrade_test.go`.
+
+| fault | cause | mended by |
+| --- | --- | --- |
+| Restoring a backup from before `upgrade finish` forgot the first command after it, even a lock. | The upgrade took an epoch on the backup's state, which then seemed to know the lost log's next. | Running that step on the rebuilt state. |
+| A client that had mounted the new volume at level 6 turned read-only at its next reconnection. | The upgrade outdated its visit to the old volume. | Sparing the identities that were let in already. |
+| After a restore at level 6, the upgrade left an empty volume open to its name's old tags. | The restore had forgotten their visits. | Going by a namesake in the trash too. One that was destroyed still goes unnoticed. |
+| A second `bench load` could not write. | It uses the same names and tags. | It releases the volumes that it has just made. |

@@ -17,3 +17,6 @@ To store the parent in each copy would need nobody's word. But it needs a new st
 **What remains.** A clone that the last release has already recovered is not joined.
 
 **Test.** `TestARecoveredCloneIsJoinedToItsParent`, which also recovers a flattened clone.
+
+**A wrong guess.** The first form took a recovered snapshot's size for the parent's reach, thinking too large a one harmless. Another tester showed that a clone which had grown then gave `EIO` for its own holes.
+Each written unit's own reach now bounds it (`TestARecoveredCloneInheritsNoMoreThanItsUnitsSay`).

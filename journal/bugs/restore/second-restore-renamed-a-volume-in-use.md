@@ -13,3 +13,6 @@ If a missed rename is taken, the restore says so, and vouches for no client of e
 **Cost.** If a missed change of access lists meets such writes, the volume is closed until its lists are set, as one that is not shared is.
 
 **Tests.** `TestASecondRestoreLeavesASharedVolumeThatHasBeenWritten` and `TestARenameThatASecondRestoreTakesOutdatesTheClientsOfBothNames`. Both fail without the fix.
+
+**A second form,** which another tester found after that fix: the first restore had missed a whole new volume of the name. The second gave it the name, as the later one, and the old volume's client wrote to it.
+A volume that nothing has described since the last restore now yields its name, and no client of it is vouched for. `TestASecondRestoreLeavesANameWithTheVolumeThatHasHadItSince` shows it.
