@@ -87,3 +87,17 @@ func TestARecoveredCloneInheritsNoMoreThanItsUnitsSay(t *testing.T) {
 		t.Errorf("it inherits %d bytes, want %d", got, unit)
 	}
 }
+
+func TestARestoreWithNoCatalogsDoubtsANameThatALaterVolumeMayHaveHad(t *testing.T) {
+	f := withSharedV(t)
+	backup := f.Snapshot()
+	f.must(trash("v"))
+	f.must(create("v", 1))
+	d := f.writtenBy(f.disks(), 1).editAll(func(h *wire.Holding) { h.Standing = nil })
+	for _, in := range d {
+		in.Catalog = nil
+	}
+	d.write("s1", cluster.UnitOf(2, 0), cluster.Head{Epoch: f.Epoch(), Seq: 1})
+	f.restore(backup, d)
+	f.expect("a client of the later volume", f.arrive("/new", asTool).answer.Refusal, wire.Unlisted)
+}

@@ -27,7 +27,11 @@ func (s *State) isReadable(p cluster.Parent) bool {
 func (t *txn) rejoinParents(a *Accept, server cluster.NodeID) {
 	for _, h := range a.Copies {
 		u, v := t.Unit(h.Unit), t.volumes[h.Unit.Volume()]
-		if u != nil && t.needsFormerParent(u, server, h) && t.isReadable(v.Flattened.From) {
+		if u == nil || !t.needsFormerParent(u, server, h) {
+			continue
+		}
+		from := v.Flattened.From
+		if _, exists := t.SnapshotsOf(from.Volume).Ready(from.Snapshot); exists { // even in the trash, which it may leave
 			open := t.epoch()
 			v.Parent, open.volumes = v.Flattened.From, append(open.volumes, v.ID)
 			t.noteClones(v.Parent.Volume)

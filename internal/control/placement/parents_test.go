@@ -33,3 +33,20 @@ func TestACopyFromBeforeAFlatteningGetsItsParentBack(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyFromBeforeAFlatteningGetsItsParentBackFromTheTrash(t *testing.T) {
+	f := withVolume(t, false, 1)
+	parent := cluster.Parent{Volume: 1, Snapshot: f.takeLocked("s", 0)}
+	f.must(cloneNamed("c", parent))
+	u := f.UnitsOf(2)[0]
+	server, early := u.Secondary, wire.Holding{Unit: u.ID, Head: cluster.Head{Epoch: u.Epoch, Seq: 1}}
+	f.must(Command{Flattened: &Flattened{Volume: 2, Since: f.Epoch()}})
+	delete(f.boots, f.Name(server))
+	f.must(f.restart(server))
+	f.must(trash("v"))
+	f.must(Command{Accept: &Accept{Server: f.Name(server), Units: []Ref{u.Ref()}, Copies: []wire.Holding{early}}})
+	f.must(Command{Undelete: &Undelete{Name: "v"}})
+	if got := f.Volume(2).Parent; got != parent {
+		t.Errorf("the parent is %+v, want %+v", got, parent)
+	}
+}

@@ -76,6 +76,22 @@ func (r *restoration) restoreVolumes() {
 	r.restoreClones()
 	r.closeHalfRolledBack()
 	r.separateNames()
+	r.doubtUndescribed()
+}
+
+// doubtUndescribed deals with a volume whose name no disk knows. It may have taken that of any other which no catalog describes.
+func (r *restoration) doubtUndescribed() {
+	described := map[cluster.VolumeID]bool{}
+	for _, d := range r.catalog.Volumes {
+		described[d.ID] = true
+	}
+	nameless := func(v *volume) bool { return v.SizesUnknown && !described[v.ID] }
+	if !slices.ContainsFunc(r.p.Volumes, nameless) {
+		return
+	}
+	for _, v := range r.p.Volumes {
+		r.redefined[v.ID] = r.redefined[v.ID] || !described[v.ID] && !v.SizesUnknown
+	}
 }
 
 // surelyUsed returns how much of its unit a copy shows the volume to have had. A write to an

@@ -12,3 +12,5 @@ If the snapshot has been deleted, or its volume is in the trash, the list of ris
 **Cost.** A copy that was filled, but not written in a later epoch, may be taken for an older one. The volume must then be flattened again, which copies nothing.
 
 **Test.** `TestACopyFromBeforeAFlatteningGetsItsParentBack`, which fails without the fix.
+
+The first form passed over a parent in the trash, and another tester showed that undeleting it then mended nothing (`TestACopyFromBeforeAFlatteningGetsItsParentBackFromTheTrash`).

@@ -1,0 +1,14 @@
+# With the catalogs lost, a client wrote to an earlier volume of its name
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** After the backup a volume was deleted and made again. The managers' log and every catalog were lost.
+The restore gave the old volume its name back, and called the new one `recovered-2`. The new one's client reconnected, and wrote to the old one from its cache.
+
+**Cause.** The restore spared the backup's last writer, and a shared volume's writers, though it had found a later volume whose name it could not know.
+
+**Fix.** If it finds such a volume, it vouches for no client of any other that no catalog describes.
+
+**Cost.** In that case each of those needs `readmit` or `release --no-bar`.
+
+**Test.** `TestARestoreWithNoCatalogsDoubtsANameThatALaterVolumeMayHaveHad`, which fails without the fix.
