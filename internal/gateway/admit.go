@@ -64,6 +64,14 @@ func (j *job) bytes() int64 {
 	return 0
 }
 
+// weight is what a job adds to its client's backlog.
+func (j *job) weight() int64 {
+	if j.req.Op == frontend.OpStatus {
+		return (&wire.IO{Op: wire.Map, Length: j.req.Length}).MapSize()
+	}
+	return j.bytes()
+}
+
 // submit puts work in line. Its caller may hold a writer's lock, which the end of another job would need. So only this job's pieces leave from here.
 func (a *admission) submit(w work, began time.Time) {
 	j, io, s := w.job, &w.whole.io, w.job.sender()
@@ -71,12 +79,12 @@ func (a *admission) submit(w work, began time.Time) {
 	now := a.now()
 	if !j.counted {
 		j.counted, s.Writes = true, j.writes()
-		s.Begin(now, j.bytes())
+		s.Begin(now, j.weight())
 		s.Follow(j.req.Offset, j.bytes())
 	}
 	j.unfinished += io.Length
 	a.scheduler.Add(&s.Client, uint64(io.Unit), fair.Work[work]{
-		Of: w, Offset: io.Offset, Length: io.Length, Whole: j.bytes() == 0, Since: a.clock(began),
+		Of: w, Offset: io.Offset, Length: io.Length, Whole: j.bytes() == 0, Weight: io.MapSize(), Since: a.clock(began),
 	})
 	a.admit(now, func(other *job) bool { return other == j })
 }
@@ -199,7 +207,7 @@ func (a *admission) settle(now time.Duration, j *job, length int64) {
 	j.unfinished -= length
 	if j.unfinished == 0 {
 		j.counted = false
-		j.sender().End(now, j.bytes(), now-a.clock(j.began))
+		j.sender().End(now, j.weight(), now-a.clock(j.began))
 	}
 }
 

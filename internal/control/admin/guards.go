@@ -70,7 +70,7 @@ func (s *Service) guardedUnits(units []cluster.UnitID) []cluster.UnitID {
 // guardCopies refuses if a guarded snapshot needs one of a server's copies. Otherwise it returns the snapshots that it has checked.
 func (s *Service) guardCopies(ctx context.Context, server string, units []cluster.UnitID, held holdings) (checked []cluster.SnapshotID, err error) {
 	stakes := s.stakesIn(server, units, held, s.askFirstCopies(ctx, server, units))
-	rooms, _ := s.manager.SnapshotRoomIn(ctx, stakes.toAsk)
+	rooms, _ := s.manager.SnapshotUnitsIn(ctx, stakes.toAsk)
 	destroyed := map[cluster.VolumeID][]cluster.SnapshotID{}
 	for id, p := range stakes.snapshots {
 		if p.atRisk && rooms[id].Whole < p.units {

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -33,7 +34,29 @@ func (m *Manager) AllSnapshotsRoom(ctx context.Context) (bytes int64, partial bo
 
 // SnapshotRoom asks the primaries what some volumes' snapshots hold. silent counts the units whose servers did not say.
 func (m *Manager) SnapshotRoom(ctx context.Context, volumes ...cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
-	var units []cluster.UnitID
+	return m.askPrimaries(ctx, wire.KindSnapshotRoom, answerWait, m.unitsOf(volumes...))
+}
+
+// SnapshotUnits is SnapshotRoom for one who needs only Units and Whole, and so need not wait for the bytes to be counted.
+func (m *Manager) SnapshotUnits(ctx context.Context, volume cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
+	return m.SnapshotUnitsIn(ctx, m.unitsOf(volume))
+}
+
+// SnapshotUnitsIn is SnapshotUnits for single units.
+func (m *Manager) SnapshotUnitsIn(ctx context.Context, units []cluster.UnitID) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
+	kind, limit := wire.KindSnapshotRoom, countingWait
+	m.View(func(s *placement.State) {
+		if s.Level() >= 7 {
+			kind, limit = wire.KindSnapshotUnits, answerWait
+		}
+	})
+	return m.askPrimaries(ctx, kind, limit, units)
+}
+
+// countingWait is how long a server gets that can only answer with the bytes too.
+const countingWait = 5 * answerWait
+
+func (m *Manager) unitsOf(volumes ...cluster.VolumeID) (units []cluster.UnitID) {
 	m.View(func(s *placement.State) {
 		for _, id := range volumes {
 			for _, u := range s.UnitsOf(id) {
@@ -41,11 +64,11 @@ func (m *Manager) SnapshotRoom(ctx context.Context, volumes ...cluster.VolumeID)
 			}
 		}
 	})
-	return m.SnapshotRoomIn(ctx, units)
+	return units
 }
 
-// SnapshotRoomIn is SnapshotRoom for single units.
-func (m *Manager) SnapshotRoomIn(ctx context.Context, units []cluster.UnitID) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
+func (m *Manager) askPrimaries(ctx context.Context, kind wire.Kind, limit time.Duration, units []cluster.UnitID,
+) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
 	type rooms = map[cluster.SnapshotID]wire.SnapshotRoom
 	questions, sums := map[string][]cluster.UnitID{}, rooms{}
 	m.View(func(s *placement.State) {
@@ -60,7 +83,7 @@ func (m *Manager) SnapshotRoomIn(ctx context.Context, units []cluster.UnitID) (_
 		}
 	})
 	silent = len(units)
-	for server, answer := range askEach[[]cluster.UnitID, rooms](ctx, m, wire.KindSnapshotRoom, questions) {
+	for server, answer := range askEachWithin[[]cluster.UnitID, rooms](ctx, m, limit, kind, questions) {
 		silent -= len(questions[server])
 		for snapshot, room := range answer {
 			sums[snapshot] = sums[snapshot].Plus(room)

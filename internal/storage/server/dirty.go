@@ -19,11 +19,17 @@ func (u *unit) mapper(q *request) func() ([]wire.Extent, error) {
 }
 
 // markDirty splits a prefix of some extents where they begin or cease to differ between two snapshots.
-func (u *unit) markDirty(extents []wire.Extent, at int64, since, until cluster.SnapshotID) (marked []wire.Extent, _ error) {
+func (u *unit) markDirty(extents []wire.Extent, at int64, since, until cluster.SnapshotID) (marked []wire.Extent, err error) {
+	var written store.Mask
+	chunk, next, steps := int64(-1), int64(0), 0
 	for _, e := range extents {
 		for end := at + e.Length; at < end; {
-			written, next, err := u.s.store.Written(u.id, since, until, at/cluster.ChunkSize)
-			if err != nil || len(marked) == mapChunks*store.ChunkBlocks {
+			if at/cluster.ChunkSize != chunk {
+				chunk = at / cluster.ChunkSize
+				written, next, err = u.s.store.Written(u.id, since, until, chunk)
+				steps++
+			}
+			if err != nil || steps > mapSteps || len(marked) == wire.MapExtents {
 				return marked, err
 			}
 			dirty, to := written.Has(store.BlockIn(at)), next*cluster.ChunkSize

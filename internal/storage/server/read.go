@@ -12,9 +12,6 @@ import (
 	"causeway/internal/storage/store"
 )
 
-// mapChunks bounds the stored chunks that one Map looks into.
-const mapChunks = 64
-
 // read carries out a replica.Read: at once if the blocks are few and cached, and otherwise in the background.
 func (u *unit) read(q *request) {
 	s := u.s
@@ -27,14 +24,8 @@ func (u *unit) read(q *request) {
 		s.spawn(func() { u.readHedged(q) })
 	case q.IO.Op == wire.Map:
 		u.watch()
-		mapRange := u.mapper(q)
-		s.spawn(func() {
-			extents, err := mapRange()
-			u.do(func(r *replica.Replica) {
-				q.Extents = extents
-				r.ReadDone(&q.Request, readCode(err))
-			})
-		})
+		u.watch()
+		u.startMap(q)
 	default:
 		u.readBlocks(q)
 	}
@@ -159,41 +150,4 @@ func readCode(err error) wire.Code {
 		return wire.Busy
 	}
 	return wire.OK
-}
-
-// extents maps a prefix of a range.
-func (u *unit) extents(snapshot cluster.SnapshotID, from, to int64) ([]wire.Extent, error) {
-	var extents []wire.Extent
-	add := func(end int64, e wire.Extent) {
-		e.Length = min(end, to) - from
-		extents, from = wire.AppendExtent(extents, e), from+e.Length
-	}
-	parentEnd := u.s.store.Layers(u.id).Inherited
-	for looked := 0; from < to && looked < mapChunks; {
-		chunk := from / cluster.ChunkSize
-		covered, next, err := u.s.store.Written(u.id, 0, snapshot, chunk)
-		var stored store.Mask
-		if err == nil && !covered.Empty() {
-			stored, err = u.storedIn(snapshot, chunk)
-		}
-		switch inherited := store.Inherited(parentEnd, chunk, covered); {
-		case err != nil:
-			return nil, err
-		case stored.Empty() && from >= parentEnd:
-			add(next*cluster.ChunkSize, wire.Extent{Hole: true})
-		case stored.Empty() && inherited.Empty():
-			add((chunk+1)*cluster.ChunkSize, wire.Extent{Hole: true})
-		case covered.Empty():
-			looked++
-			add(min(next*cluster.ChunkSize, parentEnd), wire.Extent{Inherited: true})
-		default:
-			looked++
-			for from < min((chunk+1)*cluster.ChunkSize, to) {
-				block := store.BlockIn(from)
-				e := wire.Extent{Hole: !stored.Has(block) && !inherited.Has(block), Inherited: inherited.Has(block)}
-				add(from-from%cluster.BlockSize+cluster.BlockSize, e)
-			}
-		}
-	}
-	return extents, nil
 }

@@ -26,14 +26,18 @@ const bytesPerHalf = 2048
 
 var spareRequests = sync.Pool{New: func() any { return new(request) }}
 
-// readSize returns the data that a call asks for, whose header begins with a wire.IO.
+// readSize returns the memory for the answer to a call whose header begins with a wire.IO.
 func readSize(header []byte) int {
 	var io wire.IO
 	code := io.Parse(header[:min(len(header), wire.IOSize)])
-	if code != wire.OK || io.Op != wire.Read && io.Op != wire.ReadParallel {
-		return 0
+	switch {
+	case code != wire.OK:
+	case io.Op == wire.Read || io.Op == wire.ReadParallel:
+		return int(min(io.Length, cluster.ChunkSize))
+	case io.Op == wire.Map:
+		return int(io.MapSize())
 	}
-	return int(min(io.Length, cluster.ChunkSize))
+	return 0
 }
 
 func (s *Server) handleIO(call *link.Request) {

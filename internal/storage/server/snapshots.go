@@ -117,17 +117,31 @@ func compareTable(q *wire.Prune, table cluster.LayerTable, accepted cluster.Epoc
 
 type snapshotRooms = map[cluster.SnapshotID]wire.SnapshotRoom
 
-func (s *Server) answerSnapshotRoom(_ context.Context, _ cluster.Identity, ids []cluster.UnitID) (snapshotRooms, wire.Code) {
+func (s *Server) answerSnapshotRoom(ctx context.Context, from cluster.Identity, ids []cluster.UnitID) (snapshotRooms, wire.Code) {
+	sums, code := s.answerSnapshotUnits(ctx, from, ids)
+	if code != wire.OK {
+		return nil, code
+	}
+	for _, id := range ids {
+		for snapshot, room := range s.store.SnapshotRoom(id) {
+			sums[snapshot] = sums[snapshot].Plus(wire.SnapshotRoom{Held: room.Held, Own: room.Own})
+		}
+	}
+	return sums, wire.OK
+}
+
+// answerSnapshotUnits leaves the bytes out, since counting those takes a look at every chunk of every layer.
+func (s *Server) answerSnapshotUnits(_ context.Context, _ cluster.Identity, ids []cluster.UnitID) (snapshotRooms, wire.Code) {
 	sums := snapshotRooms{}
 	for _, id := range ids {
 		u := s.unit(id)
 		if u == nil {
 			return nil, wire.Busy
 		}
-		rec, rooms := u.record(), s.store.SnapshotRoom(id)
+		rec := u.record()
 		whole := look(u, (*replica.Replica).ServesWhole)
 		for _, l := range s.store.Layers(id).Layers {
-			room := wire.SnapshotRoom{Held: rooms[l.Snapshot].Held, Own: rooms[l.Snapshot].Own}
+			var room wire.SnapshotRoom
 			if !l.Merging && !rec.LostSnapshot(l.Snapshot) {
 				room.Units = 1
 			}

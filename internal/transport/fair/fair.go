@@ -23,13 +23,17 @@ type Client[T any] struct {
 type Work[T any] struct {
 	Of             T
 	Offset, Length int64
-	// Whole is set if it moves no data. It is then never cut, and counts as one block.
-	Whole bool
+	// Whole is set if it moves no data. It is then never cut, and counts as one block, or as Weight bytes if that is more.
+	Whole  bool
+	Weight int64
 	// Since is when it began to wait. A piece's leaves out the time for which it only waited its turn.
 	Since time.Duration
 }
 
-func (w *Work[T]) bytes() int64 {
+func (w *Work[T]) bytes() int64 { return max(w.moved(), w.Weight) }
+
+// moved leaves the Weight out, which says nothing of how fast ports and disks are.
+func (w *Work[T]) moved() int64 {
 	if w.Whole {
 		return Block
 	}
@@ -237,7 +241,7 @@ func (s *Scheduler[T]) Learn(piece *Piece[T], a Answer) {
 	onward := min(a.Onward, a.Trip.held())
 	met := sample{bytes: float64(piece.bytes()), ahead: float64(piece.ahead), took: a.Trip.took(), ports: back, disks: a.Trip.held() - onward}
 	if spell := &l.path.windows[piece.class].spell; spell.began == piece.spell {
-		spell.bytes += piece.bytes()
+		spell.bytes += piece.moved()
 		met.spell, met.spellBytes = now-spell.began, float64(spell.bytes)
 	}
 	met.trial, met.queued, met.onward, met.firstHop = piece.trial, there+onward+back, onward, gauge.base+back
@@ -250,7 +254,9 @@ func (s *Scheduler[T]) Learn(piece *Piece[T], a Answer) {
 
 	p := l.path
 	p.took += (met.took - p.took) / 4
-	p.judgeSpeed(now, met)
+	carried := met
+	carried.bytes = float64(piece.moved())
+	p.judgeSpeed(now, carried)
 	p.hear(a)
 	p.learn(now, piece.class, &l.client.usage, met)
 	if p.windows[piece.class].size <= Block {

@@ -56,7 +56,7 @@ func (l *line[T]) isBurst() bool {
 // trickle is the room of a stalled line.
 func (l *line[T]) trickle() int64 {
 	switch next := l.queue.Peek(); {
-	case (next.Whole || next.Length <= smallRequest) && l.pieces < mostStalled:
+	case next.bytes() <= smallRequest && l.pieces < mostStalled:
 		return smallRequest
 	case l.due || l.pieces == 0:
 		return Block
