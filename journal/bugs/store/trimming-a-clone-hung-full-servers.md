@@ -13,7 +13,8 @@ The half-written index kept its room across a restart. A twin needed no growth a
 - The primary refuses a flattening on a full server, and a trim that takes more than it frees once the margin is nearly gone.
 - A checkpoint that cannot fit does not begin, and the journal grows instead. A start cuts off what an unfinished one had written. So a store that was hung opens, and recovers after a trim, a deletion or `upgrade finish`.
 
-**Tests.** `TestTrimsOfACloneHangNoFullStore`, `TestAFullStoreKeepsRoomToRewriteItsIndex`, and `TestAStoreThatItsIndexHadHungRecovers`, on a folder that c42e6f0d hung. All three hang on that release. Both of the testers' scripts pass on real processes.
+**Tests.** `TestTrimsOfACloneHangNoFullStore`, `TestAFullStoreKeepsRoomToRewriteItsIndex`, and `TestAStoreThatItsIndexHadHungRecovers`, on a folder that c42e6f0d hung. All three hang on that release. `TestAFullDiskRefusesToFlattenAnEmptyClone` and `TestTrimsUseTheMarginOfAFullDiskAndNoMore` show the refusals.
+Both of the testers' scripts pass. Real servers that c42e6f0d had hung, on ext4 and XFS, recovered at level 6, and then ran on that release again.
 
 **What failed.** The first limit in the store compared each trim with the room that was left, and forgot it once it was in the journal. Many small trims still hung the test. The limit now counts the whole index.
 The first journal that grew past its turn could use the disk's last byte, which would have left none for a restart.
