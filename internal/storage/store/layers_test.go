@@ -192,11 +192,17 @@ func (l *timeline) checkWritten() {
 }
 
 func TestSnapshotsReadAsTheyWere(t *testing.T) {
+	for _, level := range []cluster.Level{cluster.OldestLevel, cluster.NewestLevel} {
+		t.Run(fmt.Sprint("format ", formats[level]), func(t *testing.T) { snapshotsReadAsTheyWere(t, level) })
+	}
+}
+
+func snapshotsReadAsTheyWere(t *testing.T, level cluster.Level) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			l := newTimeline(t, seed)
-			l.s.Allow(cluster.NewestLevel) // an earlier format forgets which blocks are lost
+			l.s.Allow(level)
 			interrupted := func() bool {
 				if l.g.IntN(8) != 0 {
 					return false
@@ -223,8 +229,10 @@ func TestSnapshotsReadAsTheyWere(t *testing.T) {
 			}
 			l.checkImages()
 			var want int64
-			for _, tag := range l.images[0] {
-				want += int64(bit(tag != holeTag && tag != badTag)) * blockSize
+			for i, tag := range l.images[0] {
+				// Format 4 forgets at a restart that a block is lost, and it then counts as stored.
+				forgotten := formats[level] < runsFormat && l.s.Backed(1, firstImageChunk+int64(i/ChunkBlocks)).Has(i%ChunkBlocks)
+				want += int64(bit(tag != holeTag && (tag != badTag || forgotten))) * blockSize
 			}
 			if used, layers := l.s.Usage().Used, l.s.LayerBytes(1); used != want || layers[0] != want || len(layers) > 1 {
 				t.Errorf("with no snapshot left the unit takes %d bytes (%v), want %d", used, layers, want)
