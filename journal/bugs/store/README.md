@@ -10,9 +10,11 @@
 
 <!-- generated: titles -->
 - [A power loss brought back room that had been freed](a-power-loss-brought-back-freed-room.md)
+- [A volume with many changed chunks could not be rolled back](a-large-volume-could-not-be-rolled-back.md)
 - [A rollback stalled every volume on its servers](a-rollback-stalled-its-neighbours.md)
 - [Bytes added by `resize` gave errors in a unit that was once accepted empty](added-bytes-gave-errors.md)
 - [An empty clone filled servers when it was trimmed or moved](an-empty-clone-filled-servers.md)
+- [On a full server, an unaligned trim gave `ENOSPC` after a snapshot](an-unaligned-trim-needed-room.md)
 - [One bad block stopped a unit's merges for good](bad-block-stopped-every-merge.md)
 - [ext4 with bigalloc was accepted if it also had inline_data](bigalloc-with-inline-data.md)
 - [A stale copy's good block was refused once its chunk had been written](checksums-of-missing-blocks.md)
@@ -25,6 +27,7 @@
 - [The check of the index called a large, sound one unreadable](index-check-false-alarm.md)
 - [A large writer table stalled a full disk](large-writer-table-stalled-a-full-disk.md)
 - [Lost blocks counted as stored, though they had no room](lost-blocks-counted-as-stored.md)
+- [Questions about a map took a server far past its `memory`](maps-took-a-server-past-its-memory.md)
 - [A missing `ballast` file condemned a sound store](missing-ballast-condemned-a-store.md)
 - [A folder that was swapped under a running server served old data](moved-folder-served-old-data.md)
 - [With no free inode, overwrites hung the store](no-inodes.md)
