@@ -9,8 +9,8 @@
 ## Entries
 
 <!-- generated: titles -->
-- [A power loss brought back room that had been freed](a-power-loss-brought-back-freed-room.md)
 - [A volume with many changed chunks could not be rolled back](a-large-volume-could-not-be-rolled-back.md)
+- [A power loss brought back room that had been freed](a-power-loss-brought-back-freed-room.md)
 - [A rollback stalled every volume on its servers](a-rollback-stalled-its-neighbours.md)
 - [Bytes added by `resize` gave errors in a unit that was once accepted empty](added-bytes-gave-errors.md)
 - [An empty clone filled servers when it was trimmed or moved](an-empty-clone-filled-servers.md)
