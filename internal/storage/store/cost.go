@@ -68,7 +68,7 @@ func (c *cost) add(n int64, entries tally, runs bool) {
 // Growth returns how much more room an op with no data would take than it frees, which may be less than none.
 func (s *Store) Growth(op Op) int64 {
 	r := record{Op: op}
-	r.Version = 1 // it gets its own once it is ordered
+	r.Version = 1           // it gets its own once it is ordered
 	if r.prepare() != nil { // Submit says why
 		return 0
 	}
