@@ -54,17 +54,16 @@ func (w *Writer) holdsBack(next waiter) bool {
 }
 
 // start submits a write's pieces, or says why not. The caller holds w.mu, and releases the waiter afterwards.
-//
-// A client that closes one of its connections may repeat that one's writes on another, and go on to newer ones.
-// So a write is started only while its connection is still open, which numbers it before those.
 func (w *Writer) start(next waiter) wire.Code {
 	switch j := next.job; {
 	case w.refusal != 0:
 		return wire.Denied
 	case w.holdsBack(next):
 		return wire.TimedOut
-	case next.unwanted(), j != nil && w.multiConn && j.e.session.Closed():
+	case next.unwanted():
 		return wire.Superseded
+	case j != nil && w.isClosing(j.e):
+		j.e.holdBack(next)
 	case j != nil:
 		w.startUnlessUnfenced(j, next.began)
 	}

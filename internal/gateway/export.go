@@ -60,7 +60,8 @@ type export struct {
 	served        atomic.Uint64
 	// parting is set once its client is known to have said goodbye, and closed once no more requests will come.
 	parting, closed atomic.Bool
-	sender          sender // of its reads
+	closing         []waiter // its writer's mu guards them. See closing.go.
+	sender          sender   // of its reads
 	meter           traffic.Meter
 }
 
@@ -136,6 +137,7 @@ func (e *export) giveUp() {
 	}
 	if writing {
 		e.writer.dropGivenUp()
+		e.writer.settleClosing(e)
 	}
 }
 

@@ -13,7 +13,13 @@ import (
 
 // Parting implements frontend.Export.
 func (e *export) Parting() {
-	if usual := e.usualDeadline(); e.timeout() > usual && !e.parting.Swap(true) {
+	if e.parting.Swap(true) {
+		return
+	}
+	if e.writer != nil {
+		e.writer.settleClosing(e)
+	}
+	if usual := e.usualDeadline(); e.timeout() > usual {
 		e.watchParting(usual, 0, e.served.Load())
 	}
 }

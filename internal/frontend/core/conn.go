@@ -61,6 +61,8 @@ type Options struct {
 	Procs *procs.Governor
 	// AwaitRoom is as in stream.Writer.
 	AwaitRoom func() (int, error)
+	// ReadsToEnd leaves a client that has closed to the reader, which may yet find a goodbye. Its replies are dropped.
+	ReadsToEnd bool
 }
 
 // Transmit ends a client's handshake. The connection must be stopped.
@@ -80,7 +82,7 @@ func (c *Client) Transmit(o Options) *Conn {
 	}
 	to := stream.NewWriter(o.Conn, o.Procs)
 	to.AwaitRoom = o.AwaitRoom
-	conn.sender.Go(func() { conn.send(to) })
+	conn.sender.Go(func() { conn.send(to, o.ReadsToEnd) })
 	return conn
 }
 
@@ -159,7 +161,7 @@ func (c *Conn) Say(length int, add func(*stream.Batch)) {
 	})
 }
 
-func (c *Conn) send(to *stream.Writer) {
+func (c *Conn) send(to *stream.Writer, readsToEnd bool) {
 	batch := new(stream.Batch)
 	step := func() { c.sending.since.Store(c.memory.now()) }
 	for range c.replied {
@@ -173,7 +175,9 @@ func (c *Conn) send(to *stream.Writer) {
 		batch, c.out, c.finished, c.said = c.out, batch, Charge{}, 0
 		c.mu.Unlock()
 
-		if c.Muted() || batch.Send(to, step) != nil {
+		failed := c.Muted() || batch.Send(to, step) != nil
+		leftToReader := failed && readsToEnd && !c.Muted() && stream.Ended(c.Socket)
+		if failed && !leftToReader {
 			c.hangUp()
 		}
 		c.sending.since.Store(0)

@@ -76,6 +76,10 @@ func TestAnEndIsSeenWhileRequestsWaitForRoom(t *testing.T) {
 func rawOverTCP(t *testing.T, w *watched) (raw, frontend.Session) {
 	socket, err := net.Dial("tcp", serveTCP(t, &nbd.Server{Backend: w}))
 	must(t, err)
+	return rawOver(t, socket, w)
+}
+
+func rawOver(t *testing.T, socket net.Conn, w *watched) (raw, frontend.Session) {
 	t.Cleanup(func() { _ = socket.Close() })
 	c := raw{socket, t}
 	c.read(18)

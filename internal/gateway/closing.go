@@ -1,0 +1,27 @@
+package gateway
+
+// A client that closes one of its connections may repeat that one's writes on another, and go on to newer ones. So a write
+// is started only while its connection is still open, which numbers it before those, or if a goodbye follows it.
+// A close shows before the front end has read that far. The write then waits to learn how the connection ended.
+
+// isClosing reports whether one of several connections has closed, and may have no goodbye. The caller holds w.mu.
+func (w *Writer) isClosing(e *export) bool {
+	return w.multiConn && !e.parting.Load() && e.session.Closed()
+}
+
+// holdBack keeps a write of such a connection. The caller holds its writer's mu.
+func (e *export) holdBack(next waiter) {
+	next.job.left.Add(1)
+	e.closing = append(e.closing, next)
+}
+
+// settleClosing starts or fails those writes, once their connection is known to have a goodbye, or has been given up.
+func (w *Writer) settleClosing(e *export) {
+	w.mu.Lock()
+	held := e.closing
+	e.closing = nil
+	w.mu.Unlock()
+	for _, next := range held {
+		w.submit(next)
+	}
+}
