@@ -107,7 +107,7 @@ func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attache
 		questions = g.attached.heard(who, q)
 		g.attached.house(who, q)
 	}
-	forWriter := q.Register != nil || q.Own != nil || q.List != nil && q.List.Lists != wire.ListViewer
+	forWriter := q.Register != nil || q.Own != nil || q.List != nil && q.List.Lists != wire.ListViewer && q.List.Lists != wire.ListSnapshotReader
 	switch {
 	case !write && forWriter, !read && q.Leave == nil:
 		return a, nil, wire.Denied

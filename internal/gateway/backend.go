@@ -95,7 +95,7 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 		return nil, err
 	}
 	g.member.Report() // or a cut within the second would strand this client unseen
-	return g.pipeline.listIfViewer(ctx, e, &v.Volume, name, who.identity(), direct{g.member, g})
+	return g.pipeline.listReader(ctx, e, v, name, who.identity(), direct{g.member, g})
 }
 
 // turnsAway says why the gateway takes no new client, if so.

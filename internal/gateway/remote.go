@@ -177,9 +177,16 @@ func (r *Remote) NewWriter(v cluster.Volume, q wire.Register, log Registry, firs
 	return r.pipeline.newWriter(v, q, log, first)
 }
 
-// ListIfViewer returns a new export once the log lists it, if it is an initiator's write-protected disk.
-func (r *Remote) ListIfViewer(ctx context.Context, e frontend.Export, v *cluster.Volume, name ExportName, log Lister) (frontend.Export, error) {
-	return r.pipeline.listIfViewer(ctx, e, v, name, cluster.Tagged(r.cfg.Identity, name.Tag), log)
+// ListReader returns a new export once the log lists it, if it is a reader's that needs that.
+func (r *Remote) ListReader(ctx context.Context, e frontend.Export, v *wire.LookedUp, name ExportName, log Lister) (frontend.Export, error) {
+	return r.pipeline.listReader(ctx, e, v, name, r.identityOf(name), log)
+}
+
+func (r *Remote) identityOf(name ExportName) string {
+	if name.Tag == "" {
+		return r.cfg.Identity
+	}
+	return cluster.Tagged(r.cfg.Identity, name.Tag)
 }
 
 // NewExport returns a connection's export, which is read-only without a writer.
@@ -187,9 +194,6 @@ func (r *Remote) ListIfViewer(ctx context.Context, e frontend.Export, v *cluster
 func (r *Remote) NewExport(name ExportName, v wire.LookedUp, w *Writer, s frontend.Session, joinable bool) frontend.Export {
 	e := r.pipeline.newExport(name, v, w, s, joinable)
 	e.traffic.Open(time.Now(), wire.Use{Volume: r.cfg.Volume}, &e.meter, e)
-	e.identity = r.cfg.Identity
-	if name.Tag != "" {
-		e.identity = cluster.Tagged(r.cfg.Identity, name.Tag)
-	}
+	e.identity = r.identityOf(name)
 	return e
 }

@@ -40,8 +40,9 @@ type ExportName struct {
 	mount string
 	// reinstates is set for an iSCSI login, which must end the sessions that its initiator has given up.
 	reinstates bool
-	// mayTurnWritable is set for an initiator that will ask again whether it may write, whenever it has reconnected.
-	mayTurnWritable bool
+	// asReader is how the log lists the client if it may only read, or zero. process is set on an attach's socket.
+	asReader wire.Listing
+	process  frontend.Process
 	// patience, if it is longer, replaces the deadline for the client's requests.
 	patience time.Duration
 }
@@ -78,11 +79,24 @@ func splitExport(export string) (ExportName, error) {
 func ExportFor(export string, client frontend.ClientInfo) (ExportName, error) {
 	name, err := splitExport(export)
 	name.reinstates = client.Reinstates
-	name.mayTurnWritable = client.Reinstates && !client.Viewer && name.Tag != "" && name.Snapshot == ""
+	name.asReader, name.process = name.listingOf(client), client.Process
 	if client.KeepsTag {
 		name.mount = "until its goodbye"
 	}
 	return name, err
+}
+
+// listingOf picks out the readers to which a reconnection could do harm. A snapshot's name may pass to another.
+// And an initiator may find its disk writable, and write from what it read while another was writing.
+func (name ExportName) listingOf(client frontend.ClientInfo) wire.Listing {
+	switch {
+	case client.Cacheless:
+	case name.Snapshot != "":
+		return wire.ListSnapshotReader
+	case client.Reinstates && !client.Viewer && name.Tag != "":
+		return wire.ListViewer
+	}
+	return 0
 }
 
 // Describe adds to a plain client's registration what its export's name says of it.

@@ -2,7 +2,7 @@ package wire
 
 import "causeway/internal/cluster"
 
-// Listing is a kind of cache that has no writer of its own. The log remembers it all the same, since its client may return to write.
+// Listing is a kind of cache that has no writer of its own. The log remembers it all the same, since its client may return with it.
 type Listing uint8
 
 const (
@@ -10,7 +10,15 @@ const (
 	ListViewer Listing = iota + 1
 	// ListTag is the tag of a process on an attach's socket. It is refused as a plain client with that tag would be.
 	ListTag
+	// ListSnapshotReader is a connection to a snapshot. Its Leave ends the listing.
+	ListSnapshotReader
 )
+
+// NamedSnapshot is what a snapshot's name meant as a client opened it.
+type NamedSnapshot struct {
+	Name string
+	ID   cluster.SnapshotID
+}
 
 // ListingLevel is the first at which the log takes Register.Lists and Own.Tags.
 const ListingLevel cluster.Level = 7

@@ -30,6 +30,8 @@ type Register struct {
 	Fence []cluster.Generation `cbor:",omitempty"`
 	// Lists, if set, asks for no generation, and only has a cache remembered. With ListTag the Token is that of the tag's process.
 	Lists Listing `cbor:",omitempty"`
+	// Reads goes with ListSnapshotReader.
+	Reads NamedSnapshot `cbor:",omitzero"`
 	Register5
 }
 
@@ -104,6 +106,8 @@ const (
 	Rewound
 	// Nameless: the initiator's name is that of many, so its next login to a shared volume could not end this session.
 	Nameless
+	// Retaken: the client may have been reading another snapshot that had this name. It may not even read.
+	Retaken
 )
 
 func (r Refusal) Error() string {
@@ -126,6 +130,8 @@ func (r Refusal) Error() string {
 		return "this client has no tag, so it cannot be told from another that owns the volume, or is barred or outdated: open VOLUME/TAG from now on, and see `causeway volume show`"
 	case Rewound:
 		return "the volume has later writes of this very writer, so its machine was put back to a snapshot or cloned: unmount the volume, and connect afresh"
+	case Retaken:
+		return "this client may have been reading an earlier snapshot of that name: start it again under a new tag or initiator's name, or end it and run `causeway volume readmit`"
 	case Nameless:
 		return "every QEMU has this initiator's name, so it may only read a shared volume: give it one of its own with initiator-name"
 	case Replaced:

@@ -17,6 +17,9 @@ const (
 
 // list takes a registration that asks only to be remembered.
 func (t *txn) list(v *volume, q *wire.Register) (refusal wire.Refusal) {
+	if q.Lists == wire.ListSnapshotReader {
+		return t.listSnapshotReader(v, q)
+	}
 	t.editRoster(v.Name, func(r roster) roster {
 		if q.Lists == wire.ListViewer {
 			r, refusal = t.listViewer(r, v, q)

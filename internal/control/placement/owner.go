@@ -313,6 +313,7 @@ func (t *txn) leave(q *wire.Leave) error {
 	}
 	itself := func(w cluster.Writer) bool { return q.Token != 0 && w.Token == q.Token && w.Identity == q.Identity }
 	same := func(w cluster.Writer) bool { return itself(w) && w.Incarnation == q.Incarnation }
+	t.snapshotReaderLeft(q)
 	left := roster.left
 	if t.before(7) {
 		left = roster.left6
@@ -495,7 +496,11 @@ func (t *txn) readmit(c *Readmit) error {
 	outdated := func(e visit) bool { return e.Identity == c.Identity && v.outdates(e) }
 	listed := o.bars(c.Identity) || slices.ContainsFunc(t.p.Rosters[v.Name], outdated) || t.tagIsOutdated(t.p.Rosters[v.Name], v, c.Identity, 0)
 	hashed := t.unhash(v.Name, c.Identity)
+	reader := t.readmitSnapshotReader(c)
 	if !listed && !hashed && !unknown.mayBeOutdated(c.Identity) {
+		if reader { // its cache of the volume itself, if it has one, stays listed
+			return nil
+		}
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
 	}
 	t.hashEarlierRuns(v, c.Identity)

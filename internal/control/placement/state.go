@@ -51,6 +51,8 @@ type persistent struct {
 	RevokedNames []cluster.RevokedName `cbor:",omitempty"`
 	Rosters      rosters               `cbor:",omitempty"`
 	Hashed       hashedByName          `cbor:",omitempty"`
+	// SnapshotReaders has the oldest first.
+	SnapshotReaders []snapshotReader `cbor:",omitempty" json:",omitempty"`
 
 	Groups cluster.AccessGroups `cbor:",omitzero" json:",omitzero"`
 

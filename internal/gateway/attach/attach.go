@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,8 @@ type Config struct {
 	// Gateways are tried in this order.
 	Gateways []cluster.Address
 	Tokens   TokenFile
+	// KeepDefault, if set, must succeed before a client is given the empty export name.
+	KeepDefault func() error
 	// Exited reports whether a local process is known to have ended.
 	Exited func(frontend.Process) bool
 	// SameProcess reports whether two names are of one process. They may come from different runs of attach.
@@ -178,14 +181,26 @@ func (a *Attachment) lookUp(ctx context.Context, snapshot string) (wire.Attached
 	return found, err
 }
 
+// fullName fills in the volume, if an export's name has none.
+func (a *Attachment) fullName(export string) (_ string, err error) {
+	if volume, _, _ := strings.Cut(export, "/"); volume != "" {
+		return export, nil
+	}
+	if a.cfg.KeepDefault != nil {
+		err = a.cfg.KeepDefault()
+	}
+	return a.List(frontend.ClientInfo{})[0] + export, err
+}
+
 // Open implements frontend.Backend.
 func (a *Attachment) Open(ctx context.Context, export string, client frontend.ClientInfo) (frontend.Export, error) {
-	name, err := gateway.ExportFor(export, client)
+	export, err := a.fullName(export)
 	if err != nil {
 		return nil, err
 	}
-	if name.Volume == "" {
-		name.Volume, name.Snapshot = a.cfg.Volume, a.snapshot
+	name, err := gateway.ExportFor(export, client)
+	if err != nil {
+		return nil, err
 	}
 	if name.Volume != a.cfg.Volume || a.snapshot != "" && name.Snapshot != a.snapshot {
 		return nil, frontend.ErrUnknownExport
@@ -214,5 +229,5 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if w != nil && found.Volume.Shared && client.Process != "" {
 		return a.share(e, w, client.Process)
 	}
-	return a.remote.ListIfViewer(ctx, e, &found.Volume, name, a)
+	return a.remote.ListReader(ctx, e, &served, name, a)
 }

@@ -14,6 +14,13 @@ import (
 	"causeway/internal/transport/timing"
 )
 
+// Cluster returns the one that it started in.
+func (a *Attachment) Cluster() cluster.Nonce {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.cluster
+}
+
 // CheckSoleCluster is for an attachment that was not told its cluster, and so took that of the first gateway to answer.
 // Clusters that share an authority can each have a volume of one name, so it fails if any gateway belongs to another.
 // Those may be silent, so it also fails unless this cluster knows most of their names. No two clusters with other names can.
@@ -36,9 +43,7 @@ func (a *Attachment) CheckSoleCluster(ctx context.Context, links *link.Node) err
 		})
 	}
 	asking.Wait()
-	a.mu.Lock()
-	own := a.cluster
-	a.mu.Unlock()
+	own := a.Cluster()
 	var silent []string
 	for i, id := range clusters {
 		if id == 0 {

@@ -68,6 +68,10 @@ func Attach(parent context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	earlier := servedBeside(tokens)
+	if err := earlier.load(credentials); err != nil {
+		return err
+	}
 	gateways, err := o.gateways()
 	if err != nil {
 		return err
@@ -91,6 +95,7 @@ func Attach(parent context.Context, o Options) error {
 	attachment, err := o.start(ctx, attach.Config{
 		Link: l, Identity: credentials.Identity().Name, Volume: o.Volume, Cluster: o.Cluster.ID(), Gateways: gateways,
 		Tokens: tokens, Exited: exited, SameProcess: sameProcess, Deadline: o.Deadline, Log: o.Log,
+		KeepDefault: func() error { return earlier.keepDefault(o.Listen, o.Volume) },
 	})
 	if ctx.Err() != nil && err != nil {
 		return nil // it was stopped while it waited
@@ -104,6 +109,11 @@ func Attach(parent context.Context, o Options) error {
 		err := attachment.CheckSoleCluster(ctx, polling)
 		polling.Close()
 		if err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	if o.Cluster.ID() == 0 {
+		if err := earlier.keepCluster(attachment.Cluster()); err != nil {
 			return err
 		}
 	}

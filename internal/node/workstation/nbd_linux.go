@@ -58,9 +58,18 @@ func tokenFile(listen string) (attach.TokenFile, error) {
 	}
 	path += ".writer"
 	return attach.TokenFile{
-		Store: disk.Whole{FS: disk.OS(filepath.Dir(path)), Name: filepath.Base(path)}, Path: path, Boot: strings.TrimSpace(string(boot)),
+		Store: wholeFile(path), Path: path, Boot: strings.TrimSpace(string(boot)),
 		Lock: func() (io.Closer, error) { return lockFile(path + ".lock") },
 	}, nil
+}
+
+func servedBeside(tokens attach.TokenFile) *servedFile {
+	path := strings.TrimSuffix(tokens.Path, ".writer") + ".served"
+	return &servedFile{store: wholeFile(path), path: path}
+}
+
+func wholeFile(path string) disk.Whole {
+	return disk.Whole{FS: disk.OS(filepath.Dir(path)), Name: filepath.Base(path)}
 }
 
 // lockFile waits for its turn. An attach whose socket was removed may still run beside its successor.

@@ -36,3 +36,5 @@ func tellsUsersApart(hostPort string) bool {
 
 // tokenFile names the same boot for ever, so a restart ends no cache. Windows' fast startup does keep the kernel's.
 func tokenFile(string) (attach.TokenFile, error) { return noTokenFile(), nil }
+
+func servedBeside(attach.TokenFile) *servedFile { return new(servedFile) }

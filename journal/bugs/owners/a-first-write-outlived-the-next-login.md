@@ -12,6 +12,7 @@ In one form the network held the write. In the other, the session had answered a
 The testers suggested treating such a claim as contested, and dating each proof. Neither was built: any proof can be followed by a cut, and a session that is already listed as lost is not asked again by the next login. A final end needs no dates.
 
 NBD has no login that promises this. There a write that was given up takes effect once or never, and not on top of its client's later one, as before.
+On a shared volume, that allows a write which got `EIO` to land on another client's later one. We could not make it happen by cutting its gateway off in the simulation, with a deadline of 15 s or of 3 s, and changed nothing (`TestAWriteThatFailedBehindACutIsNotSentOnceThatHeals`).
 
 **Tests.** `TestAFirstWriteThatTheNetworkHeldNeverLandsAfterTheNextLogin`, `TestAFirstWriteThatWasProvenBeforeACutNeverLandsAfterTheNextLogin`, and both testers' scripts.
 

@@ -20,3 +20,4 @@ We also thought that no earlier log could hold such a visit, so that the new rul
 **Cost.** A hand-back needs a tag or `volume readmit`, and an iSCSI workstation can only have the second. A look with no tag at a free volume counts as having had it.
 
 **Left.** Two programs with one address, certificate or tag, and a return at a new address, or on an `attach`'s port after its host has restarted. Only refusing every second run of a tool would stop those.
+`TestAnOutdatedClientWithNoTagIsKnownAtANewAddress` is expected to fail: that client sends just what a machine that never had the volume does.

@@ -39,6 +39,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A held watch hid a rewound log](held-watch-hid-a-rewound-log.md)
 - [An incomplete copy passed for a whole one, and lost blocks read as zeros](incomplete-copy-passed-for-whole.md)
 - [A restore with `--gone` served a stale copy that nothing marked as stale](lone-copy-served-after-a-restore.md)
+- [With the catalogs lost, a client wrote to an earlier volume of its name](lost-catalogs-gave-a-name-back.md)
 - [A manager with another log was listed as a follower](manager-with-another-log-passed-for-a-follower.md)
 - [Managers that forgot the end of a move let the old copies serve](managers-forgot-the-end-of-a-move.md)
 - [A volume's new backups passed for the oldest](new-backups-passed-for-the-oldest.md)

@@ -11,7 +11,9 @@ These lie in what systemd and the kernel do, so test them on a real kernel.
 ## Entries
 
 <!-- generated: titles -->
+- [A reader that reconnected was given another snapshot of the same name](a-reader-was-given-another-snapshot-of-its-name.md)
 - [`attach` in a container took all processes for one](attach-in-a-container.md)
+- [`attach` started again in another cluster](attach-started-again-in-another-cluster.md)
 - [`attach` took either of two clusters](attach-took-either-of-two-clusters.md)
 - [The backup recipe froze the workstation's own disk](backup-froze-the-root.md)
 - [A bind mount of an unmounted disk passed the mount guard](bind-mount-passed-the-mount-guard.md)
@@ -42,5 +44,7 @@ These lie in what systemd and the kernel do, so test them on a real kernel.
 - [A stop missed loop devices and programs that had the device open](stop-missed-plain-openers.md)
 - [A mount that was stopped in an outage was mounted again](stopped-mount-came-back.md)
 - [A disconnect that waited for a full socket held up every volume](stuck-disconnect-held-up-all-volumes.md)
+- [A client of the empty export name went on into another volume](the-empty-export-name-passed-to-another-volume.md)
 - [A unit that waited for its gateway spoiled the other unit's stop](waiting-unit-spoiled-the-others-stop.md)
+- [Writes before a `DISC` were dropped if the client closed at once](writes-before-a-hasty-goodbye-were-dropped.md)
 <!-- end -->

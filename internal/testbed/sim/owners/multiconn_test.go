@@ -37,7 +37,7 @@ func TestConnectionsOverwriteEachOtherFreely(t *testing.T) {
 	fight := func(s *sim.Story, dial load.Dialer) {
 		var writing sync.WaitGroup
 		for i := range 8 {
-			c := s.Tagged(dial, fmt.Sprint(i)) // which a socket ignores
+			c := s.Tagged(dial, fmt.Sprint(i))
 			writing.Go(func() {
 				for round := range 40 {
 					r := &nbdclient.Request{Command: proto.CmdWrite, Offset: 1 << 20, Data: sim.BlockOf('1')}

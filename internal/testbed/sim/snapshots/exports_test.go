@@ -65,7 +65,7 @@ func TestAConnectionNeverGetsALaterSnapshotOfItsName(t *testing.T) {
 		open := func(b byte) *nbdclient.Client {
 			s.Write(c, b)
 			s.Must(o.create("a", 0))
-			reader, err := s.OpenExport(dial, "v@a")
+			reader, err := s.OpenExport(dial, "v@a/reader"+string(b))
 			s.Must(err)
 			s.Expect(reader, b)
 			return reader

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"causeway/internal/cluster"
@@ -25,39 +26,46 @@ func (d direct) ListCache(ctx context.Context, q wire.Register) (wire.Refusal, e
 	return answer.Refusal, err
 }
 
-// viewing is a write-protected disk on the ordinary iSCSI target. If its initiator reconnects, it may find the disk writable
-// and write from what it read while another was writing. So the log lists it before it can read, and until it logs out.
-type viewing struct {
+// listed is a read-only export that the log knows of before its client can read, and until its goodbye.
+type listed struct {
 	frontend.Export
 	*pipeline
 	lister  Lister
 	goodbye wire.Leave
 }
 
-// listIfViewer returns a new export once the log lists it, if that is needed. It withdraws the export if that fails.
-func (p *pipeline) listIfViewer(ctx context.Context, e frontend.Export, v *cluster.Volume, name ExportName, identity string, lister Lister) (frontend.Export, error) {
-	if !e.Info().ReadOnly || !name.mayTurnWritable {
+// listReader returns a new export once the log lists it, if that is needed. It withdraws the export if that fails.
+func (p *pipeline) listReader(ctx context.Context, e frontend.Export, v *wire.LookedUp, name ExportName, identity string, lister Lister) (frontend.Export, error) {
+	if !e.Info().ReadOnly || name.asReader == 0 {
 		return e, nil
 	}
 	w := cluster.Writer{Identity: identity, Token: cluster.NewNonce()}
-	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: w, Plain: true, Lists: wire.ListViewer}
+	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: w, Plain: true, Lists: name.asReader,
+		Reads: wire.NamedSnapshot{Name: name.Snapshot, ID: v.Snapshot.ID}}
+	if name.process != "" {
+		q.Boot = NonceFor(string(name.process))
+	}
 	name.Describe(&q)
-	viewer := &viewing{e, p, lister, wire.Leave{Volume: v.ID, Name: v.Name, Identity: w.Identity, Token: w.Token, Orderly: true}}
+	reader := &listed{e, p, lister, wire.Leave{Volume: v.ID, Name: v.Name, Identity: w.Identity, Token: w.Token, Orderly: true}}
 	ctx, cancel := context.WithTimeout(ctx, OpenWait)
 	defer cancel()
 	refusal, err := lister.ListCache(ctx, q)
-	if err == nil && refusal == 0 {
-		return viewer, nil
-	}
-	viewer.Withdraw()
-	if err != nil {
+	if err != nil { // it may be listed all the same
+		reader.Withdraw()
 		return nil, Unsettled(v.Name)
 	}
-	return nil, refusal
+	if refusal != 0 {
+		e.Withdraw()
+		return nil, fmt.Errorf("%w to %s: %w", frontend.ErrDenied, identity, refusal)
+	}
+	return reader, nil
 }
 
+// Bases implements frontend.Versioned, as every export of this package does.
+func (v *listed) Bases() []frontend.Base { return v.Export.(frontend.Versioned).Bases() }
+
 // Close implements frontend.Export. It gives the log a while to hear of a logout, so that the next login is not refused.
-func (v *viewing) Close(orderly bool) {
+func (v *listed) Close(orderly bool) {
 	v.Export.Close(orderly)
 	if orderly {
 		select {
@@ -68,13 +76,13 @@ func (v *viewing) Close(orderly bool) {
 }
 
 // Withdraw implements frontend.Export.
-func (v *viewing) Withdraw() {
+func (v *listed) Withdraw() {
 	v.Export.Withdraw()
 	v.leave()
 }
 
 // leave tells the log, for as long as this process runs.
-func (v *viewing) leave() (told <-chan struct{}) {
+func (v *listed) leave() (told <-chan struct{}) {
 	done := make(chan struct{})
 	v.tasks.Go(func() {
 		defer close(done)

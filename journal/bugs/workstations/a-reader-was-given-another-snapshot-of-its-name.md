@@ -1,0 +1,23 @@
+# A reader that reconnected was given another snapshot of the same name
+
+**Found by** an independent tester (a model) from the code, and shown by a second with `qemu-img`.
+
+**How it showed.** A copy of `v@nightly` lost its gateway. Meanwhile a job deleted that snapshot and took it again. The copy reconnected, and exited 0 with 24 MiB of one snapshot and 40 of the other.
+
+**Cause.** Clients reconnect by name, and nothing remembered readers.
+
+**Fix.** From level 7 the log lists each connection to a snapshot until its goodbye, and meanwhile refuses that client any other snapshot of the name (`placement/snapshot_readers.go`). It goes by identity, and on a socket by process, unless there is a tag. A new tag or `volume readmit` is the way on.
+
+| option | what became of it |
+| --- | --- |
+| Never give a name out twice | Not built. It is the only cure for every client, but would stop every job that keeps one `nightly`. |
+| Remember readers at the gateway | Not built. Its restart is the very fault. |
+
+Its first form wrapped the export in a type that hid the lists of changed blocks, which the existing tests caught.
+
+**Tests.** `TestAReaderThatReconnectsIsNotGivenAnotherSnapshotOfTheName`, at a gateway and through `attach`, and the tester's script.
+
+**Cost.** Two log entries for each connection to a snapshot. While a reader with no tag stays connected, or after it is killed, its machine needs a tag or `readmit` for the next snapshot of that name.
+Over NBD the refused copy ends with an error. Over iSCSI, QEMU was still waiting after 200 s.
+
+**Left.** A reader is not known again if it said goodbye, as a saved guest does, or has no tag and a new address. Nor is it after a restore of the managers that lacks it, or once 16,384 later connections have gone without a goodbye.
