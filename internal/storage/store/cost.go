@@ -10,26 +10,28 @@ const (
 	maskedSize = entrySize + 2*maskSize
 	// runCharge is what a run above layer 0 adds to Usage.Used.
 	runCharge = indexCopies * entrySize
+	// hollowCharge is the same for a chunk that would be blank if it had no slot.
+	hollowCharge = indexCopies * maskedSize
 )
 
 // tally counts what a region, or the whole index, has.
 type tally struct {
-	// blanks counts the chunks in runs, and others the rest.
-	blocks, masks, runs, blanks, others int64
+	// blanks counts the chunks in runs, and others the rest, of which some are hollow.
+	blocks, masks, runs, blanks, others, hollow int64
 }
 
 func (r *region) tally() tally {
 	others := r.chunks - r.blanks
-	return tally{r.blocks, int64(len(r.sparse) + len(r.zeroed) + len(r.bad)), int64(len(r.entries)) - others, r.blanks, others}
+	return tally{r.blocks, int64(len(r.sparse) + len(r.zeroed) + len(r.bad)), int64(len(r.entries)) - others, r.blanks, others, r.hollow}
 }
 
 // charge returns what region n adds to Usage.Used. The units' sizes do not bound
-// the entries above layer 0, so those count too: a run as what it takes, and any other as a block.
+// the entries above layer 0, so those count too: a run or a hollow chunk as what it takes, and any other as a block.
 func (t tally) charge(n int64) int64 {
 	if LayerOf(n*RegionChunks) == 0 {
 		return t.blocks * blockSize
 	}
-	return (t.blocks+t.others)*blockSize + t.runs*runCharge
+	return (t.blocks+t.others-t.hollow)*blockSize + t.hollow*hollowCharge + t.runs*runCharge
 }
 
 // saved returns the bytes that the chunks take in an index file.
@@ -49,6 +51,7 @@ func (x *index) recount(n int64, was, now tally) {
 	x.tally.runs += now.runs - was.runs
 	x.tally.blanks += now.blanks - was.blanks
 	x.tally.others += now.others - was.others
+	x.tally.hollow += now.hollow - was.hollow
 }
 
 // cost is about what a record with no data needs. It goes by the index as it is, without the ops that are still queued.
@@ -91,6 +94,7 @@ func (s *Store) costOf(r *record) (c cost) {
 		for _, region := range u.regions {
 			c.effort += int64(len(region.entries))
 		}
+	case r.Kind == Relink: // it only moves an entry, and is how a full disk gets its room back
 	case r.removes() || r.zeroesChunks():
 		for part := range regionParts(r.chunk(), r.chunk()+r.Length/chunkSize) {
 			c.addTrim(u, part, r.zeroesChunks(), s.hasRuns())
@@ -111,7 +115,7 @@ func (c *cost) addChange(old chunk, r *record, runs bool) {
 	case r.slotless && r.Zeroed == fullMask:
 		c.add(n, tally{runs: 1, blanks: 1}, runs)
 	case r.creates() || !r.Zeroed.Empty():
-		c.add(n, tally{others: 1, masks: 2}, runs)
+		c.add(n, tally{others: 1, masks: 2, hollow: int64(bit(r.Zeroed == fullMask))}, runs)
 	}
 	if r.creates() && !old.hasSlot() {
 		c.takes += sumsSize
@@ -129,6 +133,7 @@ func (c *cost) addTrim(u *unit, part regionPart, hides, runs bool) {
 		} else {
 			removed.others++
 			old := r.expand(e)
+			removed.hollow += int64(bit(old.hollow()))
 			removed.blocks += int64(old.backed().Count())
 		}
 	}
@@ -146,5 +151,5 @@ func (c *cost) addTrim(u *unit, part regionPart, hides, runs bool) {
 		var room [fewLayers]layerRegion
 		c.effort += gone * int64(1+len(u.below(room[:0], part.n)))
 	}
-	c.frees += tally{blocks: removed.blocks, others: removed.others}.charge(part.n)
+	c.frees += tally{blocks: removed.blocks, others: removed.others, hollow: removed.hollow}.charge(part.n)
 }

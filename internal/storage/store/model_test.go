@@ -266,8 +266,10 @@ func (u *modelUnit) used() (bytes int64) {
 			continuesRun := number%RegionChunks != 0 && u.blank[number-1] && u.chunks[number-1].version == c.version
 			switch {
 			case number < layerChunks:
-			case !u.blank[number]:
+			case slices.ContainsFunc(c.tags[:], func(tag uint64) bool { return tag != zeroedTag }):
 				bytes += blockSize
+			case !u.blank[number]:
+				bytes += hollowCharge
 			case !continuesRun:
 				bytes += runCharge
 			}

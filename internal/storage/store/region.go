@@ -61,6 +61,9 @@ func (c *chunk) backed() Mask { return c.blocks.Without(c.bad) }
 // blank reports whether all that the chunk does is to hide what is below. It then needs no masks.
 func (c *chunk) blank() bool { return c.slot == noSlot && c.zeroed == fullMask }
 
+// hollow is the same for a chunk that has a slot, as a blank one gets if it is copied in format 4.
+func (c *chunk) hollow() bool { return c.slot != noSlot && c.zeroed == fullMask }
+
 // covered returns the blocks for which a read looks no lower.
 func (c *chunk) covered() Mask { return c.blocks.Or(c.zeroed) }
 
@@ -73,8 +76,8 @@ type region struct {
 	splits  map[uint16]*split
 	digest  uint64
 	blocks  int64 // that are backed
-	// chunks counts those that are present, and blanks those of them that are blank.
-	chunks, blanks int64
+	// chunks counts those that are present, of which some are blank and some hollow.
+	chunks, blanks, hollow int64
 
 	// changed has a bit for each chunk set since the last snapshot, and fresh
 	// means that the region was made since then.
@@ -235,6 +238,7 @@ func (r *region) set(number int64, c chunk) (old chunk) {
 	r.digest ^= digestOf(number, old.version) ^ digestOf(number, c.version)
 	r.blocks += int64(c.backed().Count() - old.backed().Count())
 	r.chunks += int64(bit(c.version != 0)) - int64(bit(found))
+	r.hollow += int64(bit(c.hollow())) - int64(bit(old.hollow()))
 	r.blanks += int64(bit(c.blank())) - int64(bit(old.blank()))
 
 	switch e := (entry{c.version, c.slot, c.salt, index}); {
@@ -284,5 +288,5 @@ func digestOf(number int64, v Version) uint64 {
 // thaw returns a copy of a frozen region that may change.
 func (r *region) thaw() *region {
 	return &region{entries: slices.Clone(r.entries), sparse: maps.Clone(r.sparse), zeroed: maps.Clone(r.zeroed),
-		bad: maps.Clone(r.bad), splits: maps.Clone(r.splits), digest: r.digest, blocks: r.blocks, chunks: r.chunks, blanks: r.blanks}
+		bad: maps.Clone(r.bad), splits: maps.Clone(r.splits), digest: r.digest, blocks: r.blocks, chunks: r.chunks, blanks: r.blanks, hollow: r.hollow}
 }

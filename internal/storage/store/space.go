@@ -121,9 +121,9 @@ func (sp *space) admits(used, growth int64, ordered bool) bool {
 
 // admitsEntries is admits for an op with no data. A primary refuses its trims well before this does, once it hears that they no
 // longer fit. So one that has been ordered is refused only if the index could then outgrow the headroom and the ballast too.
-func (sp *space) admitsEntries(used int64, c cost, copied bool) bool {
-	if copied {
-		return sp.admits(used, c.charge, false) && c.takes <= sp.available()
+func (sp *space) admitsEntries(c cost, copied bool) bool {
+	if copied { // the capacity must not keep a unit on one copy for want of entries
+		return c.takes <= sp.available()
 	}
 	return c.takes <= sp.utmost()-max(sp.indexReserve(), 0)
 }

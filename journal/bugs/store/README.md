@@ -10,7 +10,9 @@
 
 <!-- generated: titles -->
 - [A volume with many changed chunks could not be rolled back](a-large-volume-could-not-be-rolled-back.md)
+- [On a disk with no free byte, deleting a snapshot freed nothing](a-merge-was-refused-on-a-full-disk.md)
 - [A power loss brought back room that had been freed](a-power-loss-brought-back-freed-room.md)
+- [At level 6, the resync of a trimmed clone filled a server and never ended](a-resync-of-a-trimmed-clone-never-ended.md)
 - [A rollback stalled every volume on its servers](a-rollback-stalled-its-neighbours.md)
 - [Bytes added by `resize` gave errors in a unit that was once accepted empty](added-bytes-gave-errors.md)
 - [An empty clone filled servers when it was trimmed or moved](an-empty-clone-filled-servers.md)

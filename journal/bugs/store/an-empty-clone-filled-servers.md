@@ -8,7 +8,7 @@
 A twin, found by reading: while a partner was away, each also went into the log of changes.
 
 **Fix.** Adjacent zeroed chunks of one version are [one entry](../../design/room-for-the-index.md), which counts as 64 bytes. Format 5 saves them so, and has a `SetChunk` that takes no slot.
-That is a flag in the record, so journals of format 4 replay as before. A copied chunk with no data is admitted like one with data. The log of changes lists no chunk for being zeroed.
+That is a flag in the record, so journals of format 4 replay as before. A copied chunk with no data needs room too. The log of changes lists no chunk for being zeroed.
 
 **Tests.** `TestAnEmptyCloneTakesNextToNoRoom` and `TestATrimOfACloneFillsNoLogOfChanges` fail on c42e6f0d. The format has `TestRunsAreCutJoinedAndSavedInEitherFormat`, `TestCrashesAcrossAChangeOfFormat`,
 `TestFormat4OutlastsAPowerLossAtEachStepOfItsUpgrade` and `TestAStoreKeepsToFormat4UntilItIsAllowedMore`. In the testers' scripts the servers now count under 1 MiB, and the target's disk is 9% full.
