@@ -143,7 +143,8 @@ func (g *Gateway) askForAttach(ctx context.Context, from cluster.Caller, v *clus
 	case q.List != nil && q.List.Lists != 0:
 		q.List.Name = v.Name
 		vouch(&q.List.Writer)
-		a.Registered.Refusal, err = direct{g.member, g}.ListCache(ctx, *q.List)
+		a.Registered, err = direct{g.member, g}.ListCache(ctx, *q.List)
+		a.Registered = wire.Registered{Listed: a.Registered.Listed, Refusal: a.Registered.Refusal} // the rest is not for readers
 	}
 	return err
 }

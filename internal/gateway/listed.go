@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
@@ -12,26 +13,43 @@ import (
 
 // Lister is the log's record of the caches that have no writer of their own.
 type Lister interface {
-	// ListCache takes a registration with Lists set. It returns zero if the client may go on.
-	ListCache(context.Context, wire.Register) (wire.Refusal, error)
+	// ListCache takes a registration with Lists set.
+	ListCache(context.Context, wire.Register) (wire.Registered, error)
 	Leave(context.Context, wire.Leave) error
 }
 
 // ListCache implements Lister. Until the upgrade has been finished, nothing is listed.
-func (d direct) ListCache(ctx context.Context, q wire.Register) (wire.Refusal, error) {
+func (d direct) ListCache(ctx context.Context, q wire.Register) (wire.Registered, error) {
 	if d.View().Level < wire.ListingLevel {
-		return 0, nil
+		return wire.Registered{}, nil
 	}
-	answer, err := d.Member.Register(ctx, q)
-	return answer.Refusal, err
+	return d.Member.Register(ctx, q)
+}
+
+// ListCache has the log list a cache, and returns zero if its client may go on. A client may stay
+// connected from before the log lists any. So it then asks again and again, for as long as connected lasts.
+func ListCache(ctx, connected context.Context, lister Lister, q wire.Register) (wire.Refusal, error) {
+	ctx, cancel := context.WithTimeout(ctx, OpenWait)
+	defer cancel()
+	first, err := lister.ListCache(ctx, q)
+	if err == nil && !first.Listed {
+		go func() {
+			var answer wire.Registered
+			for !answer.Listed && wait.Sleep(connected, time.Second) {
+				answer, _ = lister.ListCache(connected, q)
+			}
+		}()
+	}
+	return first.Refusal, err
 }
 
 // listed is a read-only export that the log knows of before its client can read, and until its goodbye.
 type listed struct {
 	frontend.Export
 	*pipeline
-	lister  Lister
-	goodbye wire.Leave
+	lister     Lister
+	goodbye    wire.Leave
+	stopAsking context.CancelFunc
 }
 
 // listReader returns a new export once the log lists it, if that is needed. It withdraws the export if that fails.
@@ -46,15 +64,15 @@ func (p *pipeline) listReader(ctx context.Context, e frontend.Export, v *wire.Lo
 		q.Boot = NonceFor(string(name.process))
 	}
 	name.Describe(&q)
-	reader := &listed{e, p, lister, wire.Leave{Volume: v.ID, Name: v.Name, Identity: w.Identity, Token: w.Token, Orderly: true}}
-	ctx, cancel := context.WithTimeout(ctx, OpenWait)
-	defer cancel()
-	refusal, err := lister.ListCache(ctx, q)
+	connected, stop := context.WithCancel(p.ctx)
+	reader := &listed{e, p, lister, wire.Leave{Volume: v.ID, Name: v.Name, Identity: w.Identity, Token: w.Token, Orderly: true}, stop}
+	refusal, err := ListCache(ctx, connected, lister, q)
 	if err != nil { // it may be listed all the same
 		reader.Withdraw()
 		return nil, Unsettled(v.Name)
 	}
 	if refusal != 0 {
+		stop()
 		e.Withdraw()
 		return nil, fmt.Errorf("%w to %s: %w", frontend.ErrDenied, identity, refusal)
 	}
@@ -67,6 +85,7 @@ func (v *listed) Bases() []frontend.Base { return v.Export.(frontend.Versioned).
 // Close implements frontend.Export. It gives the log a while to hear of a logout, so that the next login is not refused.
 func (v *listed) Close(orderly bool) {
 	v.Export.Close(orderly)
+	v.stopAsking()
 	if orderly {
 		select {
 		case <-v.leave():
@@ -78,6 +97,7 @@ func (v *listed) Close(orderly bool) {
 // Withdraw implements frontend.Export.
 func (v *listed) Withdraw() {
 	v.Export.Withdraw()
+	v.stopAsking()
 	v.leave()
 }
 

@@ -49,6 +49,8 @@ type Registered struct {
 	Fence cluster.Generation
 	// Owner is the owner's identity, if the volume has one.
 	Owner string `cbor:",omitempty"`
+	// Listed means that the log has acted on Register.Lists. It does not until the upgrade has been finished.
+	Listed bool `cbor:",omitempty"`
 	// OwnerToken is the owner's, if that and this writer are processes of one identity.
 	OwnerToken cluster.Nonce `cbor:",omitempty"`
 	// MayReturn comes with Outdated. It means that this plain writer's client would be let in on a new connection, and rightly so.

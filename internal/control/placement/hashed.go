@@ -132,9 +132,12 @@ func (t *txn) unhash(name, identity string) bool {
 }
 
 // hashOldTags moves the oldest of a roster's outdated tags to its hashes. A mount stays, since the next one has its tag.
+// So does a client that may start afresh on a namesake.
 func (t *txn) hashOldTags(name string) {
 	r := t.p.Rosters[name]
-	spent := func(e visit) bool { return e.Parted && !e.current() && (e.Boot == 0 || !e.Departed) }
+	spent := func(e visit) bool {
+		return e.Parted && !e.current() && (e.Boot == 0 || !e.Departed) && !e.mayStartAfresh()
+	}
 	excess := r.count(spent) - keptByName
 	if excess <= 0 {
 		return

@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
 
@@ -62,7 +63,7 @@ func (t *txn) listTag(r roster, v *volume, q *wire.Register) (roster, wire.Refus
 	own := visit{Writer: q.Writer, Boot: q.Boot, Volume: v.ID, Sharer: v.Shared, Lost: true}
 	own.part()
 	own.Token, own.Generation = 0, t.p.Generation
-	refusal := t.vetListed(r, v, q).Refusal
+	refusal := t.vetTag(r, v, q)
 	switch {
 	case refusal != 0, slices.ContainsFunc(r, func(e visit) bool { return e.Lost && e.alike(own) }):
 		return r, refusal
@@ -70,4 +71,18 @@ func (t *txn) listTag(r roster, v *volume, q *wire.Register) (roster, wire.Refus
 		return r, wire.Crowded
 	}
 	return append(r.forget(own.outlives), own), 0
+}
+
+// vetTag refuses the tag of a process that may have its cache from before another's write.
+func (t *txn) vetTag(r roster, v *volume, q *wire.Register) wire.Refusal {
+	host, u := cluster.Principal(q.Writer.Identity), t.unlistedFor(v)
+	if v.Ownership.ownedBy(cluster.Writer{Identity: host, Token: q.Writer.Token}) { // it has made the latest write
+		return 0
+	}
+	// A restore knows only which host wrote last, and not under which of its tags.
+	hostDoubted := u.mayBeOutdated(host) && (u.First == nil || u.First.Identity != host)
+	if hostDoubted && u.refuses(q) {
+		return wire.Unlisted
+	}
+	return t.vetListed(r, v, q).Refusal
 }

@@ -153,7 +153,7 @@ func (t *txn) register(q *wire.Register) error {
 	switch {
 	case q.Lists != 0 && t.before(7):
 	case q.Lists != 0:
-		a.Refusal = t.list(v, q)
+		a.Refusal, a.Listed = t.list(v, q), true
 	case o.bars(w.Identity):
 		a.Refusal = wire.Barred
 	case o.mayBar(w):

@@ -76,7 +76,6 @@ func (t *txn) passClientsOn(v *volume, to string) {
 	from := v.Name
 	t.fenceAll(v)
 	v.SharedAt = v.Ownership.Fence.Horizon
-	t.outdateHashedSharers(from, v.openedBy)
 	t.copyClients(v, to)
 	t.returnToRosters(v, to)
 	for i, e := range t.p.Rosters[from] {
@@ -131,7 +130,11 @@ func (t *txn) copyClients(v *volume, to string) {
 	for _, tag := range t.p.Hashed[from].Tags {
 		t.hash(to, tag)
 	}
+	t.outdateHashedSharers(to, func(visit) bool { return true }) // they are another volume's
 	hashed := t.p.Hashed[to]
+	if sharers := t.p.Hashed[from].Sharers; sharers.Volume == v.ID {
+		hashed.Sharers = sharerHashes{v.ID, slices.Clone(sharers.Tags), slices.Clone(sharers.Bare)}
+	}
 	hashed.Bare = distinct(slices.Concat(hashed.Bare, t.p.Hashed[from].Bare))
 	t.setHashed(to, hashed)
 }

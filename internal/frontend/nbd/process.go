@@ -96,13 +96,26 @@ func Exited(name frontend.Process) bool {
 		return false
 	}
 	now := startTime(p.pid)
-	return errors.Is(unix.Kill(int(p.pid), 0), unix.ESRCH) || now != p.started && now != unknownTime && p.started != unknownTime
+	replaced := now != p.started && now != unknownTime && p.started != unknownTime
+	return errors.Is(unix.Kill(int(p.pid), 0), unix.ESRCH) || replaced || isZombie(p.pid)
+}
+
+// isZombie reports whether a process has ended, and only waits for its parent. One whose first thread has ended has more threads.
+func isZombie(pid int32) bool {
+	const state, threads = 0, 17
+	fields := statAfterName(pid)
+	return len(fields) > threads && string(fields[state]) == "Z" && string(fields[threads]) == "1"
+}
+
+// statAfterName returns the fields of proc_pid_stat(5), from the third on.
+func statAfterName(pid int32) [][]byte {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 }
 
 // startTime tells apart processes that have had the same ID. It is field 22 in proc_pid_stat(5).
 func startTime(pid int32) string {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	if afterName := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(afterName) > 19 {
+	if afterName := statAfterName(pid); len(afterName) > 19 {
 		return string(afterName[19])
 	}
 	return unknownTime

@@ -14,9 +14,9 @@ import (
 // of that. So the log lists a process's tags too, and a connection may write only if neither its process nor its tag is outdated.
 
 // ListCache implements gateway.Lister.
-func (a *Attachment) ListCache(ctx context.Context, q wire.Register) (wire.Refusal, error) {
+func (a *Attachment) ListCache(ctx context.Context, q wire.Register) (wire.Registered, error) {
 	found, err := a.ask(ctx, wire.Attach{List: &q})
-	return found.Registered.Refusal, err
+	return found.Registered, err
 }
 
 // vetTag returns a process's writer once the log lists its new connection's tag. Otherwise it takes that connection from the writer.
@@ -26,9 +26,9 @@ func (a *Attachment) vetTag(ctx context.Context, w *gateway.Writer, name gateway
 	q := wire.Register{Volume: process.Volume, Shared: process.Shared, Writer: tagged, Plain: true, Lists: wire.ListTag}
 	name.Describe(&q)
 	a.program(tagged.Token).addTag(tagged.Identity) // first, or a claim by its other connection would outdate the tag
-	ctx, cancel := context.WithTimeout(ctx, gateway.OpenWait)
-	defer cancel()
-	refusal, err := a.ListCache(ctx, q)
+	connected, disconnect := context.WithCancel(a.running)
+	client.Session.AfterEnd(disconnect)
+	refusal, err := gateway.ListCache(ctx, connected, a, q)
 	if err == nil && refusal == 0 {
 		return w, nil
 	}

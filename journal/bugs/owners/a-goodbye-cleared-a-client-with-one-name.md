@@ -15,6 +15,8 @@
 **Wrong guesses.** A trial forgot an identity's earlier tools at its next write. But a tool that only looks does not wait for the log to hear its goodbye. If the next tool's write came first, the machine would have been shut out by itself.
 We also thought that no earlier log could hold such a visit, so that the new rules needed no mark of their own. The replay of c42e6f0d's logs showed otherwise, and `visit.Departed` is that mark.
 
+Another tester (a model) found that such a visit was hashed after 32 later mounts, which broke the third rule. It now stays by name (`TestAToolFillsAnEmptyNamesakeAfterManyMounts`).
+
 **Tests.** `TestAnUntaggedClientThatKeepsItsCachePastAGoodbyeIsOutdated` was expected to fail, and now passes. `goodbye_test.go` has the three rules, and `TestAVolumeIsHandedOverAndBack` the initiators.
 
 **Cost.** A hand-back needs a tag or `volume readmit`, and an iSCSI workstation can only have the second. A look with no tag at a free volume counts as having had it.

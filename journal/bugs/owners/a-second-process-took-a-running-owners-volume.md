@@ -10,6 +10,8 @@
 
 The suggestion was to name the stored token as a rival. But many processes may have tokens, and the file does not say which of them owns the volume.
 
+Another tester (a model) then found that a killed owner kept its successor out until its parent had waited for it. A zombie now counts as exited (`TestAProcessHasExitedBeforeItsParentWaitsForIt`).
+
 **Tests.** `TestAnOwnerThatStillRunsKeepsTheVolumeFromOtherProcesses`, and the tester's script.
 
 **Cost.** A program that has closed its connection without a goodbye keeps the volume until it exits. If `attach` cannot see its PID namespace, that takes `volume release --no-bar`.

@@ -11,6 +11,8 @@
 The suggested fix stopped there. But only outdated tags were hashed, so 4,096 writers with a new tag for each mount would have filled the roster in four mounts.
 All but the last 32 now go to a second list of hashes (`hashed_sharers.go`), which joins the outdated ones whenever the visits would be outdated.
 
+Another tester (a model) then found that a rename outdated those hashes under the new name too. They now follow it as sharers (`TestARenameOutdatesNoSharerUnderTheNewName`).
+
 **Tests.** `TestTagsThatLeftASharedVolumeAreOutdatedByOtherDataUnderItsName`, `TestAProcessThatLeftASharedVolumeIsOutdatedOnItsNamesake`, and the tester's script in both its forms.
 
 **Cost.** After `--shared=false`, every former client needs a new tag or `readmit`. A shared volume now has the same bound as any other: after 65,536 tags it refuses new ones until `volume release --no-bar`.

@@ -16,4 +16,12 @@
 
 **Tests.** `TestATagOnASocketIsOutdatedLikeAnyOther`, and the tester's script. The simulation's clients had all sent their host's tag on sockets too, unlike real ones. They no longer do.
 
-**Cost.** One more log entry for a handshake with a tag. A new process with an outdated tag only reads. After a restore of the managers, the socket refuses only the tags that the restored log lists.
+**Cost.** One more log entry for a handshake with a tag. A new process with an outdated tag only reads. After a restore of the managers, a tag on any socket but the last writer's needs `readmit`.
+
+## What another tester (a model) then found
+
+| fault | fix | test |
+| --- | --- | --- |
+| A running owner was refused for its own tag, and QEMU hung. Its claim had not named that tag, since its `attach` was old, or had restarted. | The owner's tags are not vetted: it has made the latest write. | `TestAnOwnerIsNeverRefusedForItsTag` |
+| A tag, or an iSCSI viewer, that stayed connected across `upgrade finish` was never listed. | The answer says whether it was, and it is asked for each second until then. | `TestACacheThatIsOpenAcrossAnUpgradeIsListedAfterIt` |
+| We had spared sockets a restore's doubts, so an outdated tag wrote after one. | Only the last writer's host is spared. | `TestAfterARestoreOnlyTheLastWritersSocketTakesTags` |

@@ -1,0 +1,51 @@
+package placement
+
+import (
+	"fmt"
+	"testing"
+
+	"causeway/internal/cluster/wire"
+)
+
+// listTag registers a tag of a process on an attach's socket.
+func (c *plain) listTag(tag string) wire.Refusal {
+	return c.f.arrive(c.Writer.Identity+"/"+tag, func(q *wire.Register) { q.Lists, q.Writer.Token = wire.ListTag, c.Writer.Token }).answer.Refusal
+}
+
+func TestAnOwnerIsNeverRefusedForItsTag(t *testing.T) {
+	f := withVolume(t, false, 1)
+	f.mustTurn("/vm", asTool)
+	owner := f.arrive("host", asProcess)
+	f.expect("its write, which names no tag", owner.write(), 0)
+	f.expect("its tag", owner.listTag("vm"), 0)
+}
+
+func TestAfterARestoreOnlyTheLastWritersSocketTakesTags(t *testing.T) {
+	for host, want := range map[string]wire.Refusal{"last": 0, "other": wire.Unlisted} {
+		f := withVolume(t, false, 1)
+		backup := f.Snapshot()
+		f.mustTurn("last", asUntagged)
+		f.restore(backup, f.writtenBy(f.disks(), 1))
+		f.expect(host, f.arrive(host, asProcess).listTag("vm"), want)
+	}
+}
+
+func TestARenameOutdatesNoSharerUnderTheNewName(t *testing.T) {
+	f := withVolume(t, true, 1)
+	for i := range 2 * keptByName {
+		f.mustTurn(fmt.Sprint("/", i), asTool)
+	}
+	f.must(Command{RenameVolume: &RenameVolume{Name: "v", To: "w", ID: 1}})
+	q := wire.Register{Volume: 1, Shared: true, Plain: true, Writer: f.client("/0").Writer}
+	f.expect("under the new name", f.must(Command{Register: &q}).Registered.Refusal, 0)
+	f.must(create("v", 1))
+	f.expect("under the old", f.turn("/1", asTool), wire.Interrupted)
+}
+
+func TestAToolFillsAnEmptyNamesakeAfterManyMounts(t *testing.T) {
+	f := withVolume(t, false, 1)
+	f.mustTurn("10.0.0.1", asUntagged)
+	f.mountMany(asTool)
+	f.makeAgain()
+	f.mustTurn("10.0.0.1", asUntagged)
+}
