@@ -167,7 +167,7 @@ func (r *Replica) HoldToMerge(chunk int64, waiter any) *Hold {
 	return h
 }
 
-// MayMerge is asked under HoldToMerge, before the chunk is read. It returns the epoch to pass to MergeChunk.
+// MayMerge is asked under HoldToMerge, before the chunk is read. So no op on that chunk is unfinished. It returns the epoch to pass to MergeChunk.
 //
 // A copy that is not current may have the last good content of a block. After a merge only a checksum
 // can show that, and the checksum may be what is bad. So a merge waits while a copy is stale. It also waits while a block is missing, unless
@@ -176,7 +176,7 @@ func (r *Replica) MayMerge(noFormerCopies bool) (cluster.Epoch, bool) {
 	p := &r.primary
 	mayBeSupplied := !noFormerCopies || len(p.rec.Retained()) > 0
 	waits := len(p.rec.Stale) > 0 || p.realigns() || p.wantsFetch() && mayBeSupplied
-	return p.rec.Epoch, p.serving() && !waits && r.clients.settled()
+	return p.rec.Epoch, p.serving() && !waits
 }
 
 // MergeChunk orders the ops of a store.Merge. The caller keeps its hold until the waiter is answered.
@@ -289,10 +289,10 @@ func (l *local) mergesTop() bool {
 }
 
 // placeInLayer aims a client's Write or Zero, whose Offset is the unit's, at its layer.
-// A trim of whole chunks stays one op, so that it lands at most once. So it goes to the top layer.
+// A trim of whole chunks stays one op, so that it lands at most once. So it goes below a merging layer only if all of it can.
 func (l *local) placeInLayer(op *store.Op) {
 	layer := l.layerFor(op.Offset)
-	if op.Length >= cluster.ChunkSize {
+	if op.Length > cluster.ChunkSize && l.mergesTop() && l.topMayHave(op.Offset, op.Length) {
 		layer = l.layers.Layers.Top()
 	}
 	if op.Kind == store.Zero && (layer != 0 || op.Offset < l.layers.Inherited) {
@@ -301,17 +301,31 @@ func (l *local) placeInLayer(op *store.Op) {
 	op.Offset = layer.At(op.Offset)
 }
 
+// topMayHave is false if the top layer has none of some whole chunks. It does not look into a long range.
+func (l *local) topMayHave(offset, length int64) bool {
+	if length > store.RegionChunks*cluster.ChunkSize {
+		return true
+	}
+	for at := offset; at < offset+length; at += cluster.ChunkSize {
+		if !l.absent(l.layers.Layers.Top().At(at)) {
+			return true
+		}
+	}
+	return false
+}
+
 // orderInLayer places such an op, and orders it. A trim of whole chunks may change which chunks the top layer has.
 func (c *clients) orderInLayer(op *store.Op) wire.Code {
 	trimsChunks := op.Length >= cluster.ChunkSize
 	c.local.placeInLayer(op)
+	layer, _ := cluster.SplitOffset(op.Offset)
 	var code wire.Code
 	if trimsChunks && c.rec.Incomplete {
 		code = c.primary.zeroByHalves(op)
 	} else {
 		code = c.primary.order(op)
 	}
-	if trimsChunks && c.local.mergesTop() {
+	if trimsChunks && c.local.mergesTop() && layer == c.local.layers.Layers.Top() {
 		c.settledAt = c.local.submitted
 	}
 	return code

@@ -12,7 +12,7 @@ If the block stays bad, the learner lists it as missing by then, and writes to a
 
 A trial patch scrubbed the merging layers before each resync. That reads the data twice, and misses merges that ended while the copy was away. The order needs no extra read.
 
-The scrub before a replaced copy is deleted went up through the layers while merges move chunks down, so a chunk could escape it. It now goes down. A tester saw that by reading, and no test stages it.
+The scrub before a replaced copy is deleted went up through the layers while merges move chunks down, so a chunk could escape it. It now goes down. A third tester showed that loss on real processes. Its script passes, and `TestNoBlockEscapesTheScrubBeforeAReplacedCopyGoes` fails without the fix.
 
 **Tests.** `TestACopyThatMissedAMergeRepairsTheBlockThatMoved`, `TestAReplacedCopyRepairsABlockThatHasSinceBeenMerged` and `TestAReplacedCopysOlderBlockIsKeptThoughItHasSinceBeenMerged` fail without the fix, in every case. Both testers' scripts pass with it.
 

@@ -166,3 +166,28 @@ func TestAReplacedCopysOlderBlockIsKeptThoughItHasSinceBeenMerged(t *testing.T) 
 		expectKept(s, sim.BlockOf('a'))
 	})
 }
+
+func TestNoBlockEscapesTheScrubBeforeAReplacedCopyGoes(t *testing.T) {
+	sim.TellOn(t, sim.Shapes[1], admin.NewVolume{Size: 32 * sim.MiB, UnitSize: 32 * sim.MiB}, func(s *sim.Story) {
+		o, c := &operator{Story: s}, s.Connect("w1", "g1")
+		s.Must(change{sim.MiB, 20 * sim.MiB, 'x'}.send(c))
+		name := o.snapshot()
+		s.Write(c, 'a')
+		s.RebuildsSoon()
+		s.Must(s.Kill(s.B))
+		s.AwaitRebuild(s.B)
+		awaitCheckpoint()
+		for _, server := range s.Unit().Copies {
+			s.Rot(server, sim.BlockOf('a'))
+		}
+		s.CopyRate("1MiB")
+		s.Must(s.Start(s.B))
+		time.Sleep(8 * time.Second)
+		o.delete(name)
+		if !s.HasData(s.B) {
+			s.Fatal("the scrub ended before the merge")
+		}
+		s.AwaitWithin(time.Minute, "the old copy to go", func() bool { return !s.HasData(s.B) })
+		s.Expect(c, 'a')
+	})
+}

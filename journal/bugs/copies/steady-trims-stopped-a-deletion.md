@@ -1,0 +1,14 @@
+# Steady trims stopped the deletion of the newest snapshot
+
+An independent tester (a model) found it on real processes.
+
+**How it showed.** While a client trimmed whole MiBs, under 200 a second, a deletion freed about 5 of 64 MiB in 40 s. `status` blamed copies that were current.
+
+**Cause.** Such trims always went to the top layer, even while it was merging, and so refilled it. And a merge's pass gave up whenever one was not yet durable.
+
+**Fix.** A trim goes below a merging layer that has none of its chunks, as a write does. A merge no longer minds trims of other chunks: its hold keeps out those of its own.
+A trim of over 1 GiB of one unit still goes to the top, since looking would hold the unit's lock for too long.
+
+**Test.** `TestSteadyTrimsStopNoDeletion` and the tester's script fail without the fix, and pass with it.
+
+**Cost.** While the top layer merges, a trim looks up each of its chunks in memory.
