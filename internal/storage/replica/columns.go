@@ -15,9 +15,9 @@ import (
 // under different numbers. The filling may stop for good after any change, and an operator may accept what is left.
 // So a column's chunks go in this order:
 //
-//  1. Those that the learner lacks, from the top down. Each shows only newer data. On a copy that began
-//     empty, the blocks that none covers give an error until layer 0 has its chunk (incomplete.go).
-//  2. Those that it has, from the bottom up. So a chunk goes only once the one that took its blocks has landed.
+//  1. Those that the primary has, from the top down. So each shows only newer data, and none lands before those that hide
+//     it. On a copy that began empty, the blocks that none covers give an error until layer 0 has its chunk (incomplete.go).
+//  2. Those that only the learner has, from the bottom up. So a chunk goes only once the one that took its blocks has landed.
 //
 // The primary has then read each block under its own number, and could repair it from any layer of the learner, before
 // that loses the block under another. If it stays bad, the learner lists it as missing by then, and keeps its own: see Spoils.
@@ -44,7 +44,23 @@ func mustRealign(learner, primary cluster.LayerTable) bool {
 	return !onlyGrown || primary.Layers.Merging() != 0 || learner.RolledBack != primary.RolledBack
 }
 
-// Realigning reports whether the learner still has its own table. The job then calls NextIn and Send, and at last Realigned.
+// BeginRealigning has a learner that has missed the last rollback make up for it, as it would if it were accepted.
+// That frees the room of what was discarded before anything is added. The waiter is woken once the copies may be compared.
+func (l *Learner) BeginRealigning(waiter any) wire.Code {
+	table := *l.ownTable
+	if rollback := l.p.rec.Rollback; cluster.Epoch(table.Newest) < rollback.Epoch && !l.p.local.owesRollback() {
+		var emptying []store.Op
+		table, emptying = l.p.local.rolledBack(table)
+		for _, op := range emptying {
+			l.f.send(&wire.Apply{Op: wire.ApplyZero, Offset: op.Offset, Length: op.Length}, buf.Buf{}, l.p.local.submitted, nil)
+		}
+	}
+	l.ownTable = &table
+	l.sendTable(table, waiter)
+	return wire.OK
+}
+
+// Realigning reports whether the learner still has its own table. The job then calls BeginRealigning, NextIn and Send, and at last Realigned.
 func (l *Learner) Realigning() bool { return l.ownTable != nil }
 
 // realigns reports whether some learner is being realigned. No merge moves a block meanwhile.
@@ -69,7 +85,7 @@ func (l *Learner) NextIn(columns []uint32) (chunks []uint32) {
 func (l *Learner) nextInColumn(column uint32) (uint32, bool) {
 	needed := l.neededIn(l.ownTable.Layers.WithBottom(), column)
 	for _, chunk := range slices.Backward(needed) {
-		if l.held[chunk] == 0 && !l.Retired(chunk) {
+		if l.primaryHas(chunk) {
 			return chunk, true
 		}
 	}
@@ -79,6 +95,10 @@ func (l *Learner) nextInColumn(column uint32) (uint32, bool) {
 		}
 	}
 	return 0, false
+}
+
+func (l *Learner) primaryHas(chunk uint32) bool {
+	return !l.p.local.absent(int64(chunk)*cluster.ChunkSize) && !l.Retired(chunk)
 }
 
 // Retired reports whether a chunk is in a layer that only the learner still has. It is sent as absent, whatever has that number here.
@@ -97,16 +117,16 @@ func (l *Learner) Retired(chunk uint32) bool {
 // its chunk as needed. The waiter is woken when all earlier writes are in the store, where the next comparison finds them.
 func (l *Learner) Realigned(waiter any) wire.Code {
 	l.ownTable, l.compared = nil, false
-	l.sendTable(l.p.local.layers)
+	if table := l.p.local.layers; !table.IsZero() {
+		l.sendTable(table, nil)
+	}
 	return l.p.local.barrier(then{out: Wake{waiter}})
 }
 
-func (l *Learner) sendTable(table cluster.LayerTable) {
-	if !table.IsZero() {
-		msg := wire.Apply{Op: wire.ApplyWrite}
-		describeLayers(&msg, &store.Op{Layers: l.claimable(table)})
-		l.f.send(&msg, buf.Buf{}, l.p.local.submitted, nil)
-	}
+func (l *Learner) sendTable(table cluster.LayerTable, waiter any) {
+	msg := wire.Apply{Op: wire.ApplyWrite}
+	describeLayers(&msg, &store.Op{Layers: l.claimable(table)})
+	l.f.send(&msg, buf.Buf{}, l.p.local.submitted, waiter)
 }
 
 // Waits reports whether a chunk must stay needed until others of its column have gone. That holds only under a Hold.
@@ -116,9 +136,8 @@ func (l *Learner) Waits(chunk uint32) bool {
 		return false
 	}
 	below, above := l.p.local.layers.Layers.Around(store.LayerOf(chunk))
-	present := func(chunk uint32) bool { return !l.p.local.absent(int64(chunk) * cluster.ChunkSize) }
-	if present(chunk) {
-		return l.held[chunk] == 0 && slices.ContainsFunc(l.neededIn(above, chunk), present)
+	if l.primaryHas(chunk) {
+		return l.held[chunk] == 0 && slices.ContainsFunc(l.neededIn(above, chunk), l.primaryHas)
 	}
 	inColumn := func(f flight) bool { return store.InLayer(0, f.chunk) == store.InLayer(0, chunk) }
 	return len(below) > 0 && (len(l.neededIn(below, chunk)) > 0 || slices.ContainsFunc(l.flying, inColumn))

@@ -55,14 +55,19 @@ func (l *local) conformingOps() (ops []store.Op) {
 	table := l.layers
 	table.Inherited = max(table.Inherited, l.rec.Inherited)
 	if l.owesRollback() {
-		var emptied []cluster.LayerNumber
-		table, emptied = table.After(l.rec.Rollback)
-		length := (l.rec.Size + cluster.ChunkSize - 1) / cluster.ChunkSize * cluster.ChunkSize
-		for _, layer := range emptied {
-			ops = append(ops, store.Op{Kind: store.Zero, Offset: layer.At(0), Length: length})
-		}
+		table, ops = l.rolledBack(table)
 	}
 	return append(ops, store.Op{Kind: store.Write, Layers: &table})
+}
+
+// rolledBack returns a copy's table after the record's rollback, and the ops that must come before it.
+func (l *local) rolledBack(table cluster.LayerTable) (_ cluster.LayerTable, emptying []store.Op) {
+	table, emptied := table.After(l.rec.Rollback)
+	length := (l.rec.Size + cluster.ChunkSize - 1) / cluster.ChunkSize * cluster.ChunkSize
+	for _, layer := range emptied {
+		emptying = append(emptying, store.Op{Kind: store.Zero, Offset: layer.At(0), Length: length})
+	}
+	return table, emptying
 }
 
 // settleConforming runs as more ops are committed.

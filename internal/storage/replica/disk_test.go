@@ -54,6 +54,8 @@ type disk struct {
 	content
 	pending []store.Op
 	usage   store.Usage
+	// unmerged has the upper layers show every chunk, and not none.
+	unmerged bool
 }
 
 func (d *disk) Submit(op store.Op) wire.Code {
@@ -166,6 +168,9 @@ func (d *disk) Changes(_ cluster.UnitID, chunk int64) []store.Change {
 }
 
 func (d *disk) Chunk(_ cluster.UnitID, chunk int64) (version store.Version, stored store.Mask, _ error) {
+	if chunk >= chunks && d.unmerged {
+		return 1, stored, nil
+	}
 	if chunk >= chunks {
 		return 0, stored, nil
 	}

@@ -159,10 +159,10 @@ func (c *clients) emptyEverywhere(layer cluster.LayerNumber) bool {
 	return c.settled() && committed >= c.mergedAt && c.Store.LayerBytes(c.rec.ID)[layer] == 0
 }
 
-// HoldToMerge is a Hold on a chunk that excludes all other work on it, reads too.
-func (r *Replica) HoldToMerge(chunk int64, waiter any) *Hold {
-	_, from := cluster.SplitOffset(chunk * cluster.ChunkSize)
-	h := &Hold{from: from, to: from + cluster.ChunkSize, kind: merging, waiter: waiter}
+// HoldToMerge is a Hold on the chunks from first to last that excludes all other work on them, reads too.
+func (r *Replica) HoldToMerge(first, last int64, waiter any) *Hold {
+	_, from := cluster.SplitOffset(first * cluster.ChunkSize)
+	h := &Hold{from: from, to: from + (last+1-first)*cluster.ChunkSize, kind: merging, waiter: waiter}
 	r.clients.ranges.acquire(h)
 	return h
 }

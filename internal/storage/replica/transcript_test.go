@@ -44,6 +44,7 @@ import (
 //	log ...                      the managers' own decisions: see decide
 //	forge X Y EPOCH              X asks Y to follow it, with no record to show
 //	hold|cut-layer|delete S ID   the leader's steps for a snapshot
+//	unmerged S                   its upper layers have every chunk
 //	show                         each copy
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -170,6 +171,8 @@ func (s *script) do(words []string, verbose bool) {
 		}, func(code wire.Code, _ *wire.Opened) { s.printf("%s: %s", strings.Join(words, " "), codeText(code)) })
 	case "hold", "cut-layer", "delete":
 		s.snapshotStep(words)
+	case "unmerged":
+		server().disk.unmerged = true
 	case "show":
 		s.show()
 	default:

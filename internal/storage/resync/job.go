@@ -40,8 +40,9 @@ type Source interface {
 	Next(from uint32) (chunk uint32, found bool, err error)
 	// Waits reports whether a chunk must be left for a later pass. Outside Hold, that may change at any time.
 	Waits(chunk uint32) bool
-	// Realigning, NextIn, Retired and Realigned are those of replica.Learner. Realigned returns as Begin does.
+	// These five are those of replica.Learner. The two that take a waiter there return once it is woken.
 	Realigning() bool
+	BeginRealigning() error
 	NextIn(columns []uint32) (chunks []uint32, err error)
 	Retired(chunk uint32) bool
 	Realigned() error

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -52,7 +53,7 @@ func (u *unit) mergePass(id cluster.SnapshotID) error {
 		if chunk >= first+cluster.MaxUnitSize/cluster.ChunkSize {
 			break
 		}
-		err := u.mergeChunk(chunk)
+		err := u.mergeChunks(u.mergedWith(chunk))
 		_, corrupt := errors.AsType[*store.CorruptError](err)
 		switch {
 		case corrupt || errors.Is(err, wire.NoSpace):
@@ -66,29 +67,46 @@ func (u *unit) mergePass(id cluster.SnapshotID) error {
 	return errors.Join(passedOver, u.commit(step))
 }
 
-// mergeChunk pays afterwards, so that no client waits for the budget.
-func (u *unit) mergeChunk(chunk int64) error {
+// mergedWith returns a chunk, unless it has gone. If it only zeroes, the later ones of its region that do so follow.
+// Those copy nothing, and go together: while one is left, a trim that is repeated would bring the others back.
+func (u *unit) mergedWith(chunk int64) (chunks []int64) {
+	version, _, _ := u.s.store.Chunk(u.id, chunk) // a failed store refuses the merge
+	onlyZeroes := func(chunk int64) bool { return u.s.store.Zeroed(u.id, chunk).Count() == store.ChunkBlocks }
+	switch {
+	case version == 0:
+		return nil
+	case !onlyZeroes(chunk):
+		return []int64{chunk}
+	}
+	return slices.DeleteFunc(u.s.chunksIn(u.id, chunk/store.RegionChunks), func(other int64) bool { return other < chunk || !onlyZeroes(other) })
+}
+
+// mergeChunks pays afterwards, so that no client waits for the budget.
+func (u *unit) mergeChunks(chunks []int64) error {
+	if len(chunks) == 0 {
+		return nil
+	}
 	var hold *replica.Hold
 	var read int
 	began := time.Now()
 	err := u.await(u.s.ctx, func(r *replica.Replica, waiter any) wire.Code {
-		hold = r.HoldToMerge(chunk, waiter)
+		hold = r.HoldToMerge(chunks[0], chunks[len(chunks)-1], waiter)
 		return wire.OK
 	})
 	if err == nil {
-		read, err = u.mergeHeld(chunk)
+		read, err = u.mergeHeld(chunks)
 	}
 	u.do(func(r *replica.Replica) { r.Release(hold) })
 	if err != nil {
 		return err
 	}
-	u.s.pacer.Tend(u.s.ctx, began, max(read, cluster.BlockSize))
+	u.s.pacer.Tend(u.s.ctx, began, max(read, len(chunks)*cluster.BlockSize))
 	return u.s.ctx.Err()
 }
 
 // mergeHeld returns how many bytes it has read. It copies a bad block only if no copy can ever have it.
 // The other way leaves it in its slot, where a copy may yet read it.
-func (u *unit) mergeHeld(chunk int64) (read int, _ error) {
+func (u *unit) mergeHeld(chunks []int64) (read int, _ error) {
 	var epoch cluster.Epoch
 	var may, retained bool
 	var lostEnd int64
@@ -99,7 +117,10 @@ func (u *unit) mergeHeld(chunk int64) (read int, _ error) {
 	if !may {
 		return 0, wire.Busy
 	}
-	m, err := u.s.store.PlanMerge(u.id, chunk, lostEnd)
+	if len(chunks) > 1 {
+		return 0, u.mergeWithoutCopying(epoch, chunks, lostEnd)
+	}
+	m, err := u.s.store.PlanMerge(u.id, chunks[0], lostEnd)
 	if err != nil {
 		return 0, err
 	}
@@ -109,6 +130,21 @@ func (u *unit) mergeHeld(chunk int64) (read int, _ error) {
 		return u.mergeAsPlanned(epoch, &m)
 	}
 	return read, err
+}
+
+// mergeWithoutCopying leaves a chunk that a client has just written for a later turn.
+func (u *unit) mergeWithoutCopying(epoch cluster.Epoch, chunks []int64, lostEnd int64) error {
+	var ops []store.Op
+	for _, chunk := range chunks {
+		m, err := u.s.store.PlanMerge(u.id, chunk, lostEnd)
+		if err != nil {
+			return err
+		}
+		if m.Copy.Empty() {
+			ops = append(ops, m.Ops(buf.Buf{}, store.Mask{})...)
+		}
+	}
+	return u.commit(func(r *replica.Replica, waiter any) wire.Code { return r.MergeChunk(epoch, ops, waiter) })
 }
 
 func (u *unit) mergeAsPlanned(epoch cluster.Epoch, m *store.Merge) (read int, err error) {

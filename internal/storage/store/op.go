@@ -86,6 +86,8 @@ type CorruptError struct {
 	Lost Mask
 	// Sums has the checksums that are known for Blocks. It is nil if none is.
 	Sums *Sums
+	// Found has the checksums of what those blocks hold that could be read, and failed their check. Zeros are left out.
+	Found *Sums
 	// Proofs has what another current copy keeps for Blocks. A store's own read gives none.
 	Proofs []Proof
 }

@@ -1,6 +1,11 @@
 package store
 
-import "causeway/internal/storage/disk"
+import (
+	"bytes"
+	"math/bits"
+
+	"causeway/internal/storage/disk"
+)
 
 // source says where a read may look.
 type source int
@@ -80,6 +85,9 @@ func (r *blockRead) readFile(blocks Mask, sums *[sumsSize]byte) {
 		switch {
 		case sum == 0:
 			r.bad.Blocks.Set(i)
+			if whole {
+				r.noteFound(i)
+			}
 		case !failed && r.key.sum(i, r.part(i, 1)) == sum:
 		case sum == r.key.lost(i):
 			r.bad.Blocks.Set(i)
@@ -93,12 +101,34 @@ func (r *blockRead) readFile(blocks Mask, sums *[sumsSize]byte) {
 			r.refuse(i, sum)
 			r.wantsSync = true
 		default:
-			r.refuse(i, sum)
+			r.refuse(i, unlessFilled(sum))
+			r.noteFound(i)
 			if r.from != diskOnly { // the cached checksum may be the one that was misread
 				r.sums.forget(r.slot)
 			}
 		}
 	}
+}
+
+// unlessFilled counts a checksum that has failed as unknown if it is one byte repeated, as in a sector that was erased.
+// Two copies could otherwise seem to agree on it.
+func unlessFilled(sum uint32) uint32 {
+	if sum == bits.RotateLeft32(sum, 8) {
+		return 0
+	}
+	return sum
+}
+
+// noteFound takes a block that has been read, and has failed its check.
+func (r *blockRead) noteFound(block int) {
+	data := r.part(block, 1)
+	if bytes.Equal(data, zeroBlock[:]) {
+		return
+	}
+	if r.bad.Found == nil {
+		r.bad.Found = &Sums{}
+	}
+	r.bad.Found[block] = checksum(0, data)
 }
 
 // refuse lists a block as bad, with its checksum if that is known.

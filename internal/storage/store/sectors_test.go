@@ -98,6 +98,7 @@ func sharingAPage() (ops []Op) {
 func badBlocks(s *Store, chunk int64) CorruptError {
 	bad := &CorruptError{}
 	_ = errors.As(s.Read(1, chunk*chunkSize, make([]byte, chunkSize)), &bad)
+	bad.Found = nil // which TestAReadTellsWhatABlockWithABadChecksumHolds checks
 	return *bad
 }
 

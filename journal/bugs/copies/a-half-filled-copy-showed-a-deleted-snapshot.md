@@ -11,7 +11,7 @@ The same order had two more faults, which the new tests showed:
 - The table said that a rollback was done before its layers were emptied. An accepted copy would have served the discarded writes.
 - A chunk that met I/O errors was put off, and the layers below it went first. An empty copy then showed a snapshot's block in place of `EIO`.
 
-**Fix.** Each MiB goes in one order, across its layers: the chunks that the learner lacks from the top down, and then those that it has from the bottom up. `replica/columns.go` has the argument.
+**Fix.** Each MiB goes in one order, across its layers: the chunks that the primary has from the top down, and then those that only the learner has from the bottom up. `replica/columns.go` has the argument.
 A learner that has missed a merge or a rollback keeps its own table, and gets no writes, until that is done for all that it has. Then it gets the table, and is compared again.
 A merge during a move keeps to the same order. If it drops a layer of which the learner still needs chunks, the session begins again.
 

@@ -16,7 +16,7 @@ The tester's script passes with the fix in its three forms and its control, in o
 
 **Cost.** A copy takes its unit's lock once more for each such question. No format changes. Speed was not measured.
 
-**Still open.** If no current copy has that log when the blocks go bad, nothing can prove them. A resync ends the log, going on alone again begins a new one, and a learner gets none.
+**Left open then,** and [mended later](both-copies-lost-a-sector-of-checksums.md). If no current copy has that log when the blocks go bad, nothing can prove them. A resync ends the log, going on alone again begins a new one, and a learner gets none.
 `TestASourceSuppliesBlocksThatRotAfterThePrimaryWasResynced` shows the first, and still fails with the fix above. It was not tried on real processes.
 A fix would have to copy the log to each learner and keep one for each source. That changes the wire and store formats, and was not built.
 The first form of that test drained the primary before the rot, and showed nothing, probably because the drained copy stayed as a source and had the blocks.

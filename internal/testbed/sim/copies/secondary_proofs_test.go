@@ -2,14 +2,12 @@ package copies
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -105,7 +103,6 @@ func TestASourceSuppliesBlocksThatRotAfterThePrimaryWasResynced(t *testing.T) {
 		s.AwaitWithin(time.Minute, "the resync", func() bool { return !s.Unit().Degraded })
 		spoilSecondHalf(s)
 		s.Must(s.Start(s.B))
-		err := readFromSource(s, c)
-		known.Bug(s, known.Always, err != nil, fmt.Sprint("a block that the source has gives ", err))
+		s.Must(readFromSource(s, c))
 	})
 }

@@ -203,3 +203,20 @@ func TestALostLastBlockCanBeWrittenThoughTheVolumeEndsInsideIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteOfAUnitsLastSectorKeepsTheRestOfItsBlock(t *testing.T) {
+	sim.Tell(t, twoUnits, func(s *sim.Story) {
+		const firstEnd = volumeSize / 2
+		f := newFamily(s)
+		f.edit("v", change{0, volumeSize, 'a'})
+		clone := f.clone(f.snapshot("v"))
+		f.edit(clone, change{firstEnd - 512, 512, 'b'}, change{volumeSize - 512, 512, 0})
+		f.check(clone)
+
+		f.edit("v", change{firstEnd - block, block, 'c'})
+		awaitCheckpoint()
+		s.Rot(s.A, sim.BlockOf('c'))
+		s.Rot(s.B, sim.BlockOf('c'))
+		s.ExpectError("a write into a rotten block", change{firstEnd - 512, 512, 'd'}.send(s.Connect("w3", "g1")), nbd.EIO)
+	})
+}

@@ -230,6 +230,27 @@ func TestAnInterruptedFillingCopiesAChunkThatWasTrimmedAndWritten(t *testing.T) 
 	})
 }
 
+// As above, the learner's top chunks hide nothing. It is then realigned, since a snapshot is being deleted.
+func TestARealignedCopyGetsNoChunkUnderOneThatDoesNotYetHideIt(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		e.edit(change{0, volumeSize, 'a'})
+		o.snapshot()
+		o.snapshot()
+		s.CopyRate("1MiB")
+		s.Must(errors.Join(s.Kill(s.B), s.Wipe(s.B), s.Start(s.B)))
+		s.Await("the first chunk", func() bool { return len(lookAtCopy(s, s.B, "v").blocks) > 0 })
+		for at := int64(0); at < volumeSize; at += sim.MiB {
+			e.edit(change{at, sim.MiB, 0}, change{at, block, 'b'})
+		}
+		time.Sleep(200 * time.Millisecond)
+		s.Must(errors.Join(s.Kill(s.B), o.beginDelete("s1")))
+		time.Sleep(3 * time.Second)
+		s.Must(s.Start(s.B))
+		watchFilling(s, s.B, neverShows(s, 'a'))
+	})
+}
+
 // chronicle changes v at random, and lists what each block has held since some moment.
 type chronicle struct {
 	*family
@@ -312,6 +333,9 @@ func TestAHalfRebuiltCopyNeverShowsDataOlderThanItsOwn(t *testing.T) {
 					c.checkCopy(h)
 					if c.last < 36 && c.dice.IntN(5) == 0 {
 						c.step()
+						if c.dice.IntN(3) == 0 {
+							s.Restart(s.B)
+						}
 					}
 				})
 				s.CopyRate("1GiB")

@@ -1,0 +1,40 @@
+package server
+
+import (
+	"slices"
+
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
+
+// When every current copy's checksum of a block is bad, nothing may be left to prove a former copy's block with.
+// But the content is still there. If all current copies hold the same bytes, and they disagree about the checksum, then
+// it is the checksums that have rotted. Bytes that rotted, or a write that every disk dropped, would leave those alike.
+// Even so the block is taken only from a further copy that has these very bytes under a sound checksum.
+
+// agreedContent returns the checksums of such blocks' content. It needs a secondary.
+func agreedContent(own *store.CorruptError, secondaries []wire.Inspected) *store.Sums {
+	if own.Found == nil || len(secondaries) == 0 {
+		return nil
+	}
+	agreed := *own.Found
+	for i := range agreed {
+		recorded := []uint32{sumAt((*[store.ChunkBlocks]uint32)(own.Sums), i)}
+		for _, theirs := range secondaries {
+			sum := sumAt(theirs.Sums, i)
+			checksumIsSound := sum != 0 && slices.Contains(recorded, sum)
+			if checksumIsSound || sumAt(theirs.Found, i) != agreed[i] {
+				agreed[i] = 0
+			}
+			recorded = append(recorded, sum)
+		}
+	}
+	return &agreed
+}
+
+func sumAt(sums *[store.ChunkBlocks]uint32, block int) uint32 {
+	if sums == nil {
+		return 0
+	}
+	return sums[block]
+}
