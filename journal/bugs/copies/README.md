@@ -16,6 +16,7 @@
 - [A half-filled clone read zeros where a trim had been overwritten](a-half-filled-clone-showed-a-trim-for-a-later-write.md)
 - [An accepted half-filled copy showed a deleted snapshot](a-half-filled-copy-showed-a-deleted-snapshot.md)
 - [A hole passed for a proven block, and zeros replaced sound data](a-hole-passed-for-a-proven-block.md)
+- [A write of a unit's last sector zeroed the rest of a clone's block](a-last-sector-zeroed-a-clones-block.md)
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
@@ -36,6 +37,7 @@
 - [A bad block gave `EIO` at once while its other copy was away for a moment](bad-block-failed-while-its-partner-was-away.md)
 - [A bad block was not taken from a slow server that had it](bad-block-from-a-slow-copy.md)
 - [A bad block was never fetched from a copy that was set aside](bad-block-in-a-set-aside-copy.md)
+- [Both copies lost a sector of checksums, and an old copy could not help](both-copies-lost-a-sector-of-checksums.md)
 - [A busy primary kept a hung secondary](busy-primary-kept-a-hung-secondary.md)
 - [The command to change back rolled a live namesake back](change-back-hit-a-live-namesake.md)
 - [Changing back turned grown bytes into errors](changing-back-lost-grown-bytes.md)
@@ -95,6 +97,8 @@
 - [A server that was put back with its memory served old data](put-back-with-its-memory.md)
 - [A raised copy rate left the resyncs asleep](raised-rate-left-resyncs-asleep.md)
 - [Reads of bad blocks through attach hold up sound reads](reads-of-bad-blocks-through-attach-hold-up-sound-reads.md)
+- [Realigning filled a server, and its units stayed on one copy](realigning-filled-a-server.md)
+- [A realigned half-filled copy showed a snapshot's blocks](realigning-showed-a-snapshots-blocks.md)
 - [A rebuild forgot what proves a stale copy's block](rebuild-forgot-what-proves-a-stale-block.md)
 - [A reboot loop, or changes of leader, put a rebuild off for ever](rebuild-never-started.md)
 - [A rebuild overwrote the source that had the only good blocks](rebuild-overwrote-its-source.md)
@@ -130,6 +134,7 @@
 - [`status` offered the copy of a server that never had the unit](stand-in-was-said-to-have-a-copy.md)
 - [Reads of a bad block waited two minutes at a full gateway](stand-ins-keep-reads-of-a-bad-block-looping.md)
 - [`status` asked for a server that was up](status-hid-a-set-aside-obstacle.md)
+- [Steady trims stopped the deletion of the newest snapshot](steady-trims-stopped-a-deletion.md)
 - [A primary with one stuck write refused everything](stuck-primary-refused-everything.md)
 - [A swap left the only copy on the server that it was to relieve](swap-left-the-only-copy-behind.md)
 - [A gateway that missed `use-aside` let an open client read on](swap-that-a-gateway-missed.md)
