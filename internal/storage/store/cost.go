@@ -58,6 +58,8 @@ func (x *index) recount(n int64, was, now tally) {
 type cost struct {
 	// takes and frees are bytes of room. charge is the part of takes that counts in Usage.Used.
 	takes, frees, charge int64
+	// spreads is set if it adds a chunk, or changes a layer above layer 0.
+	spreads bool
 	// effort counts the visits that the committer pays to chunks.
 	effort int64
 }
@@ -69,6 +71,7 @@ func (c *cost) add(n int64, entries tally, runs bool) {
 }
 
 // Growth returns how much more room an op with no data would take than it frees, which may be less than none.
+// It leaves out the cutting of runs in layer 0, which the unit's size bounds. So a flattened clone is trimmed like any volume.
 func (s *Store) Growth(op Op) int64 {
 	r := record{Op: op}
 	r.Version = 1           // it gets its own once it is ordered
@@ -76,6 +79,9 @@ func (s *Store) Growth(op Op) int64 {
 		return 0
 	}
 	c := s.costOf(&r)
+	if !c.spreads {
+		return -c.frees
+	}
 	return c.takes - c.frees
 }
 
@@ -108,6 +114,7 @@ func (s *Store) costOf(r *record) (c cost) {
 // addChange counts a record that changes one chunk, which is now old.
 func (c *cost) addChange(old chunk, r *record, runs bool) {
 	n := r.chunk() / RegionChunks
+	c.spreads = old.version == 0 || LayerOf(r.chunk()) != 0
 	switch {
 	case old.blank(): // its run is cut in three
 		c.add(n, tally{runs: 2}, runs)
@@ -146,8 +153,10 @@ func (c *cost) addTrim(u *unit, part regionPart, hides, runs bool) {
 		added.runs += int64(bit(r.runsAcross(part.from)) + bit(r.runsAcross(part.to))) // what is left of those
 		c.add(part.n, tally{runs: max(added.runs-removed.runs, 0), blanks: max(added.blanks-removed.blanks, 0)}, runs)
 	}
+	gone := removed.blanks + removed.others
+	c.spreads = c.spreads || added.blanks > gone || LayerOf(part.n*RegionChunks) != 0
 	c.effort += added.blanks
-	if gone := removed.blanks + removed.others; gone > 0 { // each may look for its heirs in every layer below
+	if gone > 0 { // each may look for its heirs in every layer below
 		var room [fewLayers]layerRegion
 		c.effort += gone * int64(1+len(u.below(room[:0], part.n)))
 	}

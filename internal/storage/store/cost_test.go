@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 
 	"causeway/internal/storage/disk"
+	"causeway/internal/testbed/known"
 )
 
 func TestADiskWithNoFreeByteMergesATrim(t *testing.T) {
@@ -36,4 +37,24 @@ func TestBlankChunksThatAreCopiedInFormat4CountAsWhatTheyTake(t *testing.T) {
 			t.Errorf("they count as %d bytes", used)
 		}
 	}
+}
+
+func TestNoTrimOfAFlattenedCloneCountsAsGrowth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openNewest(t, disk.NewMem(1))
+		do(t, s, beginClone, trimOfClone(0, gib))
+		for _, length := range []int64{blockSize, chunkSize} {
+			filled, inherited := s.Growth(trimOfClone(chunkSize, length)), s.Growth(trimOfClone(gib, length))
+			if filled > 0 || inherited <= 0 {
+				t.Errorf("a trim of %d bytes grows a filled range by %d, and an inherited one by %d", length, filled, inherited)
+			}
+		}
+	})
+}
+
+func TestACopiedBlankChunkTakesNoSlotAtLevel6(t *testing.T) {
+	s := open(t, disk.NewMem(1), Options{})
+	do(t, s, blankChunk(0, 7))
+	c := s.index.lookup(cloneUnit, 0)
+	known.Bug(t, known.Always, c.hasSlot(), "it takes one, and its KiB of checksums")
 }

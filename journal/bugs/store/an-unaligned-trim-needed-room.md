@@ -11,6 +11,7 @@
 **Test.** `TestTrimsUseTheMarginOfAFullDiskAndNoMore` fails on c42e6f0d. The tester's script passes.
 
 **What failed.** That test also showed that the primary at first refused no trim at all: it asked the store for the price of an op that had no version yet, and an invalid op costs nothing.
-The scripts had passed all the same, since with runs their trims fit.
+The scripts had passed all the same, since with runs their trims fit. An independent tester (a model) found it too, and saw by reading that the cure would refuse trims of a flattened clone,
+which only cut its runs. The primary leaves that out of the price (`TestNoTrimOfAFlattenedCloneCountsAsGrowth`).
 
 **Cost.** Such trims take up to 8 KiB of the margin each, and are refused once three quarters of it are gone.
