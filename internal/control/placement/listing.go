@@ -35,11 +35,12 @@ func (t *txn) list(v *volume, q *wire.Register) (refusal wire.Refusal) {
 
 // listViewer remembers an initiator that is given a write-protected disk. Unlike an NBD client, it asks again whether
 // it may write whenever it has reconnected. The log does not see the owner's further writes, so it is outdated at once.
+// On a shared volume it is outdated only as a sharer is.
 func (t *txn) listViewer(r roster, v *volume, q *wire.Register) (roster, wire.Refusal) {
-	if v.Shared || v.Ownership.ownerName() == q.Writer.Identity { // others' writes are expected there, and the owner must be able to return
+	if v.Ownership.ownerName() == q.Writer.Identity { // which must be able to return
 		return r, 0
 	}
-	own := visit{Writer: q.Writer, Boot: q.Boot, Volume: v.ID, Viewer: true, Lost: true, Outdated: true}
+	own := visit{Writer: q.Writer, Boot: q.Boot, Volume: v.ID, Viewer: true, Lost: true, Outdated: !v.Shared}
 	sibling := func(e visit) bool { return e.Viewer && e.Identity == own.Identity && e.Volume == v.ID }
 	switch {
 	case slices.ContainsFunc(r, func(e visit) bool { return sibling(e) && (e.Token == 0 || e.Token == own.Token) }):

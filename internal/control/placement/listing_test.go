@@ -49,3 +49,36 @@ func TestAToolFillsAnEmptyNamesakeAfterManyMounts(t *testing.T) {
 	f.makeAgain()
 	f.mustTurn("10.0.0.1", asUntagged)
 }
+
+func TestAnOwnersSessionBehindAnAttachGoesOnAfterAWrongGuess(t *testing.T) {
+	f := withVolume(t, false, 1)
+	behindAttach := func(q *wire.Register) { q.Reinstates, q.Writer.Attach = true, true }
+	owner := f.arrive("host/iscsi", behindAttach)
+	f.expect("its write", owner.write(), 0)
+	f.arrive("host/iscsi", func(q *wire.Register) {
+		behindAttach(q)
+		q.Fence = append(q.Fence, owner.Writer.Generation)
+	}).end(true)
+	owner.Since = owner.Writer.Generation
+	f.expect("its renewal", f.must(Command{Register: &owner.Register}).Registered.Refusal, 0)
+}
+
+func TestAReadmissionShutsNoLaterMountOut(t *testing.T) {
+	f := withVolume(t, false, 1)
+	f.mustTurn("/desk", asMount(1))
+	f.mustTurn("host/desk", asMount(2))
+	f.mustTurn("/a", asTool)
+	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "host/desk"}})
+	f.mustTurn("/b", asTool)
+	f.mustTurn("host/desk", asMount(3))
+}
+
+func TestASharedVolumesViewerIsOutdatedOnItsNamesake(t *testing.T) {
+	f := withVolume(t, true, 1)
+	f.arrive("/iscsi", func(q *wire.Register) { q.Lists = wire.ListViewer })
+	if all := f.Visitors(1); len(all.Away)+len(all.Outdated) > 0 {
+		t.Errorf("it is listed as %+v", all)
+	}
+	f.makeAgain()
+	f.expect("its return", f.turn("/iscsi", asSystemInitiator), wire.Interrupted)
+}

@@ -34,7 +34,8 @@ func (t *txn) tagIsOutdated(r roster, v *volume, identity string, boot cluster.N
 // readmitTag lets an identity use its tag, though that is still outdated under another.
 func (t *txn) readmitTag(v *volume, identity string) {
 	t.editRoster(v.Name, func(r roster) roster {
-		if !t.tagIsOutdated(r, v, identity, 0) {
+		const newMount = ^cluster.Nonce(0) // which needs no operator, and which this visit would shut out in its turn
+		if !t.tagIsOutdated(r, v, identity, newMount) {
 			return r
 		}
 		own := visit{Writer: cluster.Writer{Identity: identity}, Volume: v.ID, Sharer: v.Shared, Lost: true}

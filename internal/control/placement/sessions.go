@@ -33,6 +33,9 @@ func (t *txn) earlierSessions(v *volume, q *wire.Register) (earlier []cluster.Wr
 
 // sessionEnded reports whether a writer is an initiator's session that is no longer listed as open.
 func (t *txn) sessionEnded(v *volume, w cluster.Writer) bool {
+	if w.Attach && v.Ownership.ownedBy(w) { // an attach of an earlier release would not hang up, and would leave its disk write-protected
+		return false
+	}
 	r := t.p.Rosters[v.Name]
 	initiator := slices.ContainsFunc(r, func(e visit) bool { return e.Initiator && e.Identity == w.Identity })
 	return initiator && !v.Shared && !slices.ContainsFunc(r, func(e visit) bool { return e.Is(w) && !e.Lost })

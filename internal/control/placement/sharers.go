@@ -97,7 +97,7 @@ func (t *txn) makeRoom(v *volume, w cluster.Writer) {
 
 // replaces reports whether a sharer's first write takes the place of another visit.
 func (v *visit) replaces(e visit) bool {
-	return !e.Socket && !e.Process && !e.Departed && e.Identity == v.Identity && e.Generation < v.Generation && !e.Is(v.Writer) && e.Volume == v.Volume
+	return !e.Socket && !e.Process && !e.Departed && !e.Viewer && e.Identity == v.Identity && e.Generation < v.Generation && !e.Is(v.Writer) && e.Volume == v.Volume
 }
 
 // beginSharing takes note of a first write, by a writer that began with this generation.
@@ -145,7 +145,7 @@ func (t *txn) toSettle(v *volume, w cluster.Writer) (earlier []cluster.Writer) {
 // absentSharers returns the identities that may return to a shared volume with a cache, or with a write to repeat.
 func (s *State) absentSharers(v *volume) (identities []string) {
 	for _, e := range s.p.Rosters[v.Name] {
-		if e.Parted && !e.Guest {
+		if e.Parted && !e.Guest || e.Viewer {
 			continue
 		}
 		absent := s.lost(e) || e.Ousted || e.Generation <= v.Ownership.Ended

@@ -14,6 +14,9 @@ The testers suggested treating such a claim as contested, and dating each proof.
 NBD has no login that promises this. There a write that was given up takes effect once or never, and not on top of its client's later one, as before.
 On a shared volume, that allows a write which got `EIO` to land on another client's later one. We could not make it happen by cutting its gateway off in the simulation, with a deadline of 15 s or of 3 s, and changed nothing (`TestAWriteThatFailedBehindACutIsNotSentOnceThatHeals`).
 
+Another tester (a model) then found that c42e6f0d's `attach` does not hang up on an owner that is ended by a wrong guess, and leaves its disk write-protected.
+So a session behind an `attach` that is still the owner may go on after a ping, as before (`TestAnOwnersSessionBehindAnAttachGoesOnAfterAWrongGuess`). That `attach` also pings no session that has yet to write, so the fix needs a new one.
+
 **Tests.** `TestAFirstWriteThatTheNetworkHeldNeverLandsAfterTheNextLogin`, `TestAFirstWriteThatWasProvenBeforeACutNeverLandsAfterTheNextLogin`, and both testers' scripts.
 
 **Cost.** A login waits up to 2 s for a silent session that had only read, as it did for one that had written.

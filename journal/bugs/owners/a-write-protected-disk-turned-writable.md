@@ -11,6 +11,8 @@ Its own logout clears that, so a colleague who logs in too early needs no operat
 
 Listing it in the refused registration was weighed. That misses readers, which make none, and a late copy of that call could have turned the entry into a writer's.
 
+We first listed nobody on a shared volume. Another tester (a model) had such a viewer write into a new volume of the name (`TestASharedVolumesViewerIsOutdatedOnItsNamesake`).
+
 **Tests.** `TestAWriteProtectedDiskDoesNotTurnWritableByReconnecting` and `TestAReaderThatBecomesAWriterDoesNotWriteFromItsOldCache`, at a gateway and through `attach`, and the tester's script.
 
 **Cost.** Two log entries for such a session. One that loses its connection needs `readmit` before it can write. Viewers may fill half a roster, and further ones must use the read-only target.
