@@ -98,6 +98,7 @@ func (v *listed) Close(orderly bool) {
 func (v *listed) Withdraw() {
 	v.Export.Withdraw()
 	v.stopAsking()
+	v.goodbye.Unopened = true
 	v.leave()
 }
 

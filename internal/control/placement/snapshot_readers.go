@@ -24,6 +24,11 @@ type snapshotReader struct {
 	Snapshot cluster.SnapshotID
 }
 
+// mayBe reports whether two connections may be one client's, to one name.
+func (r *snapshotReader) mayBe(e snapshotReader) bool {
+	return r.Identity == e.Identity && r.Boot == e.Boot && r.Export == e.Export
+}
+
 func (t *txn) listSnapshotReader(v *volume, q *wire.Register) wire.Refusal {
 	own := snapshotReader{Identity: q.Writer.Identity, Token: q.Writer.Token, Boot: q.Boot,
 		Export: cluster.SnapshotExport(v.Name, q.Reads.Name), Volume: v.ID, Snapshot: q.Reads.ID}
@@ -31,11 +36,10 @@ func (t *txn) listSnapshotReader(v *volume, q *wire.Register) wire.Refusal {
 		return wire.Retaken
 	}
 	for _, e := range t.p.SnapshotReaders {
-		mayBeItself := e.Identity == own.Identity && e.Boot == own.Boot && e.Export == own.Export
 		switch {
 		case e == own:
 			return 0
-		case mayBeItself && (e.Volume != own.Volume || e.Snapshot != own.Snapshot):
+		case own.mayBe(e) && (e.Volume != own.Volume || e.Snapshot != own.Snapshot):
 			return wire.Retaken
 		}
 	}
@@ -51,11 +55,19 @@ func (t *txn) forgetSnapshotReaders(which func(snapshotReader) bool) bool {
 	return len(t.p.SnapshotReaders) < before
 }
 
-// snapshotReaderLeft takes note of a connection's end.
+// snapshotReaderLeft takes note of a connection's end. A tag names one cache, so its goodbye speaks for its earlier connections too.
 func (t *txn) snapshotReaderLeft(q *wire.Leave) {
-	if q.Generation == 0 && (q.Orderly || q.Parted) {
-		t.forgetSnapshotReaders(func(e snapshotReader) bool { return e.Token == q.Token && e.Identity == q.Identity })
+	if q.Generation != 0 || !q.Orderly && !q.Parted {
+		return
 	}
+	all := t.p.SnapshotReaders
+	at := slices.IndexFunc(all, func(e snapshotReader) bool { return e.Token == q.Token && e.Identity == q.Identity })
+	if at < 0 {
+		return
+	}
+	own, forEarlier := all[at], cluster.TagOf(q.Identity) != "" && !q.Unopened
+	kept := slices.DeleteFunc(all[:at], func(e snapshotReader) bool { return forEarlier && own.mayBe(e) })
+	t.p.SnapshotReaders = append(kept, all[at+1:]...)
 }
 
 // readmitSnapshotReader reports whether an identity was listed for any of a volume's snapshots.

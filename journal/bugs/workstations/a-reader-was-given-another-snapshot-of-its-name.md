@@ -14,6 +14,7 @@
 | Remember readers at the gateway | Not built. Its restart is the very fault. |
 
 Its first form wrapped the export in a type that hid the lists of changed blocks, which the existing tests caught.
+Another tester (a model) found that a tagged reader stayed listed for a lost connection, though it had returned and said goodbye. A tag's goodbye now ends its earlier connections too.
 
 **Tests.** `TestAReaderThatReconnectsIsNotGivenAnotherSnapshotOfTheName`, at a gateway and through `attach`, and the tester's script.
 

@@ -25,6 +25,8 @@ func TestAReaderThatReconnectsIsNotGivenAnotherSnapshotOfTheName(t *testing.T) {
 			return c
 		}
 		take('1')
+		read("v@nightly/afresh", '1').Close()
+		read("v@nightly/afresh", '1').Disconnect(s.Context())
 		read("v@nightly", '1').Disconnect(s.Context())
 		o.delete("nightly")
 		take('2')
