@@ -43,13 +43,19 @@ func TestWatchingOutlastsTheLeader(t *testing.T) {
 func laggingManager(t *testing.T) (dir string) {
 	const staleAnswers = 40 // a client asks at most ten times a second, and is patient for three
 	var asked atomic.Int32
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	dir, _ = dirWithManager(t, func(w http.ResponseWriter, _ *http.Request) {
 		reply := admin.Reply{Manager: "m1", Stale: true, Result: json.RawMessage("null")}
 		if asked.Add(1) > staleAnswers {
 			reply = admin.Reply{Manager: "m2", Error: &admin.Error{Code: admin.Refused, Message: "the leader's answer"}}
 		}
 		_ = json.NewEncoder(w).Encode(reply) // the client may have gone
-	}))
+	})
+	return dir
+}
+
+// dirWithManager returns a --dir whose only manager, m1, is the handler, and that manager's credential.
+func dirWithManager(t *testing.T, handler http.HandlerFunc) (string, *pki.Credentials) {
+	server := httptest.NewUnstartedServer(handler)
 	ca, err := pki.NewCA()
 	check(t, err)
 	manager, err := ca.Issue(cluster.Identity{Name: "m1", Role: cluster.Manager})
@@ -59,11 +65,11 @@ func laggingManager(t *testing.T) (dir string) {
 	server.Listener = tls.NewListener(server.Listener, manager.ServerTLS())
 	server.Start()
 	t.Cleanup(server.Close)
-	dir = t.TempDir()
+	dir := t.TempDir()
 	check(t, operator.Save(dir+"/admin.pem"))
 	managers := []config.Endpoint{{Name: "m1", Address: server.Listener.Addr().String()}}
 	check(t, config.Cluster{AdminCredential: "admin.pem", Managers: managers}.Save(dir))
-	return dir
+	return dir, manager
 }
 
 func TestOnlyCommandsThatChangeNothingTakeAStaleAnswer(t *testing.T) {

@@ -13,10 +13,8 @@ import (
 func TestABadBlockThatACloneHasOverwrittenFailsNoRead(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		s.Must(s.Connect("w1", "g1").Write(slices.Concat(sim.BlockOf('B'), sim.BlockOf('a')), 0))
-		_, err := s.Admin().CreateSnapshot(s.Context(), admin.NewSnapshot{Volume: "v", Name: "s"})
-		s.Must(err)
-		_, err = s.Admin().CloneVolume(s.Context(), admin.NewClone{Volume: "v", Snapshot: "s", Name: "clone"})
-		s.Must(err)
+		takeSnapshot(s)
+		cloneAs(s, "clone")
 		s.Restart(s.A, s.B)
 		s.Whole()
 		s.Rot(s.A, sim.BlockOf('B'))
@@ -30,12 +28,14 @@ func TestABadBlockThatACloneHasOverwrittenFailsNoRead(t *testing.T) {
 
 func TestAnEmptiedServerStopsNoRebuildInItsRack(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Size: 12 * sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
-		s.RebuildsSoon()
+		s.Set("rebuild-after", "3s")
+		s.Set("evacuate-after", "1s")
+		s.Set("cooldown", "5s")
 		rack := s.SameRack(s.A)
 		s.CutBetween(true, rack[:1], s.Named("g"))
-		time.Sleep(2 * time.Minute)
+		time.Sleep(30 * time.Second)
 		s.Must(s.Kill(rack[1]))
-		time.Sleep(2 * time.Minute)
+		time.Sleep(30 * time.Second)
 		units, err := s.Admin().Placement(s.Context(), "v")
 		s.Must(err)
 		known.Bug(s, known.Always, slices.ContainsFunc(units, func(u admin.Unit) bool { return u.Degraded }), "units stay on one copy")
