@@ -47,7 +47,7 @@ func TestWhenAPieceFails(t *testing.T) {
 		"slow disks that never come to it":       {heldUntil: s, every: 10 * s, until: time.Hour, fails: deadline + timing.LongestWait},
 		"slow disks below level 7":               {heldUntil: s, every: 10 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Primary = 0 }, fails: 60*s + deadline},
 		"a primary that keeps being paused":      {heldUntil: s, every: 8 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Ended = 0 }, fails: deadline},
-		"one stuck primary after another":        {heldUntil: s, every: 8 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Primary += cluster.NodeID(t.Ended) }, fails: deadline},
+		"slow disks whose primary changes":       {heldUntil: s, every: 10 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Primary, t.Ended = t.Primary+cluster.NodeID(t.Ended), 0 }, fails: 60*s + deadline},
 		"a queue that has gone":                  {heldUntil: 10 * ms, allowed: 7 * s, allowedUntil: s, fails: deadline + 7*s},
 		"a queue that stays":                     {heldUntil: 10 * ms, allowed: 7 * s, allowedUntil: time.Hour, fails: deadline + 7*s},
 		"steady service, and a queue":            {heldUntil: 10 * ms, servedUntil: 60 * s, took: 10 * ms, allowed: 7 * s, allowedUntil: s, fails: 67*s + deadline},

@@ -45,7 +45,8 @@ func ParseStandstill(header []byte) (s Standstill, ok bool) {
 
 // MayFollow reports whether an earlier standstill can have ended in work before this one.
 // Their durations cannot show that: a pause of the primary shortens one, and so does a late delivery.
+// Another primary's count says nothing, but to lead at all it had to bring its copies into step.
 func (s Standstill) MayFollow(earlier Standstill) bool {
 	uncounted := s.Primary == 0
-	return uncounted || s.Primary == earlier.Primary && s.Ended > earlier.Ended
+	return uncounted || s.Primary != earlier.Primary || s.Ended > earlier.Ended
 }

@@ -83,7 +83,9 @@ func (l *Learner) keepsUp() bool {
 	p, f := l.p, l.f
 	switch {
 	case p.rec.third(f.id): // it is dropped as soon as it lags, so its past does not matter
-		return f.peer.Steady() && l.lag() <= p.Host.LagPatience(f.id)
+		node := p.Host.Node(f.id)
+		markedDown := node != nil && node.Down // while that verdict lasts, one tick of silence would drop it again
+		return !markedDown && f.peer.Steady() && l.lag() <= p.Host.LagPatience(f.id)
 	case f.id == p.rec.reserve() && p.callsReserve(): // clients wait for it already
 		return true
 	}

@@ -278,8 +278,8 @@ func (s *script) decide(words []string) {
 				r.Rival = m.epoch
 			}
 		})
-	case "down":
-		m.changeNode(s.node(words[1]), func(n *cluster.Node) { n.Down = true })
+	case "down", "up":
+		m.changeNode(s.node(words[1]), func(n *cluster.Node) { n.Down = words[0] == "down" })
 	case "unheard", "heard": // since a gap in the epochs
 		m.changeNode(s.node(words[1]), func(n *cluster.Node) { n.MayBeAhead = words[0] == "unheard" })
 	case "clone": // another process joins in a server's name, and the first runs on

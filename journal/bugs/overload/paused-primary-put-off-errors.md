@@ -9,16 +9,16 @@ With no manager and a frozen secondary, a write has no route, and should get `EI
 ## Cause
 
 A primary's refusal says for how long its slowest copy has finished nothing. The gateway worked out when that standstill began, and took a later start for proof that an earlier one had ended in work.
-But the primary counts ticks, which a pause stops, and a refusal can be late. Either moves the start with no work done. A new primary's first standstill passed for a second one too.
+But the primary counts ticks, which a pause stops, and a refusal can be late. Either moves the start with no work done.
 
 ## Fix
 
-From level 7 the refusal also names the primary, and counts the standstills that it has seen end in finished work (`wire.Standstill`). Only a rise of that count at the same primary puts a deadline off.
+From level 7 the refusal also names the primary, and counts the standstills that it has seen end in finished work (`wire.Standstill`). Only a rise of that count, or [a new primary](new-primary-failed-waiting-writes.md), puts a deadline off.
 A gateway passes both on, unless the `attach` is of the last release, which takes only the short header.
 
 The tester's script now gives 15.0 s, and 16.2 s with one pause of 11 s.
 
-**Test:** the rows "a primary that keeps being paused" and "one stuck primary after another" of `TestWhenAPieceFails`.
+**Test:** the row "a primary that keeps being paused" of `TestWhenAPieceFails`.
 
 ## Cost
 
