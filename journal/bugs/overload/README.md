@@ -37,6 +37,7 @@
 - [A stale copy behind a narrow port failed its unit's writers](narrow-stale-copy-failed-its-writers.md)
 - [A port that has just narrowed passes for a dead machine](narrowed-port-passes-for-dead.md)
 - [TCP's back-off holds up a plain NBD client](nbd-back-off.md)
+- [A change of primary failed writes that only waited](new-primary-failed-waiting-writes.md)
 - [One of two servers returns behind a narrow port](one-of-two-servers-returns-behind-a-narrow-port.md)
 - [Overload took healthy units to one copy](overload-drops-healthy-copies.md)
 - [Padded probes filled a gateway's narrow port](padded-probes-filled-a-narrow-port.md)
