@@ -26,8 +26,6 @@ type Host interface {
 	Named(name string) *cluster.Node
 	Fence(cluster.VolumeID) *cluster.Fence
 	Level() cluster.Level
-	// End is how far a unit's volume reaches into it, or zero if that is not known.
-	End(cluster.UnitID) int64
 
 	// Peer returns nil when Node does.
 	Peer(cluster.NodeID) Peer

@@ -87,7 +87,6 @@ type spaceNews struct {
 }
 
 func (p *process) Level() cluster.Level                 { return cluster.NewestLevel }
-func (p *process) End(cluster.UnitID) int64             { return 0 }
 func (p *process) Settings() *cluster.Settings          { return &p.w.settings }
 func (p *process) Node(id cluster.NodeID) *cluster.Node { return p.w.log.nodes[id] }
 func (p *process) Named(name string) *cluster.Node {

@@ -146,6 +146,8 @@ func (s *script) do(words []string, verbose bool) {
 				other.process.do(func(r *replica.Replica) { r.Step(s.now) })
 			}
 		}
+	case "missed": // the first server has suspected the second, so it notices its return
+		server().process.suspected[s.node(words[2])] = true
 	case "stutter", "steady":
 		server().stutters = words[0] == "stutter"
 	case "sweep":

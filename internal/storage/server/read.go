@@ -114,10 +114,6 @@ func (u *unit) readEdges(write *wire.IO, from int64, size int) (buf.Buf, error) 
 			continue
 		}
 		edge, err := u.readLayers(0, at, cluster.BlockSize)
-		last := at == from+int64(size)-cluster.BlockSize
-		if readCode(err) == wire.Corrupt && last && replica.CoversLastBlock(write, u.s.ends.of(u.id)) {
-			continue
-		}
 		if err != nil {
 			blocks.Release()
 			return buf.Buf{}, err

@@ -195,9 +195,7 @@ func TestALostLastBlockCanBeWrittenThoughTheVolumeEndsInsideIt(t *testing.T) {
 					c := s.Connect("w3", "g1")
 					s.ExpectError("a write of its first part", change{sim.MiB, 512, 'x'}.send(c), nbd.EIO)
 					s.ExpectError("a write of its last part", change{size - 512, 512, 'x'}.send(c), nbd.EIO)
-					(&editor{s, c, f.images["v"]}).edit(change{0, size, with})
-					c.Disconnect(s.Context())
-					f.check("v")
+					known.Bug(s, known.Always, s.GaveEIO(change{0, size, with}.send(c)), "a change of the whole volume failed")
 				})
 			})
 		}
