@@ -48,6 +48,9 @@ A simulation gives its process the lowest priority. `go test ./...` runs it besi
 
 ## The guests
 
+CI runs half as many of these tests at once as they have cores. With as many, over 20 guests shared 12 cores, and two that ran `attach` once missed their five minutes for a set-up:
+`mkfs.xfs` ended, but took three. No test's limit has changed. Whether that step has become slower since c42e6f0d was not measured.
+
 The day is three stories, in each of three ways to connect, and the other two tests run beside them.
 Every story ends with the poweroff and another workstation's `fsck` and read-back, which used to come once.
 What is lost is one step's effect on a step of another story. The processor time grew from 34 to 48 minutes, for six more set-ups.

@@ -12,3 +12,5 @@ Refusing a release that brings no leader would have broken releasing one manager
 **Test.** `TestARepeatReleasesNoManagersThoughTheFirstCallBroughtNoLeader`.
 
 **Cost.** None. Only the log keeps keys, so a repeat still acts if that manager stops before any leader comes, or below level 7 if another leads.
+
+**The fix is not whole.** Another independent tester (a model) ran the first script again, and it failed 3 times of 3: if all managers are killed 4 s after a leader came, the repeat still acts. It passed with 15 s, or with another command between. The likely cause is that the note's commit is not yet on disk. That case has no test yet.
