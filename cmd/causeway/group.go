@@ -35,13 +35,13 @@ func addMembers(ctx context.Context, c *admin.Client, g admin.GroupMembers) (adm
 }
 
 func removeMembers(ctx context.Context, c *admin.Client, g admin.GroupMembers) (admin.GroupChange, error) {
-	return c.EditGroup(ctx, admin.GroupEdit{Name: g.Name, Remove: g.Members, Force: g.Force})
+	return c.EditGroup(ctx, admin.GroupEdit{Name: g.Name, Remove: g.Members, Force: g.Force, LetWrite: g.LetWrite})
 }
 
 func (a *app) groupChange(use, short string, leastArgs int, change memberChange) *cobra.Command {
-	var force, yes bool
+	var force, letWrite, yes bool
 	cmd := a.operate(use, short, cobra.MinimumNArgs(leastArgs), func(ctx context.Context, c *admin.Client, args []string) error {
-		g := admin.GroupMembers{Name: groupName(args[0]), Force: force}
+		g := admin.GroupMembers{Name: groupName(args[0]), Force: force, LetWrite: letWrite}
 		for _, arg := range args[1:] {
 			g.Members = append(g.Members, strings.Split(arg, ",")...)
 		}
@@ -58,12 +58,16 @@ func (a *app) groupChange(use, short string, leastArgs int, change memberChange)
 		if !strings.HasPrefix(use, "remove") {
 			a.warnOfNames(g.Members)
 		}
+		a.warnOfAdmissions(changed.StillAdmitted)
 		return a.emit(changed, func() {
 			a.printf("Saved group %s.\n", g.Name)
 			a.printUnheard(changed.Unheard)
 		})
 	})
 	cmd.Flags().BoolVar(&force, "force", false, "go ahead even if that cuts off a connected writer, which loses what it has not yet written")
+	if !strings.HasPrefix(use, "add") {
+		letWriteFlag(cmd, &letWrite)
+	}
 	return yesFlag(cmd, &yes)
 }
 

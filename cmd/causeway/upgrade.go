@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -40,5 +41,11 @@ func (a *app) printUpgrade(u admin.Upgrade) {
 			row(cmp.Or(r.Version, "unknown"), level, cell(r.Managers), cell(r.Servers), cell(r.Gateways), cell(r.Workstations))
 		}
 	})
+	if len(u.Demoted) > 0 {
+		a.printf("\nOnce it is finished these may only read, since they are in a group of readers:\n")
+	}
+	for _, d := range u.Demoted {
+		a.printf("  %s: %s\n", d.Volume, strings.Join(d.Clients, ", "))
+	}
 	a.printf("\nNext: %s.\n", u.Next)
 }

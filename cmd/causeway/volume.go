@@ -49,6 +49,7 @@ func (a *app) volumeCreate() *cobra.Command {
 				return err
 			}
 			a.warnOfNames(spec.Readers, spec.Writers)
+			a.warnOfOverruled(v)
 			return a.emit(v, func() {
 				a.printf("Created %s: %s.\n", v.Name, describeLayout(v))
 				a.printBarred(v)

@@ -8,6 +8,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
 )
 
 func (a *app) volumeAccess() *cobra.Command {
@@ -43,6 +44,8 @@ func (a *app) volumeAccess() *cobra.Command {
 				return err
 			}
 			a.warnOfNames(lists.Readers, lists.Writers, edit.AddReaders, edit.AddWriters)
+			a.warnOfAdmissions(v.StillAdmitted)
+			a.warnOfOverruled(v.Volume)
 			return a.emit(v, func() {
 				a.printf("Access to %s: %s.\n", v.Name, describeAccess(v.Volume))
 				a.printUnheard(v.Unheard)
@@ -55,5 +58,25 @@ func (a *app) volumeAccess() *cobra.Command {
 	cmd.Flags().BoolVar(&open, "open", false, "empty both lists, so that every client that a gateway admits may write")
 	cmd.Flags().BoolVar(&nobody, "nobody", false, "shut every client out")
 	cmd.Flags().BoolVar(&force, "force", false, "go ahead even if that cuts off a connected writer, which loses what it has not yet written")
+	letWriteFlag(cmd, &edit.LetWrite)
 	return yesFlag(cmd, &yes)
+}
+
+func letWriteFlag(cmd *cobra.Command, letWrite *bool) {
+	cmd.Flags().BoolVar(letWrite, "let-write", false, "take a reader off even if a group or network of writers then lets it write")
+}
+
+func (a *app) warnOfAdmissions(still []admin.Admission) {
+	for _, admission := range still {
+		a.notef("warning: all the same, %s\n", admission.String())
+	}
+	if len(still) == placement.MaxAdmissions {
+		a.notef("warning: there may be more, which `causeway volume list` and `causeway group show` would show\n")
+	}
+}
+
+func (a *app) warnOfOverruled(v admin.Volume) {
+	if len(v.Overruled) > 0 {
+		a.notef("warning: %s may only read %s, since a group of readers wins over a group of writers: list by name any that should write\n", some(v.Overruled), v.Name)
+	}
 }

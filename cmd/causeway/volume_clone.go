@@ -34,6 +34,7 @@ func (a *app) volumeClone() *cobra.Command {
 				return err
 			}
 			a.warnOfNames(spec.Readers, spec.Writers)
+			a.warnOfOverruled(v)
 			return a.emit(v, func() {
 				a.printf("Cloned %s as %s (%s). Access: %s.\n", args[0], v.Name, formatSize(v.Size), describeAccess(v))
 				a.printBarred(v)

@@ -55,7 +55,8 @@ type RevokedName struct {
 // Covers reports whether a certificate of the name is revoked. A higher epoch may be a later revocation's, which an old list, such as a
 // backup's, lacks. But it proves nothing unless that one followed this: it may be of an earlier cluster, or of a history that the log has lost.
 func (n RevokedName) Covers(c Credential) bool {
-	return c.After < n.Epoch || c.After > n.Epoch && n.Cluster != 0 && (c.Cluster != n.Cluster || !c.Earlier.follows(n.Earlier))
+	ofAnotherCluster := n.Cluster != 0 && c.Cluster != 0 && c.Cluster != n.Cluster
+	return ofAnotherCluster || c.After < n.Epoch || c.After > n.Epoch && n.Cluster != 0 && (c.Cluster != n.Cluster || !c.Earlier.follows(n.Earlier))
 }
 
 // Shown returns what a certificate that is issued after this revocation says of it.

@@ -27,6 +27,8 @@ type AccessEdit struct {
 	AddWriters []string `json:"add_writers"`
 	Remove     []string `json:"remove"`
 	Force      bool     `json:"force"`
+	// LetWrite allows the removal of a reader that a group or network of writers may then cover.
+	LetWrite bool `json:"let_write,omitempty"`
 }
 
 // AccessChange answers a change of a volume's lists.
@@ -34,6 +36,8 @@ type AccessChange struct {
 	Volume
 	// Unheard are the gateways that have yet to hear of it, and while it is pending, the servers that it waits for.
 	Unheard []string `json:"unheard"`
+	// StillAdmitted has up to 100 of those that were taken off and can still get in, or were made readers and can write.
+	StillAdmitted []Admission `json:"still_admitted,omitempty"`
 }
 
 // SetAccess replaces both lists.
@@ -57,7 +61,7 @@ func (s *Service) handleAccess() {
 		if err := checkNetworks(e.AddReaders, e.AddWriters); err != nil {
 			return AccessChange{}, err
 		}
-		edit := &placement.AccessEdit{AddReaders: e.AddReaders, AddWriters: e.AddWriters, Remove: e.Remove, Closes: true}
+		edit := &placement.AccessEdit{AddReaders: e.AddReaders, AddWriters: e.AddWriters, Remove: e.Remove, Closes: true, LetWrite: e.LetWrite}
 		return s.changeAccess(ctx, c, placement.SetAccess{Name: e.Name, Edit: edit, Careful: !e.Force})
 	})
 }
@@ -81,7 +85,16 @@ func checkNetworks(lists ...[]string) error {
 }
 
 func (s *Service) changeAccess(ctx context.Context, c Call, set placement.SetAccess) (AccessChange, error) {
-	result, err := s.commit(ctx, c, placement.Command{SetAccess: &set})
+	var removed []string
+	readers, letWrite := dropped(set.Readers, set.Writers), new(bool)
+	s.manager.View(func(state *placement.State) {
+		if set.Edit != nil {
+			removed, readers, letWrite = set.Edit.Remove, set.Edit.AddReaders, &set.Edit.LetWrite
+		} else if v := state.VolumeNamed(set.Name); v != nil {
+			removed = dropped(slices.Concat(v.GivenLists().Readers, v.GivenLists().Writers), slices.Concat(set.Readers, set.Writers))
+		}
+	})
+	result, err := s.commitRemoval(ctx, c, placement.Command{SetAccess: &set}, letWrite)
 	if err != nil {
 		return AccessChange{}, err
 	}
@@ -94,7 +107,8 @@ func (s *Service) changeAccess(ctx context.Context, c Call, set placement.SetAcc
 	if !result.Completed && len(behind) == 0 && !set.Careful { // only a forced change fences anybody
 		behind = s.lackingFence(ctx, id)
 	}
-	return AccessChange{s.describe(result), append(unheard, behind...)}, notInForce("the change of access to "+set.Name, behind, set.Name)
+	answer := AccessChange{s.describe(result), append(unheard, behind...), s.stillAdmitted([]cluster.VolumeID{id}, removed, readers)}
+	return answer, notInForce("the change of access to "+set.Name, behind, set.Name)
 }
 
 // unheard gives the nodes of some roles a while to hear of an epoch, and returns those that have not.

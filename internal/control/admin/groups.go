@@ -31,6 +31,8 @@ type GroupMembers struct {
 	Members []string `json:"members"`
 	// Force allows a change that may cut off a connected writer.
 	Force bool `json:"force"`
+	// LetWrite is as in AccessEdit.
+	LetWrite bool `json:"let_write,omitempty"`
 }
 
 // GroupEdit changes single members of a group.
@@ -39,6 +41,8 @@ type GroupEdit struct {
 	Add    []string `json:"add"`
 	Remove []string `json:"remove"`
 	Force  bool     `json:"force"`
+	// LetWrite is as in AccessEdit.
+	LetWrite bool `json:"let_write,omitempty"`
 }
 
 // GroupChange answers a change of a group.
@@ -46,6 +50,8 @@ type GroupChange struct {
 	Done
 	// Unheard are the gateways that have yet to hear of it.
 	Unheard []string `json:"unheard"`
+	// StillAdmitted has up to 100 of those that were taken off and can still get in, or were made readers and can write.
+	StillAdmitted []Admission `json:"still_admitted,omitempty"`
 }
 
 // Groups returns every group, sorted by name.
@@ -75,10 +81,10 @@ func (s *Service) handleGroups() {
 		return groups, nil
 	})
 	handle(s, opSetGroup, func(ctx context.Context, c Call, g GroupMembers) (GroupChange, error) {
-		return s.changeGroup(ctx, c, placement.ChangeGroup{Name: g.Name, Add: g.Members, Replace: true, Careful: !g.Force})
+		return s.changeGroup(ctx, c, placement.ChangeGroup{Name: g.Name, Add: g.Members, Replace: true, Careful: !g.Force, LetWrite: g.LetWrite})
 	})
 	handle(s, opEditGroup, func(ctx context.Context, c Call, e GroupEdit) (GroupChange, error) {
-		return s.changeGroup(ctx, c, placement.ChangeGroup{Name: e.Name, Add: e.Add, Remove: e.Remove, Careful: !e.Force})
+		return s.changeGroup(ctx, c, placement.ChangeGroup{Name: e.Name, Add: e.Add, Remove: e.Remove, Careful: !e.Force, LetWrite: e.LetWrite})
 	})
 	commit(s, opDeleteGroup, func(n named) placement.Command {
 		return placement.Command{ChangeGroup: &placement.ChangeGroup{Name: n.Name, Delete: true}}
@@ -90,11 +96,22 @@ func (s *Service) changeGroup(ctx context.Context, c Call, change placement.Chan
 	if err := checkNetworks(change.Add); err != nil {
 		return GroupChange{}, err
 	}
-	result, err := s.commit(ctx, c, placement.Command{ChangeGroup: &change})
+	removed := change.Remove
+	var listing, asReaders []cluster.VolumeID
+	s.manager.View(func(state *placement.State) {
+		listing, asReaders = state.VolumesListing(change.Name)
+		for _, g := range state.AccessGroups() {
+			if change.Replace && g.Name == change.Name {
+				removed = dropped(g.Members, change.Add)
+			}
+		}
+	})
+	result, err := s.commitRemoval(ctx, c, placement.Command{ChangeGroup: &change}, &change.LetWrite)
 	if err != nil {
 		return GroupChange{}, err
 	}
-	answer := GroupChange{Done{result.Epoch}, s.unheard(ctx, result.Epoch, cluster.Gateway)}
+	still := append(s.stillAdmitted(listing, removed, nil), s.stillAdmitted(asReaders, nil, change.Add)...)
+	answer := GroupChange{Done{result.Epoch}, s.unheard(ctx, result.Epoch, cluster.Gateway), still[:min(len(still), placement.MaxAdmissions)]}
 	if result.Completed {
 		return answer, nil
 	}

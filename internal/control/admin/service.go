@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"causeway/internal/base/wait"
@@ -28,7 +29,8 @@ type Service struct {
 	name     string
 	options  Options
 	handlers map[string]handler
-	running  singleflight.Group // commands, by ID
+	running  singleflight.Group  // commands, by ID
+	checking *semaphore.Weighted // see commitChecked
 }
 
 // Options configure a Service.
@@ -50,7 +52,7 @@ type handler struct {
 // take the calls that other managers forward.
 func NewService(m *manager.Manager, l *link.Node, name string, o Options) *Service {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	s := &Service{manager: m, link: l, name: name, options: o, handlers: map[string]handler{}}
+	s := &Service{manager: m, link: l, name: name, options: o, handlers: map[string]handler{}, checking: semaphore.NewWeighted(1)}
 	s.handleQuestions()
 	s.handleCommands()
 	s.handleRevocations()

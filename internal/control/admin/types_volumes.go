@@ -41,9 +41,11 @@ type Volume struct {
 	// Copies is how many each unit should have. It is left out of the answer to a command from before a restore.
 	Copies int `json:"copies,omitempty"`
 	// Readers and Writers are left out of the answer to a command from before a restore, which keeps no such lists.
-	Readers []string   `json:"readers,omitzero"`
-	Writers []string   `json:"writers,omitzero"`
-	Units   UnitCounts `json:"units"`
+	Readers []string `json:"readers,omitzero"`
+	Writers []string `json:"writers,omitzero"`
+	// Overruled are in a group of writers, but may only read, since they are in a group of readers too.
+	Overruled []string   `json:"overruled,omitempty"`
+	Units     UnitCounts `json:"units"`
 	// Limits has the whole volume's first, and then its clients'.
 	Limits []Limit `json:"limits,omitempty"`
 	// Snapshots counts those that are ready.

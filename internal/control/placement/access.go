@@ -27,6 +27,8 @@ type AccessEdit struct {
 	AddReaders, AddWriters, Remove []string
 	// Closes lets the last entry go. cluster.Nobody then stands in until the next is added.
 	Closes bool `cbor:",omitempty"`
+	// LetWrite, from format 7, allows a removal after which a reader may write.
+	LetWrite bool `cbor:",omitempty"`
 }
 
 // Listed returns the epoch in which a volume's access lists last changed.
@@ -76,6 +78,11 @@ func (t *txn) setAccess(c *SetAccess) error {
 	}
 	if err := cmp.Or(err, v.needsSizes(), t.giveLists(&next, given)); err != nil {
 		return err
+	}
+	if !t.before(7) {
+		if err := t.CheckRemoval(t.cmd); err != nil {
+			return err
+		}
 	}
 	cut := t.cutOffBy(v, &next)
 	if t.before(5) {

@@ -34,6 +34,8 @@ type ChangeGroup struct {
 	Replace, Delete bool `cbor:",omitempty"`
 	// Careful refuses a change that may shut out a connected writer.
 	Careful bool `cbor:",omitempty"`
+	// LetWrite is as in AccessEdit.
+	LetWrite bool `cbor:",omitempty"`
 }
 
 // groupTable is sorted by name.
@@ -72,16 +74,24 @@ func groupsOf(v *cluster.Volume) (names []string) {
 }
 
 // give sets a volume's lists. If they name any group they never come out empty, which would open the volume to all.
-func (gs groupTable) give(v *cluster.Volume, given cluster.GivenLists) error {
+//
+// Volume.Grants puts a name before a network, and a narrow network before a wide one. Of entries for the very same
+// name or network, one on a list itself comes first, then a group of readers, and last a group of writers.
+func (gs groupTable) give(v *cluster.Volume, given cluster.GivenLists, format byte) error {
 	if !slices.ContainsFunc(given.Readers, isGroup) && !slices.ContainsFunc(given.Writers, isGroup) {
 		v.Readers, v.Writers, v.Given = given.Readers, given.Writers, nil
 		return nil
 	}
-	readers, err := gs.expand(given.Readers, nil)
+	readers, err := gs.expand(given.Readers, func(string) bool { return false })
 	if err != nil {
 		return err
 	}
-	writers, err := gs.expand(given.Writers, given.Readers) // so a reader can be picked out of a group of writers
+	reads := spellings(readers)
+	isReader := func(member string) bool { return reads[spelling(member)] }
+	if format < 7 {
+		isReader = func(member string) bool { return slices.Contains(given.Readers, member) }
+	}
+	writers, err := gs.expand(given.Writers, isReader)
 	if err != nil {
 		return err
 	}
@@ -93,7 +103,7 @@ func (gs groupTable) give(v *cluster.Volume, given cluster.GivenLists) error {
 }
 
 // expand replaces a list's groups with their members, but for some.
-func (gs groupTable) expand(list, except []string) ([]string, error) {
+func (gs groupTable) expand(list []string, except func(member string) bool) ([]string, error) {
 	entries := slices.DeleteFunc(slices.Clone(list), isGroup)
 	for _, entry := range list {
 		name, named := strings.CutPrefix(entry, cluster.GroupPrefix)
@@ -106,7 +116,7 @@ func (gs groupTable) expand(list, except []string) ([]string, error) {
 		}
 		entries = slices.Grow(entries, len(gs[at].Members))
 		for _, member := range gs[at].Members {
-			if !slices.Contains(except, member) {
+			if !except(member) {
 				entries = append(entries, member)
 			}
 		}
@@ -159,7 +169,7 @@ func (t *txn) giveLists(v *cluster.Volume, given cluster.GivenLists) error {
 	if err := cmp.Or(t.refuseGroups5(given.Readers, given.Writers), checkEntries(given.Readers, given.Writers)); err != nil {
 		return err
 	}
-	err := groupTable(t.p.Groups.All).give(v, given)
+	err := groupTable(t.p.Groups.All).give(v, given, t.p.Format)
 	if err != nil || v.Given == nil {
 		return err
 	}
@@ -238,6 +248,9 @@ func (t *txn) changeAccessGroup(c *ChangeGroup) error {
 		}
 	}
 	changed, cut, err := t.relisted(groups, c.Name)
+	if err == nil && !t.before(7) {
+		err = t.CheckRemoval(t.cmd)
+	}
 	if err != nil {
 		return err
 	}
@@ -250,18 +263,32 @@ func (t *txn) changeAccessGroup(c *ChangeGroup) error {
 	t.p.Groups.All = groups.with(group)
 	var names []string
 	for _, next := range changed {
-		v := t.volumes[next.ID]
-		required := v.Ownership.Required
-		v.Volume = next
-		t.fenceShutOut(v)
-		t.date(v, ActionAccess)
-		if v.Ownership.Required != required {
-			t.result.Fenced = append(t.result.Fenced, v.ID)
-		}
-		open.volumes, names = append(open.volumes, v.ID), append(names, v.Name)
+		t.relist(next)
+		names = append(names, next.Name)
 	}
 	t.decide(Decision{Action: ActionGroup, Volumes: distinct(names),
 		Fact: fact.Fact{Kind: fact.GroupSet, Name: c.Name, Count: len(members), Names: without(members, old), Others: without(old, members)}})
+	return nil
+}
+
+// relist stores a volume's new lists in the open epoch, and fences the writers that they shut out.
+func (t *txn) relist(next cluster.Volume) {
+	v, open := t.volumes[next.ID], t.epoch()
+	required := v.Ownership.Required
+	v.Volume = next
+	t.fenceShutOut(v)
+	t.date(v, ActionAccess)
+	if v.Ownership.Required != required {
+		t.result.Fenced = append(t.result.Fenced, v.ID)
+	}
+	open.volumes = append(open.volumes, v.ID)
+}
+
+// describeCut returns a phrase for the writers that new lists would cut off, if any.
+func (s *State) describeCut(v *volume, next *cluster.Volume) []string {
+	if writers := s.cutOffBy(v, next); len(writers) > 0 && v.Trash == nil {
+		return []string{firstFew(writers) + " from volume " + v.Name}
+	}
 	return nil
 }
 
@@ -272,13 +299,10 @@ func (s *State) relisted(gs groupTable, group string) (changed []cluster.Volume,
 			continue
 		}
 		next := v.Volume
-		if err := gs.give(&next, *v.Given); err != nil {
+		if err := gs.give(&next, *v.Given, s.p.Format); err != nil {
 			return nil, nil, fmt.Errorf("volume %s names this group, and %w", v.Name, err)
 		}
-		changed = append(changed, next)
-		if writers := s.cutOffBy(v, &next); len(writers) > 0 && v.Trash == nil {
-			cut = append(cut, firstFew(writers)+" from volume "+v.Name)
-		}
+		changed, cut = append(changed, next), append(cut, s.describeCut(v, &next)...)
 	}
 	return changed, cut, nil
 }

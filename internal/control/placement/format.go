@@ -50,6 +50,7 @@ func (t *txn) upgrade() {
 	}
 	if reaches7 && !t.p.Restoring { // an epoch taken now would pass for the lost log's next: see restoration.rebuild
 		t.outdateOnUnwritten()
+		t.demoteGroupsOfReaders()
 		t.close()
 	}
 }

@@ -33,6 +33,9 @@ func (t *txn) raiseLevel(to cluster.Level) error {
 	if len(behind) > 0 {
 		return fmt.Errorf("the release on %s (%s) has no level %d: see `causeway upgrade status`", words.Count(len(behind), "node"), t.List(behind), to)
 	}
+	if err := t.CheckDemotions(); err != nil {
+		return err
+	}
 	t.cmd.format = byte(to)
 	t.upgrade()
 	t.epoch().settings = true // so that every node is sent a delta

@@ -24,7 +24,7 @@ func (r *restoration) restoreGroups() {
 		if v.Given == nil {
 			continue
 		}
-		if err := groupTable(r.p.Groups.All).give(&v.Volume, *v.Given); err != nil {
+		if err := groupTable(r.p.Groups.All).give(&v.Volume, *v.Given, r.p.Format); err != nil {
 			r.closeVolume(v)
 		}
 	}
@@ -49,7 +49,7 @@ func (r *restoration) catchUpGroups(theirs groupTable, epoch cluster.Epoch) {
 		if at, found := ours.find(g.Name); found && ours[at].Changed > missed.After {
 			disputed := distinct(append(without(g.Members, ours[at].Members), without(ours[at].Members, g.Members)...))
 			g.Members, g.Changed = without(g.Members, disputed), ours[at].Changed
-			r.closeReadersOf(g.Name, disputed)
+			r.closeReadersOf(g.Name, disputed, theirs)
 		}
 		ours = ours.with(g)
 	}
@@ -58,14 +58,24 @@ func (r *restoration) catchUpGroups(theirs groupTable, epoch cluster.Epoch) {
 }
 
 // closeReadersOf tells of the members that a group has lost. It closes the volumes where one might now write, as a reader does
-// that is no longer picked out of a network of writers.
-func (r *restoration) closeReadersOf(group string, lost []string) {
+// that is no longer picked out of a network or a group of writers. Those may be as either history has them.
+func (r *restoration) closeReadersOf(group string, lost []string, theirs groupTable) {
 	if len(lost) == 0 {
 		return
 	}
 	r.note(fact.Fact{Kind: fact.GroupsDiffer, Name: group, Names: lost})
+	gone := spellings(lost)
+	mayCover := func(writer string) bool {
+		_, isNetwork := asNetwork(writer)
+		return isNetwork || gone[writer]
+	}
 	for _, v := range r.p.Volumes {
-		if v.Given != nil && slices.Contains(v.Given.Readers, cluster.GroupPrefix+group) && len(writerNetworks(&v.Volume)) > 0 {
+		if v.Given == nil || !slices.Contains(v.Given.Readers, cluster.GroupPrefix+group) {
+			continue
+		}
+		groups := slices.DeleteFunc(slices.Clone(v.Given.Writers), func(entry string) bool { return !isGroup(entry) })
+		members := slices.Concat(groupTable(r.p.Groups.All).members(groups...), theirs.members(groups...))
+		if len(writerNetworks(&v.Volume)) > 0 || slices.ContainsFunc(members, mayCover) {
 			r.closeVolume(v)
 		}
 	}

@@ -88,3 +88,16 @@ func (t *txn) respellSerials() {
 	}
 	t.p.Revoked = distinct(all)
 }
+
+// asJudged returns a caller as the log takes it. Entries before format 7 take another cluster's revocation
+// for their own, if it has the same epoch. Gateways and servers refuse such a caller at any level.
+func (s *State) asJudged(c cluster.Caller) cluster.Caller {
+	if s.p.Format >= 7 || c.Credential.Cluster == 0 {
+		return c
+	}
+	at, found := slices.BinarySearchFunc(s.p.RevokedNames, c.Credential.Name, func(n cluster.RevokedName, name string) int { return strings.Compare(n.Name, name) })
+	if found && s.p.RevokedNames[at].Epoch == c.Credential.After {
+		c.Credential.Cluster = s.p.RevokedNames[at].Cluster
+	}
+	return c
+}

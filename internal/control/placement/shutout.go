@@ -13,7 +13,7 @@ import (
 
 // shutsOut reports whether a writer may not write to a volume. Writers from before format 5 have no Caller, and no connection either.
 func (s *State) shutsOut(v *cluster.Volume, w cluster.Writer) bool {
-	_, write := v.Grants(w.Caller, s.Revoked())
+	_, write := v.Grants(s.asJudged(w.Caller), s.Revoked())
 	return !write && w.Caller != cluster.Caller{}
 }
 
@@ -52,8 +52,8 @@ func (s *State) cutOffBy(v *volume, next *cluster.Volume) (identities []string) 
 	revoked := cluster.Revocations{Names: s.p.RevokedNames}
 	for _, w := range writers {
 		unknown := w.Caller == cluster.Caller{}
-		_, was := v.Grants(w.Caller, revoked)
-		_, is := next.Grants(w.Caller, revoked)
+		_, was := v.Grants(s.asJudged(w.Caller), revoked)
+		_, is := next.Grants(s.asJudged(w.Caller), revoked)
 		if !unknown && was && !is || unknown && (mayShutOut(w.Identity, &v.Volume, next) || mayDemote(w.Identity, &v.Volume, next)) {
 			identities = append(identities, w.Identity)
 		}

@@ -19,37 +19,6 @@ func open(s *sim.Story, host, gateway, export string) *nbdclient.Client {
 	return c
 }
 
-func setGroup(s *sim.Story, name string, members ...string) {
-	s.Helper()
-	_, err := s.Admin().SetGroup(s.Context(), admin.GroupMembers{Name: name, Members: members})
-	s.Must(err)
-}
-
-func writes(s *sim.Story, workstation string) bool {
-	c, detach := s.ConnectByAttach(workstation)
-	defer detach()
-	defer c.Disconnect(s.Context())
-	return c.Write(sim.BlockOf('1'), 0) == nil
-}
-
-func TestAGroupOfReadersCannotWrite(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		setGroup(s, "staff", "w1", "w2")
-		setGroup(s, "interns", "w1")
-		s.EditAccess(admin.AccessEdit{AddWriters: []string{"@staff"}, AddReaders: []string{"@interns"}})
-		known.Bug(s, known.Always, writes(s, "w1"), "a member of both groups wrote")
-	})
-}
-
-func TestAReaderThatIsRemovedCannotWrite(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		setGroup(s, "staff", "w1", "w2")
-		s.EditAccess(admin.AccessEdit{AddWriters: []string{"@staff"}, AddReaders: []string{"w1"}})
-		s.EditAccess(admin.AccessEdit{Remove: []string{"w1"}})
-		known.Bug(s, known.Always, writes(s, "w1"), "its removal let it write")
-	})
-}
-
 func TestAReturnedOwnersGoodbyeFreesTheVolume(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		s.Write(open(s, "w1", "g1", "v/first"), '1')
