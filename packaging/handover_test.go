@@ -35,7 +35,7 @@ func TestTheHandOverRefusesAVolumeThatIsNotMounted(t *testing.T) {
 
 // A service that requires the mount would otherwise take the volume back. Before the unmount, it would lose its endless wait.
 func TestTheHandOverEndsByMakingSystemdForgetTheMount(t *testing.T) {
-	if calls, err := handOver(t, handOverMachine(t), "/"); err != nil || !strings.HasSuffix(calls, "stop causeway-device@masters\ndaemon-reload\n") {
+	if calls, err := handOver(t, handOverMachine(t), "/"); err != nil || !strings.HasSuffix(calls, "stop causeway-device@masters causeway-attach@masters\ndaemon-reload\n") {
 		t.Errorf("it gives %v after %q", err, calls)
 	}
 }
@@ -62,5 +62,13 @@ func TestTheHandOverRefusesADeviceThatIsStillClaimed(t *testing.T) {
 	_ = claim.Close()
 	if _, err := handOver(t, root, "/"); err != nil {
 		t.Errorf("with the device free it gives %v", err)
+	}
+}
+
+// An attach with no client still counts as a user of its volume.
+func TestTheHandOverStopsAttach(t *testing.T) {
+	calls, err := handOver(t, handOverMachine(t), "/")
+	if err != nil || !strings.Contains(calls, " causeway-attach@masters\n") {
+		t.Errorf("it gives %v after %q", err, calls)
 	}
 }

@@ -5,18 +5,7 @@ import (
 	"path"
 	"strings"
 	"testing"
-
-	"causeway/internal/testbed/known"
 )
-
-// An attach with no client still counts as a user of its volume.
-func TestTheHandOverStopsAttach(t *testing.T) {
-	calls, err := handOver(t, handOverMachine(t), "/")
-	if err != nil {
-		t.Fatal(err)
-	}
-	known.Bug(t, known.Always, !strings.Contains(calls, "causeway-attach@masters"), "attach runs on")
-}
 
 // The volume is a real loop device, and the image another, on a file in the volume's file system.
 func TestAStopUnmountsAnImageOnTheVolumesFileSystem(t *testing.T) {
@@ -34,8 +23,8 @@ func TestAStopUnmountsAnImageOnTheVolumesFileSystem(t *testing.T) {
 	calls := run(t, root, "sh", "-ec", `ln -sf "$0" run/causeway/dev/v; mv sys/block/nbd0 "sys/block/${0##*/}"
 		mkdir -p "sys/block/${1##*/}/loop"; echo "$2/image" >"sys/block/${1##*/}/loop/backing_file"
 		touch "mounted/${0##*/}" "mounted/${1##*/}"; ./nbd-device disconnect v || true; cat calls`, volume, image, mount)
-	if !strings.Contains(calls, "disconnect "+path.Base(volume)+"\n") {
+	unmounts := "unmount " + path.Base(image) + "\nunmount " + path.Base(volume) + "\n"
+	if !strings.Contains(calls, unmounts) || !strings.HasSuffix(calls, "disconnect "+path.Base(volume)+"\n") {
 		t.Fatalf("it did %q", calls)
 	}
-	known.Bug(t, known.Always, !strings.Contains(calls, "unmount "+path.Base(image)+"\n"), "it did only this:\n"+calls)
 }
