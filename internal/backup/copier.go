@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -148,9 +147,7 @@ func (c *copier) copySegment(ctx context.Context, segment, counted int64) (strin
 	if err != nil || len(x) == 0 {
 		return "", nil, err
 	}
-	if reflect.DeepEqual(x, old) {
-		return c.begun.Indexes[segment], x, nil
-	}
+	// No index is shared, even if it is the base's over again. It shows a sweep that this backup exists, should its records be away.
 	data, err := json.Marshal(x)
 	if err != nil {
 		return "", nil, err

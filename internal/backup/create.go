@@ -9,15 +9,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"causeway/internal/cluster"
 )
 
 // Source is a volume in its cluster.
 type Source interface {
 	Describe() (Origin, Shape)
-	// Reached is an epoch that the cluster has reached in its present history. A snapshot's ID is the epoch in which it was taken.
-	Reached() cluster.Epoch
 	// Snapshots returns those that are ready.
 	Snapshots(ctx context.Context) ([]Snapshot, error)
 	Take(ctx context.Context, name string) (Snapshot, error)

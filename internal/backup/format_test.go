@@ -33,7 +33,7 @@ func TestTheFormatIsUnchanged(t *testing.T) {
 		base, err = r.Create(t.Context(), v, Options{Snapshot: begun.Snapshot.Name})
 		r.must(err)
 	}
-	sample := &place.Folder{Path: fmt.Sprint("testdata/format", FormatVersion)}
+	sample := &place.Folder{Path: fmt.Sprint("testdata/format", FormatVersion, "-own-indexes")} // in format1, c42e6f0d shared them
 	for key, data := range r.objects {
 		if *writeGolden {
 			r.must(sample.Put(t.Context(), key, data))

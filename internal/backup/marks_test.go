@@ -6,8 +6,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"causeway/internal/testbed/known"
 )
 
 // hide takes away the objects whose keys have any of some words, until the result is called.
@@ -68,7 +66,7 @@ func TestABackupThatAddedNothingOutlastsItsBaseWhileItsRecordsAreAway(t *testing
 	bringBack := r.hide("backups/"+same.ID, "finished/")
 	_ = r.deleteNamed(base.ID)
 	bringBack()
-	known.Bug(t, known.Always, r.Restore(t.Context(), same, newImage()) != nil, "its data went with its base")
+	r.restores(same, v.live)
 }
 
 func TestWhatAReleaseWithoutMarksDeletedIsFreed(t *testing.T) {

@@ -3,8 +3,6 @@ package backup
 import (
 	"cmp"
 	"slices"
-
-	"causeway/internal/cluster"
 )
 
 // A volume's backups are in the order of their snapshots. But snapshots' IDs rise only while the cluster is not put back
@@ -60,7 +58,7 @@ func (c *creation) rank(r *record, fresh bool) {
 //
 // One that began earlier and has a lower ID is older, unless the cluster has left its history for an earlier one.
 // A higher ID proves nothing, since it may be of a history that was lost, unless the volume still has that snapshot too.
-// Such a backup is older if it precedes an older one, and the cluster has yet to reach its ID. Times only ever add doubt.
+// Nor does it help that such a backup precedes an older one: the cluster may have returned to its history.
 func (c *creation) unordered(next Backup, seen []Backup) (ids []string) {
 	held := filter(seen, c.holds)
 	abandoned := func(b Backup) bool {
@@ -71,13 +69,9 @@ func (c *creation) unordered(next Backup, seen []Backup) (ids []string) {
 	isOlder := func(b Backup) bool {
 		return b.Snapshot.ID < next.Snapshot.ID && !abandoned(b) || b.Snapshot.is(next.Snapshot)
 	}
-	older := filter(seen, isOlder)
 	for _, b := range seen {
 		isNewer := compareAge(next, b) < 0 && c.holds(b)
-		mayHaveHeld := b.Snapshot.ID > next.Snapshot.ID && cluster.Epoch(b.Snapshot.ID) <= c.source.Reached()
-		looksNewer := c.holds(b) || mayHaveHeld || b.Snapshot.Taken.After(next.Snapshot.Taken)
-		precedesOlder := !looksNewer && slices.ContainsFunc(older, b.precedes)
-		if !isNewer && !isOlder(b) && !precedesOlder {
+		if !isNewer && !isOlder(b) {
 			ids = append(ids, b.ID)
 		}
 	}

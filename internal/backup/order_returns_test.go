@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
 )
 
 // The cluster is put back, backed up, and put forward again. Then a snapshot from before all that is copied.
@@ -46,12 +45,14 @@ func TestAnOldSnapshotWithAWrongTimeIsNotTheLatestAfterTheClusterPartlyReturns(t
 	for _, name := range []string{"sunday", "monday"} {
 		_, _ = v.write(0, 1).Take(t.Context(), name)
 	}
-	r.create(v.write(0, 1))
+	friday := r.create(v.write(0, 1))
 	r.create(newVolume("a", 1))
 	v.snapshots, v.history = v.snapshots[:2], v.history[:2]
 	monday := r.createOf(v, "monday")
-	chosen, _ := r.Choose(t.Context(), "", "a")
-	known.Bug(t, known.Always, chosen.ID == monday.ID, "a restore takes Monday's data unasked")
+	_, err := r.Choose(t.Context(), "", "a")
+	r.refused(err, "nothing shows which")
+	r.must(r.prune(1))
+	r.has(friday, monday)
 }
 
 func TestAVolumeThatGetsItsNameBackPassesNoLaterBackup(t *testing.T) {

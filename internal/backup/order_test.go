@@ -54,6 +54,7 @@ func TestBackupsOfSnapshotsThatAreDeletedInTurnKeepTheirOrder(t *testing.T) {
 		r.create(lost)
 	}
 	r.create(v)
+	r.must(r.prune(1))
 	var last Backup
 	for range 3 {
 		v.write(0, 1).snapshots = nil

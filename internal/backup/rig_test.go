@@ -217,12 +217,6 @@ func (v *volume) Describe() (Origin, Shape) {
 	return v.origin, Shape{UnitSize: 64 << 20, Stripe: 4 << 20, StripeWidth: 8, Copies: 3, Writers: []string{"edit1"}}
 }
 
-func (v *volume) Reached() cluster.Epoch {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return cluster.Epoch(len(v.history))
-}
-
 func (v *volume) Snapshots(context.Context) ([]Snapshot, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -27,8 +27,6 @@ func (s source) Describe() (backup.Origin, backup.Shape) {
 	}
 }
 
-func (s source) Reached() cluster.Epoch { return s.epoch }
-
 func snapshotOf(s admin.Snapshot) backup.Snapshot {
 	return backup.Snapshot{Name: s.Name, ID: s.ID, Size: s.Size, Taken: s.Taken}
 }

@@ -18,4 +18,8 @@ And c42e6f0d stores none: but a deletion that it finished leaves only what other
 
 **Cost.** A deletion passes over the place twice; that was not timed. Each deleted backup leaves an empty object for good. What an interrupted deletion by c42e6f0d has left needs a `delete` for each ID.
 
-**What remains.** A backup with no object that only it needs looks like one that c42e6f0d deleted. If its records are away while its last sharer is deleted, its data goes (`TestABackupThatAddedNothingOutlastsItsBaseWhileItsRecordsAreAway`).
+**What that missed.** A backup with no object that only it needs looked like one that c42e6f0d deleted. If its records were away while its last sharer was deleted, its data went.
+Now no backup shares an index, so each leaves an object that only its own records lead to (`TestABackupThatAddedNothingOutlastsItsBaseWhileItsRecordsAreAway`).
+One index of its own would not do, since a later backup could share that. It costs one small write for each GiB that has not changed; that was not timed.
+
+No sweep can know of a backup of which nothing at all is in the place. That is also true of one by c42e6f0d that added nothing, while its records and its mark are away.
