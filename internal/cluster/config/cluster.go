@@ -32,6 +32,7 @@ type Cluster struct {
 	//
 	// Without it `attach` asks every gateway as it starts, and refuses if those that answer
 	// within a second belong to two, or theirs has never had half of those listed.
+	// It then keeps to that cluster, which it notes in `served-clusters`, beside this file or in `$STATE_DIRECTORY`.
 	Name string `toml:"cluster,omitempty"`
 	// AdminCredential is the operator's credential; by default `"credentials/admin.pem"`.
 	AdminCredential string `toml:"admin_credential,omitempty"`
@@ -48,6 +49,9 @@ type Cluster struct {
 
 // ID returns the cluster that the file names, or zero.
 func (c *Cluster) ID() cluster.Nonce { return c.id }
+
+// Dir returns the folder that the file was read from.
+func (c *Cluster) Dir() string { return filepath.Dir(c.file.path) }
 
 // LoadCluster reads the cluster file in a --dir.
 func LoadCluster(dir string) (*Cluster, error) {

@@ -7,13 +7,15 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// A snapshot's name can be taken again once it is deleted, and a client reconnects by name. So a snapshot's reader is listed
-// until its goodbye, and meanwhile is refused any other snapshot of that name. It would take that for the rest of the first.
+// A snapshot's name can be taken again once it is deleted, and a client reconnects by name. So a snapshot's reader is listed,
+// and is refused any other snapshot of that name. It would take that for the rest of the first.
+//
+// An emulator says goodbye as it saves its guest, so a tag stays listed past that. A reader that cannot take a new tag does not.
 
-// maxSnapshotReaders bounds the cluster's list. Some tools never say goodbye, so at the bound the oldest is forgotten.
+// maxSnapshotReaders bounds the cluster's list. At the bound it forgets the oldest that has said goodbye, or else the oldest.
 const maxSnapshotReaders = 16_384
 
-// snapshotReader is a connection to a snapshot that has not ended in order.
+// snapshotReader is a connection to a snapshot, whose client may still have a cache of it.
 type snapshotReader struct {
 	Identity string
 	// Token names the connection. Boot, if set, names the mount, the process or the start of a host that its cache does not outlast.
@@ -22,6 +24,8 @@ type snapshotReader struct {
 	Export   string
 	Volume   cluster.VolumeID
 	Snapshot cluster.SnapshotID
+	// Stays means that it stays listed past its goodbye, and Parted that it has said one.
+	Stays, Parted bool `cbor:",omitempty"`
 }
 
 // mayBe reports whether two connections may be one client's, to one name.
@@ -32,6 +36,8 @@ func (r *snapshotReader) mayBe(e snapshotReader) bool {
 func (t *txn) listSnapshotReader(v *volume, q *wire.Register) wire.Refusal {
 	own := snapshotReader{Identity: q.Writer.Identity, Token: q.Writer.Token, Boot: q.Boot,
 		Export: cluster.SnapshotExport(v.Name, q.Reads.Name), Volume: v.ID, Snapshot: q.Reads.ID}
+	systemInitiator := q.Reinstates && q.Boot != 0
+	own.Stays = !q.Writer.Untagged && !systemInitiator
 	if named, _ := t.SnapshotsOf(v.ID).Named(q.Reads.Name); named.ID != own.Snapshot || named.ID == 0 {
 		return wire.Retaken
 	}
@@ -43,8 +49,12 @@ func (t *txn) listSnapshotReader(v *volume, q *wire.Register) wire.Refusal {
 			return wire.Retaken
 		}
 	}
-	excess := max(len(t.p.SnapshotReaders)+1-maxSnapshotReaders, 0)
-	t.p.SnapshotReaders = append(t.p.SnapshotReaders[excess:], own)
+	all := t.p.SnapshotReaders
+	if len(all) >= maxSnapshotReaders {
+		oldest := max(slices.IndexFunc(all, func(e snapshotReader) bool { return e.Parted }), 0)
+		all = slices.Delete(all, oldest, oldest+1)
+	}
+	t.p.SnapshotReaders = append(all, own)
 	return 0
 }
 
@@ -62,11 +72,15 @@ func (t *txn) snapshotReaderLeft(q *wire.Leave) {
 	}
 	all := t.p.SnapshotReaders
 	at := slices.IndexFunc(all, func(e snapshotReader) bool { return e.Token == q.Token && e.Identity == q.Identity })
-	if at < 0 {
+	if at < 0 || all[at].Parted {
 		return
 	}
 	own, forEarlier := all[at], cluster.TagOf(q.Identity) != "" && !q.Unopened
 	kept := slices.DeleteFunc(all[:at], func(e snapshotReader) bool { return forEarlier && own.mayBe(e) })
+	if own.Stays && !q.Unopened {
+		own.Parted = true
+		kept = append(kept, own)
+	}
 	t.p.SnapshotReaders = append(kept, all[at+1:]...)
 }
 

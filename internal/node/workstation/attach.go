@@ -113,7 +113,7 @@ func Attach(parent context.Context, o Options) error {
 		}
 	}
 	if o.Cluster.ID() == 0 {
-		if err := earlier.keepCluster(attachment.Cluster()); err != nil {
+		if err := keepToFirstCluster(o.Cluster.Dir(), credentials, attachment.Cluster()); err != nil {
 			return err
 		}
 	}

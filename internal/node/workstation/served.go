@@ -9,18 +9,16 @@ import (
 	"strings"
 	"sync"
 
-	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/frontend"
 	"causeway/internal/gateway/attach"
 )
 
-// served is what has been served at a local address. Clients reconnect there, so nothing that
-// goes unsaid may come to mean something else: neither the cluster, nor the volume of the empty export name.
+// served is what has been served at a local address. Clients reconnect there, so
+// the empty export name must not come to mean another volume.
 type served struct {
 	// Authority is the hash of the certificate that the rest holds under. Another one is a deliberate change.
 	Authority string `json:"authority"`
-	Cluster   string `json:"cluster,omitempty"`
 	Default   string `json:"default_export,omitempty"`
 }
 
@@ -66,19 +64,6 @@ func (f *servedFile) save(next served) error {
 	}
 	f.now = next
 	return nil
-}
-
-// keepCluster is for an attach that was not told its cluster. It fails if the last such one had another.
-func (f *servedFile) keepCluster(id cluster.Nonce) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	next := f.now
-	next.Cluster = cluster.FormatID(id)
-	if f.now.Cluster != "" && next != f.now {
-		return fmt.Errorf("this address has served cluster %s, and the gateways are now those of %s: if you mean that one, "+
-			"set `cluster = %[2]q` in cluster.toml, or remove %s", f.now.Cluster, next.Cluster, f.path)
-	}
-	return f.save(next)
 }
 
 // keepDefault is called before a client is given the empty export name. It fails if that has meant another volume here.

@@ -12,7 +12,6 @@ import (
 
 	"causeway/internal/base/unixsock"
 	"causeway/internal/cluster/config"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 )
 
@@ -97,9 +96,8 @@ func TestAnAttachThatIsNotToldItsClusterKeepsToTheFirst(t *testing.T) {
 	r.calm()
 	r.do("volume create v --size 1MiB")
 	expect("has served cluster")
-	said, kill := r.tryAttach("v", "unix:"+socket+"2") // which has no file beside it, as in /run after a reboot
-	kill()
-	known.Bug(t, known.Always, strings.Contains(said, "Serving"), "an attach that had lost its file served another cluster")
-	r.must(os.Remove(socket + ".served"))
+	socket += "2" // which has no file beside it, as in /run after a reboot
+	expect("has served cluster")
+	r.must(os.RemoveAll(filepath.Join(r.Lab.Dir(), "served-clusters")))
 	expect("Serving")
 }

@@ -22,6 +22,7 @@ These lie in what systemd and the kernel do, so test them on a real kernel.
 - [An early stop of a workstation's unit was lost](early-stop-of-a-unit-was-lost.md)
 - [A full /tmp kept a volume from mounting, and leaked devices](full-tmp-leaked-devices.md)
 - [A hand-over in a long outage lost a file, and exited 0](hand-over-in-an-outage.md)
+- [The hand-over left `attach` running](hand-over-left-attach-running.md)
 - [After a hand-over, a service could take the volume back](hand-over-left-the-mount-wanted.md)
 - [The hand-over disconnected a file system that a container still had](hand-over-under-a-container.md)
 - [The hand-over succeeded on a volume that had lost its mount](hand-over-vouched-for-an-unmounted-volume.md)
@@ -34,6 +35,7 @@ These lie in what systemd and the kernel do, so test them on a real kernel.
 - [One volume's stop held up the others on its workstation](one-volumes-stop-held-up-the-others.md)
 - [A look at a volume broke its owner's iSCSI session](ping-broke-qemus-iscsi-session.md)
 - [`attach`'s port lent its credential to every user](port-served-every-user.md)
+- [A poweroff cut off a disk image that lay on the volume](poweroff-cut-off-an-image-on-the-volume.md)
 - [A poweroff stopped `attach` under the clients of its socket](poweroff-under-a-sockets-client.md)
 - [A poweroff unmounted a volume under running programs](poweroff-unmounted-under-programs.md)
 - [Over iSCSI, QEMU read zeros where it had just written](qemu-read-zeros-where-it-had-written.md)

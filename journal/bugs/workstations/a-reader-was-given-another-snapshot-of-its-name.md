@@ -6,7 +6,7 @@
 
 **Cause.** Clients reconnect by name, and nothing remembered readers.
 
-**Fix.** From level 7 the log lists each connection to a snapshot until its goodbye, and meanwhile refuses that client any other snapshot of the name (`placement/snapshot_readers.go`). It goes by identity, and on a socket by process, unless there is a tag. A new tag or `volume readmit` is the way on.
+**Fix.** From level 7 the log lists each connection to a snapshot, and refuses that client any other snapshot of the name (`placement/snapshot_readers.go`). It goes by identity, and on a socket by process, unless there is a tag. A new tag or `volume readmit` is the way on.
 
 | option | what became of it |
 | --- | --- |
@@ -14,11 +14,12 @@
 | Remember readers at the gateway | Not built. Its restart is the very fault. |
 
 Its first form wrapped the export in a type that hid the lists of changed blocks, which the existing tests caught.
-Another tester (a model) found that a tagged reader stayed listed for a lost connection, though it had returned and said goodbye. A tag's goodbye now ends its earlier connections too.
+Another tester (a model) found that a tagged reader stayed listed for a lost connection, though it had returned and said goodbye. A tag's goodbye was then made to end its earlier connections too.
+That was the wrong way round: an emulator says goodbye as it saves its guest, which was then given the next snapshot. A tag now stays listed, as it does for a volume. A goodbye clears only a reader that cannot take a new tag: one with none, or a system's initiator.
 
-**Tests.** `TestAReaderThatReconnectsIsNotGivenAnotherSnapshotOfTheName`, at a gateway and through `attach`, and the tester's script.
+**Tests.** `TestAReaderThatReconnectsIsNotGivenAnotherSnapshotOfTheName` and `TestASavedReaderIsNotGivenAnotherSnapshotOfTheName`, at a gateway and through `attach`, and the tester's script.
 
-**Cost.** Two log entries for each connection to a snapshot. While a reader with no tag stays connected, or after it is killed, its machine needs a tag or `readmit` for the next snapshot of that name.
+**Cost.** Two log entries for each connection to a snapshot. A job with a fixed tag needs a new one for each snapshot of a name. While a reader with no tag stays connected, or after it is killed, its machine needs a tag or `readmit` for the next snapshot of that name.
 Over NBD the refused copy ends with an error. Over iSCSI, QEMU was still waiting after 200 s.
 
-**Left.** A reader is not known again if it said goodbye, as a saved guest does, or has no tag and a new address. Nor is it after a restore of the managers that lacks it, or once 16,384 later connections have gone without a goodbye.
+**Left.** A reader is not known again if it has no tag, and has said goodbye or has a new address. It then sends the same bytes as a new run of a tool. Nor is it after a restore of the managers that lacks it, or once 16,384 later readers are listed.

@@ -6,12 +6,12 @@
 
 **Cause.** Nothing on the workstation's disk named the cluster.
 
-**Fix.** Without the line, `attach` notes its cluster in a `.served` file, where its `.writer` file is, and refuses another. The message gives the line to add. A new certificate authority starts afresh, so a lab can be made again in one folder.
+**Fix.** Without the line, `attach` notes its cluster beside `cluster.toml`, or in its unit's state folder, and refuses another. The message gives the line to add. A new certificate authority starts afresh, so a lab can be made again in one folder.
 
 Requiring the line would stop every mount that lacks it. The credential cannot name the cluster either: the guide issues it before there is one. And the `.writer` file is removed when it is empty, and void after a restart.
 
 **Tests.** `TestAnAttachThatIsNotToldItsClusterKeepsToTheFirst`, on real processes, and the tester's script.
 
-**Cost.** One small file.
+**What failed.** The note first lay beside the socket. The package's sockets are in `/run`, which a reboot empties, and Windows and macOS have none. The user's home was considered too, but many services have none.
 
-**Left.** The package's sockets are in `/run`, which a reboot empties, and Windows and macOS keep no file. There only the line, which the guide has, does this.
+**Cost.** Three empty folders. A user who cannot write to `--dir` needs the line.

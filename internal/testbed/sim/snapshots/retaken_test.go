@@ -4,7 +4,6 @@ import (
 	"regexp"
 	"testing"
 
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
@@ -37,23 +36,35 @@ func TestAReaderThatReconnectsIsNotGivenAnotherSnapshotOfTheName(t *testing.T) {
 		take('3')
 		_, err := s.OpenExport(dial, "v@nightly")
 		s.ExpectRefusal(err, "an earlier snapshot of that name")
-		read("v@nightly/afresh", '3').Disconnect(s.Context())
+		read("v@nightly/another", '3').Disconnect(s.Context())
 		s.Readmit(refusedIdentity.FindStringSubmatch(err.Error())[1])
 		read("v@nightly", '3')
 	})
 }
 
+// An emulator says goodbye as it saves its guest.
 func TestASavedReaderIsNotGivenAnotherSnapshotOfTheName(t *testing.T) {
-	sim.Tell(t, oneUnit, func(s *sim.Story) {
-		o, dial := &operator{Story: s}, s.Dial("w1", "g1")
+	sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+		o := &operator{Story: s}
+		visit := func(tags ...string) {
+			s.Helper()
+			for _, tag := range tags {
+				c, err := s.OpenExport(dial, "v@nightly/"+tag)
+				s.Must(err)
+				c.Disconnect(s.Context())
+			}
+		}
+		saved := []string{"guest", "host/wait/first"}
 		s.Must(o.create("nightly", 0))
-		saved, err := s.OpenExport(dial, "v@nightly/guest")
-		s.Must(err)
-		saved.Disconnect(s.Context())
+		visit(saved...)
+		visit(saved...)
 		o.delete("nightly")
 		s.Must(o.create("nightly", 0))
-		_, err = s.OpenExport(dial, "v@nightly/guest")
-		known.Bug(s.T, known.Always, err == nil, "a reader that had said goodbye was given another snapshot of the name")
+		for _, tag := range saved {
+			_, err := s.OpenExport(dial, "v@nightly/"+tag)
+			s.ExpectRefusal(err, "an earlier snapshot of that name")
+		}
+		visit("booted", "host/wait/second")
 	})
 }
 
