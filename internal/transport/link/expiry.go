@@ -1,6 +1,11 @@
 package link
 
-import "time"
+import (
+	"crypto/tls"
+	"time"
+
+	"causeway/internal/cluster/pki"
+)
 
 // Reconnect ends every connection, so that those which follow show a renewed certificate. No call is lost.
 func (n *Node) Reconnect() { n.hangUp(func(*conn) bool { return true }) }
@@ -19,4 +24,33 @@ func (n *Node) Expires() int64 {
 		return m.credentials.Certificate().NotAfter.Unix()
 	}
 	return 0
+}
+
+// noteExpiry remembers when the other end's certificate expires. A pairing outlasts this connection, but must not outlast that.
+func (c *conn) noteExpiry() {
+	if secured, isTLS := c.secured.(*tls.Conn); isTLS && isNode(c.remote.Role) {
+		c.node.expiries.Store(c.remote.Serial, secured.ConnectionState().PeerCertificates[0].NotAfter)
+	}
+}
+
+// expiryOf returns what noteExpiry remembered, or zero.
+func (n *Node) expiryOf(p Proof) time.Time {
+	noted, _ := n.expiries.Load(p.Serial)
+	at, _ := noted.(time.Time)
+	return at
+}
+
+func (n *Node) hasExpired(p Proof) bool {
+	at := n.expiryOf(p)
+	return !at.IsZero() && !time.Now().Before(at)
+}
+
+// LastShown returns the certificate with which a node last shook hands here, or this node's own. It is zero if there is none.
+func (n *Node) LastShown(name string) (shown Proof) {
+	if m, ok := n.security.(mutualTLS); ok && name == n.self.Name {
+		shown, _ = pki.CredentialOf(m.credentials.Certificate()) // it was checked when it was loaded
+	} else if p := n.keyring.With(name); p != nil {
+		shown = p.Credential()
+	}
+	return shown
 }
