@@ -275,6 +275,9 @@ func (m *model) commit(c Command) Result {
 			if u.Started != "" || u.Finished != "" {
 				m.lastMoved[u.Unit] = m.now
 			}
+			if target := m.Node(before[u.Unit].Target); u.Degraded && len(c.Reactions) > 0 && m.Unit(u.Unit).Moved == 0 && target != nil && !target.Takes() {
+				delete(m.lastMoved, u.Unit) // a rebuild that has lost its target is no move
+			}
 			approves := slices.Contains([]Action{ActionDegrade, ActionAccept, ActionOldDisk, ActionDiskLost}, d.Action)
 			if u.Degraded && !before[u.Unit].Degraded && !approves {
 				m.t.Fatalf("P1: %s left unit %s on one copy", d.Action, u.Unit)

@@ -38,7 +38,7 @@ func (t *txn) react(r *Reaction) {
 	}
 	t.editMoves(r.Pause, func(u *Unit) bool { return !u.Paused }, func(u *Unit) { u.Paused = true })
 	t.editMoves(r.Resume, func(u *Unit) bool { return u.Paused && !t.p.Switches.MovesPaused }, func(u *Unit) { u.Paused = false })
-	t.editMoves(r.Cancel, func(*Unit) bool { return true }, t.endMove)
+	t.editMoves(r.Cancel, func(*Unit) bool { return true }, t.cancelMove)
 	if r.Balanced && t.p.Switches.Rebalancing {
 		t.epoch()
 		t.p.Switches.Rebalancing = false
@@ -63,6 +63,17 @@ func (t *txn) editMoves(refs []Ref, applies func(*Unit) bool, change func(*Unit)
 		if u := t.at(ref); u != nil && u.Target != 0 && !u.Lost && applies(u) {
 			t.editDropping(u, func() { change(u) })
 		}
+	}
+}
+
+// cancelMove runs inside edit. A unit on one copy whose rebuild has lost its target has not moved, so it need not cool down.
+// Its last cooldown was over, or that rebuild would not have begun.
+func (t *txn) cancelMove(u *Unit) {
+	target := t.Node(u.Target)
+	thwarted := u.Degraded && u.Cause.Automatic() && (target.Down || target.Draining || target.DiskLost)
+	t.endMove(u)
+	if thwarted && !t.before(7) {
+		u.Moved = 0
 	}
 }
 

@@ -49,7 +49,9 @@ func (b *Planner) brakes(fails func(*placement.Node) bool) func(*placement.Node)
 	var empty, failing []*placement.Node
 	for _, n := range servers {
 		if fails(n) && b.state.Load(n.ID).Copies == 0 {
-			empty = append(empty, n)
+			if n.Down && !n.DiskLost { // any other has a fault of its own, which may last for ever
+				empty = append(empty, n)
+			}
 			continue
 		}
 		inRack[n.Rack] = append(inRack[n.Rack], n)

@@ -42,9 +42,9 @@ type leveller struct {
 func (p *plan) evenOut() {
 	l := leveller{plan: p}
 	servers := slices.DeleteFunc(p.nodes(cluster.Server), func(n *placement.Node) bool {
-		return !p.fit(n) || p.said(n).Capacity <= 0 || !p.calm(n.ID)
+		return !p.fit(n) || p.said(n).Capacity <= 0 || !p.well(n.ID)
 	})
-	targets := slices.Clone(servers)
+	targets := slices.DeleteFunc(slices.Clone(servers), func(n *placement.Node) bool { return !p.calm(n.ID) })
 	sources := slices.DeleteFunc(l.lastinglyFuller(servers), func(n *placement.Node) bool {
 		return p.searches[n.ID].at > p.now || !slack(p.giving[n.ID], p.settings.MovesServer)
 	})
@@ -112,7 +112,7 @@ func (l leveller) relieve(from *placement.Node) {
 	worth := map[*placement.Unit]int64{}
 	for _, u := range slices.Concat(l.state.Held(from.ID), l.state.DroppedOn(from.ID)) {
 		switch {
-		case u.Leaving == from.ID || u.MayDelete(from.ID):
+		case u.Leaving == from.ID && !l.shelved(u) || u.MayDelete(from.ID):
 			going += sizes[u.ID]
 		case sizes[u.ID] > 0 && l.mayGo(u):
 			units, worth[u] = append(units, u), sizes[u.ID]/int64(1+l.siblingsOn(u, l.emptiest.ID))
@@ -141,10 +141,10 @@ var tooFull = &departure{cause: placement.MoveEven, due: true, why: "it is much 
 
 // mayGo reports whether a unit is at peace, and its primary has time to send it.
 func (l leveller) mayGo(u *placement.Unit) bool {
-	settled := u.Target == 0 && !l.taken[u.ID] && u.AllCurrent() && l.state.CopiesLacking(u) == 0
+	settled := (u.Target == 0 || l.shelved(u)) && !l.taken[u.ID] && u.AllCurrent() && l.state.CopiesLacking(u) == 0
 	sender := l.state.Node(u.Primary)
 	idle := slack(l.sending[sender.Machine()], l.settings.MovesServer) && slack(l.rackOut[sender.Rack], l.settings.MovesRack)
-	return settled && idle && l.sends(u) && l.calm(sender.ID) && l.state.Cooling(u, l.stamp(l.now)) == 0
+	return settled && idle && l.sends(u) && l.well(sender.ID) && l.state.Cooling(u, l.stamp(l.now)) == 0
 }
 
 // targetFor returns a server that is emptier by evenGap, and would not become the fuller one, or zero. So no move

@@ -129,3 +129,32 @@ func TestAServerLeadsAgainThoughAnotherIsInTrouble(t *testing.T) {
 		t.Errorf("s1 leads %d of its %d units, with %d verdicts standing", load.Primaries, load.Copies, len(w.state.Verdicts()))
 	}
 }
+
+func TestAFullServerIsRelievedBesideLastingFaults(t *testing.T) {
+	for name, fault := range map[string]func(w *world){
+		"a cut link": func(w *world) { w.setCut(w.ids("s1"), w.gateways[:1], true) },
+		"paused moves": func(w *world) {
+			w.setCut(w.ids("s1"), w.gateways, true)
+			for w.state.Counts().Moving == 0 {
+				w.run(Tick)
+			}
+			w.heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 3, 9, 3)
+			w.thinVolume("a", 144, 2)
+			s1 := w.ids("s1")[0]
+			for _, u := range w.state.Held(s1) {
+				w.sizes[u.ID] = u.Size
+			}
+			fault(w)
+			before := w.used(s1)
+			w.run(30 * time.Minute)
+			if after := w.used(s1); after > before*2/3 {
+				t.Fatalf("it has %d of its %d bytes", after, before)
+			}
+		})
+	}
+}

@@ -120,6 +120,9 @@ func (p *plan) reasonFor(u *placement.Unit) *departure {
 	return nil
 }
 
+// shelved reports whether a unit's move is kept only in case its cause returns. It may stay so for hours, and makes no room.
+func (p *plan) shelved(u *placement.Unit) bool { return u.Paused && p.reasonFor(u) == nil }
+
 // tend looks after the moves that exist: it counts those that should run, and
 // pauses, resumes or cancels the rest.
 func (p *plan) tend() {
@@ -129,7 +132,9 @@ func (p *plan) tend() {
 		if u.Lost {
 			continue
 		}
-		p.giving[u.Leaving]++
+		if !p.shelved(u) {
+			p.giving[u.Leaving]++
+		}
 		since, known := p.pausedSince[u.ID]
 		if !known {
 			since = p.now

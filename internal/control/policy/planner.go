@@ -59,8 +59,8 @@ type Planner struct {
 	// fullerSince and searches are explained in even.go.
 	fullerSince map[cluster.NodeID]time.Duration
 	searches    map[cluster.NodeID]search
-	// troubled has the last time that a verdict named each server, or a copy there was stale.
-	troubled map[cluster.NodeID]time.Duration
+	// troubled has the last time that a verdict blamed or held each server, or a copy there was stale. detoured has that of a cut link.
+	troubled, detoured map[cluster.NodeID]time.Duration
 
 	planned      time.Duration
 	plannedEpoch cluster.Epoch
@@ -81,6 +81,7 @@ func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *
 	b := &Planner{
 		state: s, matrix: m, classifier: verdict.New(now), term: term, start: now, now: now,
 		troubled:   map[cluster.NodeID]time.Duration{},
+		detoured:   map[cluster.NodeID]time.Duration{},
 		neededAt:   map[cluster.NodeID]time.Duration{},
 		searches:   map[cluster.NodeID]search{},
 		faults:     map[verdict.Key]*fault{},

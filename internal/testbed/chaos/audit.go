@@ -58,6 +58,9 @@ func Audit(ctx context.Context, target Audited) (int, error) {
 			if c.Started != "" || c.Finished != "" {
 				moved[c.ID] = d.Time
 			}
+			if c.Degraded && d.Action == string(placement.ActionCancelMove) { // a rebuild that has lost its target is no move
+				delete(moved, c.ID)
+			}
 			before[c.ID] = c
 		}
 	}

@@ -12,12 +12,14 @@
 
 <!-- generated: titles -->
 - [A resync that had only begun cost a copy every snapshot](a-begun-resync-lost-every-snapshot.md)
+- [A fenced gateway stopped all evening out](a-fenced-gateway-stopped-all-evening-out.md)
 - [A gateway that was behind its client served the data that had been replaced](a-gateway-behind-its-client-served-old-data.md)
 - [A half-filled clone read zeros where a trim had been overwritten](a-half-filled-clone-showed-a-trim-for-a-later-write.md)
 - [An accepted half-filled copy showed a deleted snapshot](a-half-filled-copy-showed-a-deleted-snapshot.md)
 - [A hole passed for a proven block, and zeros replaced sound data](a-hole-passed-for-a-proven-block.md)
 - [A write of a unit's last sector zeroed the rest of a clone's block](a-last-sector-zeroed-a-clones-block.md)
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
+- [A rebuild waited for a cooldown after its target died](a-rebuild-waited-after-its-target-died.md)
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [A volume's short last block, once lost, could never be written](a-short-last-block-could-never-be-written.md)
@@ -30,6 +32,7 @@
 - [An accepted loss left its clients connected](accepted-loss-left-clients-connected.md)
 - [The runbook's advice could discard only copies](advice-to-empty-a-disk.md)
 - [The `accept-loss` that `status` printed also took empty copies](advised-acceptance-took-empty-copies.md)
+- [An evacuated server stopped a later rebuild in its rack](an-evacuated-server-stopped-a-later-rebuild.md)
 - [A disk from just before a snapshot was trusted](an-old-disk-lost-a-snapshot.md)
 - [A disk from before two rollbacks brought the discarded data back](an-old-disk-undid-a-rollback.md)
 - [Another disk's copy was taken for the one that was set aside](another-disks-copy-taken-for-the-one-set-aside.md)

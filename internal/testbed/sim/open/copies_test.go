@@ -26,36 +26,6 @@ func TestABadBlockThatACloneHasOverwrittenFailsNoRead(t *testing.T) {
 	})
 }
 
-func TestAnEmptiedServerStopsNoRebuildInItsRack(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{Size: 12 * sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
-		s.Set("rebuild-after", "3s")
-		s.Set("evacuate-after", "1s")
-		s.Set("cooldown", "5s")
-		rack := s.SameRack(s.A)
-		s.CutBetween(true, rack[:1], s.Named("g"))
-		time.Sleep(30 * time.Second)
-		s.Must(s.Kill(rack[1]))
-		time.Sleep(30 * time.Second)
-		units, err := s.Admin().Placement(s.Context(), "v")
-		s.Must(err)
-		known.Bug(s, known.Always, slices.ContainsFunc(units, func(u admin.Unit) bool { return u.Degraded }), "units stay on one copy")
-	})
-}
-
-func TestARebuildGoesOnAfterItsTargetDies(t *testing.T) {
-	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 3, Servers: 21, Gateways: 1}, admin.NewVolume{Size: 32 * sim.MiB, UnitSize: 32 * sim.MiB}, func(s *sim.Story) {
-		s.Set("rebuild-after", "3s")
-		s.CopyRate("1MiB")
-		s.Fill(s.Connect("w1", "g1"), 32, '1')
-		s.Must(s.Kill(s.B))
-		s.Await("a rebuild", func() bool { return s.Unit().MovingTo != "" })
-		time.Sleep(8 * time.Second)
-		s.Must(s.Kill(s.Unit().MovingTo))
-		time.Sleep(80 * time.Second)
-		known.Bug(s, known.Always, s.Unit().Degraded, "the unit waits for a cooldown")
-	})
-}
-
 func TestARemovedServerFailsItsHealthCheck(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		empty := s.Besides("s", s.A, s.B)[0]

@@ -9,21 +9,6 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-func TestAFencedGatewayStopsNoEveningOut(t *testing.T) {
-	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 3, Servers: 3, Gateways: 3}, sim.Spread, func(s *sim.Story) {
-		s.Set("cooldown", "5s")
-		s.Fill(s.Connect("w1", "g1"), 24, '1')
-		s.CutBetween(true, []string{"g3"}, s.Named("s"))
-		s.Await("the fence", func() bool { return len(s.Status().FencedGateways) > 0 })
-		for _, name := range s.Named("s") {
-			s.Disk(name).SetCapacity(s.Disk(name).Used() + 8*sim.MiB)
-		}
-		s.AddServer("s4", s.Address(s.A).Rack)
-		time.Sleep(time.Minute)
-		known.Bug(s, known.Always, !s.HasData("s4"), "nothing moved to the empty server")
-	})
-}
-
 func TestADeletedSnapshotMakesRoomForAStaleCopy(t *testing.T) {
 	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
 		c := s.Connect("w1", "g1")
