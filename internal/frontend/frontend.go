@@ -77,6 +77,7 @@ func (i *Info) Holds(offset, length uint64) bool {
 // visible to every other connection, before it is finished: that is what lets
 // a front end answer flushes itself and ignore FUA.
 type Export interface {
+	Limits
 	Info() Info
 	// CurrentSize returns the device's size, as far as that is known. Requests may reach that far. It is never less than Info's.
 	CurrentSize() int64

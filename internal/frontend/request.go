@@ -11,6 +11,8 @@ type Request struct {
 	Since *Base
 	// Joined counts the client's further writes that this one includes.
 	Joined int
+	// Allowed means that it has had a Permit, or that there was no limit as it got its memory. So it waits for none.
+	Allowed bool
 	Reply
 }
 

@@ -29,11 +29,18 @@ func (e *export) count(req *frontend.Request, code wire.Code, took time.Duration
 	}
 }
 
-// Unfinished implements traffic.Connection.
-func (e *export) Unfinished() int { return int(e.reads.Load() + e.writes.Load()) }
+// Unfinished implements traffic.Connection. A wait for a limit was asked for, and is no harm.
+func (e *export) Unfinished() int {
+	return int(max(e.reads.Load()+e.writes.Load()-e.heldJobs.Load(), 0))
+}
 
 // HeldUp implements traffic.Connection.
-func (e *export) HeldUp() time.Duration { return e.session.HeldUp() }
+func (e *export) HeldUp() time.Duration {
+	if e.heldJobs.Load()+e.heldPermits.Load() > 0 {
+		return 0
+	}
+	return e.session.HeldUp()
+}
 
 // atEachSample calls f until the process stops.
 func (p *pipeline) atEachSample(f func()) {

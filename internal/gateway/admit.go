@@ -40,7 +40,7 @@ type sender struct {
 	fair.Client[work]
 	admitted fifo.Queue[turn]
 	passing  bool
-	limited  limitedLine // has a lock of its own
+	limited  limitedLines // have a lock of their own
 }
 
 func (a *admission) clock(t time.Time) time.Duration { return t.Sub(a.born) }
@@ -49,17 +49,21 @@ func (a *admission) now() time.Duration              { return time.Since(a.born)
 // time is time.Now for measuring waits. It reads one clock, where that reads two.
 func (a *admission) time() time.Time { return a.born.Add(a.now()) }
 
-func (j *job) sender() *sender {
-	if j.writes() {
-		return &j.e.writer.numbers.sender
+func (j *job) sender() *sender { return j.e.senderOf(j.req.Op) }
+
+func (e *export) senderOf(op frontend.Op) *sender {
+	if op.Writes() && e.writer != nil {
+		return &e.writer.numbers.sender
 	}
-	return &j.e.sender
+	return &e.sender
 }
 
 // bytes is the data that a job moves.
-func (j *job) bytes() int64 {
-	if j.req.Op == frontend.OpRead || j.req.Op == frontend.OpWrite {
-		return j.req.Length
+func (j *job) bytes() int64 { return bytesMoved(j.req.Op, j.req.Length) }
+
+func bytesMoved(op frontend.Op, length int64) int64 {
+	if op == frontend.OpRead || op == frontend.OpWrite {
+		return length
 	}
 	return 0
 }
@@ -260,6 +264,7 @@ func (e *export) floods() bool {
 
 // giveUp fails the work that a connection has in line.
 func (a *admission) giveUp(e *export) {
+	e.stopWaiting()
 	for _, s := range e.senders() {
 		s.limited.giveUp(e)
 	}
@@ -279,7 +284,7 @@ func (a *admission) waitsItsTurn(e *export, since time.Time) (yes bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, s := range e.senders() {
-		yes = yes || s.limited.busy.Load() || s.WaitsItsTurn(a.clock(since))
+		yes = yes || e.heldJobs.Load() > 0 || s.WaitsItsTurn(a.clock(since))
 	}
 	return yes
 }

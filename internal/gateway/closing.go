@@ -1,5 +1,7 @@
 package gateway
 
+import "time"
+
 // A client that closes one of its connections may repeat that one's writes on another, and go on to newer ones. So a write
 // is started only while its connection is still open, which numbers it before those, or if a goodbye follows it.
 // A close shows before the front end has read that far. The write then waits to learn how the connection ended.
@@ -7,6 +9,19 @@ package gateway
 // isClosing reports whether one of several connections has closed, and may have no goodbye. The caller holds w.mu.
 func (w *Writer) isClosing(e *export) bool {
 	return w.multiConn && !e.parting.Load() && e.session.Closed()
+}
+
+// unlessClosing is the same rule for a write that has waited for a limit since it was started. It calls submit with w.mu held,
+// once the connection is open, has a goodbye, or has been given up, which fails the write.
+func (w *Writer) unlessClosing(e *export, submit func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for w.isClosing(e) && !e.ended.Load() {
+		w.mu.Unlock()
+		time.Sleep(reviewEvery)
+		w.mu.Lock()
+	}
+	submit()
 }
 
 // holdBack keeps a write of such a connection. The caller holds its writer's mu.

@@ -55,6 +55,10 @@ type export struct {
 	patience time.Duration
 	// ended is set once the connection has ended, and its requests are given up.
 	ended atomic.Bool
+	// wanted ends then too, and with it the waits for limits. heldJobs and heldPermits count those.
+	wanted                context.Context
+	stopWaiting           context.CancelFunc
+	heldJobs, heldPermits atomic.Int64
 	// reads and writes count the unfinished requests, and served the pieces that have succeeded.
 	reads, writes atomic.Int64
 	served        atomic.Uint64
@@ -75,8 +79,10 @@ func (p *pipeline) newExport(name ExportName, found wire.LookedUp, w *Writer, s 
 	p.dispatcher.mu.Lock()
 	info.Serial = Serial(p.dispatcher.origin.Cluster, v.ID, snapshot)
 	p.dispatcher.mu.Unlock()
-	return &export{pipeline: p, volume: v, snapshot: snapshot, earlier: found.Earlier,
+	e := &export{pipeline: p, volume: v, snapshot: snapshot, earlier: found.Earlier,
 		info: info, session: s, writer: w, patience: name.patience}
+	e.wanted, e.stopWaiting = context.WithCancel(context.Background())
+	return e
 }
 
 // Serial returns the frontend.Info.Serial of a volume, or of one of its snapshots.

@@ -26,10 +26,10 @@ type job struct {
 	maps    [][]wire.Extent
 	started bool
 
-	// A limited job's work is held until its limits allow so many bytes and requests.
-	limited                 bool
-	held                    []work
-	heldBytes, heldRequests int64
+	// A limited job's work is held until its limits allow it. heldRange is its request's, which may be reused before the job has left its line.
+	limited   bool
+	held      []work
+	heldRange span
 
 	// shreds are the answers to the parts of a read that have left in several pieces.
 	mu     sync.Mutex
@@ -82,12 +82,10 @@ func (j *job) fail(code wire.Code) { j.failure.CompareAndSwap(0, uint32(code)) }
 
 // start submits the pieces, whose deadline runs from began.
 func (j *job) start(began time.Time) {
-	line := &j.sender().limited
-	j.started, j.limited = true, line.busy.Load() || j.e.isLimited()
+	j.started, j.limited = true, j.sender().limited.mustHold(j)
 	j.submitAll(began)
 	if j.limited {
-		j.heldBytes, j.heldRequests = j.bytes(), int64(1+j.req.Joined)
-		line.add(j)
+		j.hold()
 	}
 }
 

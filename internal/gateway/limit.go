@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
@@ -35,16 +34,6 @@ func (p *pipeline) limitBy(l *limiter) {
 	context.AfterFunc(p.ctx, l.stop)
 }
 
-// throttle keeps one limit.
-type throttle struct {
-	inForce context.Context
-	lift    context.CancelFunc
-
-	mu        sync.Mutex
-	bucket    quota.Bucket
-	reporting bool
-}
-
 func (l *limiter) throttles(id cluster.VolumeID) []*throttle {
 	found, _ := l.volumes.Load(id)
 	throttles, _ := found.([]*throttle)
@@ -62,9 +51,7 @@ func (l *limiter) set(id cluster.VolumeID, limits []cluster.Limit) {
 			throttles = append(throttles, old[i])
 			continue
 		}
-		t := &throttle{bucket: quota.Bucket{Key: quota.Key{Volume: id, Limit: limit}}}
-		t.inForce, t.lift = context.WithCancel(l.running)
-		throttles = append(throttles, t)
+		throttles = append(throttles, l.newThrottle(quota.Key{Volume: id, Limit: limit}))
 	}
 	if len(throttles) == 0 {
 		l.volumes.Delete(id)
@@ -74,28 +61,6 @@ func (l *limiter) set(id cluster.VolumeID, limits []cluster.Limit) {
 	for _, t := range old {
 		if !slices.Contains(throttles, t) {
 			t.lift()
-		}
-	}
-}
-
-func (e *export) coveredBy(t *throttle) bool { return t.bucket.Limit.Covers(e.identity) }
-
-func (e *export) isLimited() bool {
-	return slices.ContainsFunc(e.limiter.throttles(e.volume.ID), e.coveredBy)
-}
-
-// awaitLimits returns when a request of so many bytes may go.
-func (e *export) awaitLimits(bytes int64) {
-	for _, t := range e.limiter.throttles(e.volume.ID) {
-		if !e.coveredBy(t) {
-			continue
-		}
-		t.mu.Lock()
-		due := t.bucket.Take(time.Now(), bytes)
-		e.limiter.startReport(t)
-		t.mu.Unlock()
-		if left := time.Until(due); left > 0 {
-			wait.Sleep(t.inForce, left)
 		}
 	}
 }

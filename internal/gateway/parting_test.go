@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ func TestAGoodbyeIsStillWatchedIfThereWasNothingToGiveUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const usual = 15 * time.Second
 		e := &export{pipeline: newPipeline(t.Context(), newDispatcher(nowhere{}), func() time.Duration { return usual }, nil), patience: time.Hour}
+		e.wanted, e.stopWaiting = context.WithCancel(t.Context())
 		e.writes.Add(1) // the watch counts this, and giveUp does not: as if it finished between the two
 		e.Parting()
 		time.Sleep(usual + 2*beatEvery)

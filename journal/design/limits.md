@@ -30,5 +30,5 @@ As it is, they see only a slow network. One line for each writer keeps its write
 - A volume with no limit pays one look-up in a map for each request.
 - A quiet client that shares a limit with greedy ones at other gateways pauses too, for about 25 ms for each of them. Limit the greedy client instead.
 - Shares are even among senders, and not among clients. A sender with larger requests than a turn gets more.
-- A limited client's queue holds a gateway's memory, as any deep queue does.
+- A limited client's queue held a gateway's memory, as any deep queue does. That was [a bug](../bugs/overload/limits-kept-the-memory.md).
 - `attach` is trusted. A gateway that held its pieces back would look stalled, and `attach` would move on to the next.

@@ -10,6 +10,7 @@ import (
 
 	"causeway/internal/base/procs"
 	"causeway/internal/base/wait"
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/stream"
 )
 
@@ -26,6 +27,7 @@ type Conn struct {
 	conn    net.Conn // Socket, or TLS over it
 	name    string
 	memory  *account
+	limits  frontend.Limits
 	release func()
 	sender  sync.WaitGroup
 
@@ -53,9 +55,10 @@ type Conn struct {
 type Options struct {
 	// Conn is the client's socket, or TLS over it.
 	Conn net.Conn
-	// Name and Device are its export's.
+	// Name, Device and Limits are its export's.
 	Name   string
 	Device any
+	Limits frontend.Limits
 	Budget *Budget
 	// Procs, if set, says when to wait for a fuller batch.
 	Procs *procs.Governor
@@ -69,7 +72,7 @@ type Options struct {
 func (c *Client) Transmit(o Options) *Conn {
 	c.negotiated()
 	conn := &Conn{
-		Client: c, In: stream.NewReader(o.Conn), Procs: o.Procs, conn: o.Conn, name: o.Name, out: new(stream.Batch),
+		Client: c, In: stream.NewReader(o.Conn), Procs: o.Procs, conn: o.Conn, name: o.Name, limits: o.Limits, out: new(stream.Batch),
 		replied: make(chan struct{}, 1), freed: make(chan struct{}, 1), sent: make(chan struct{}, 1),
 	}
 	account, done := o.Budget.open(o.Device)

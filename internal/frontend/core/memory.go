@@ -25,6 +25,9 @@ import (
 // lower depth. At most half of the last pool waits for one device, since all its clients may lose their route together.
 // And a request that is too large for the reserve enters it only once its range has answered, so those that come in an outage hold none of it.
 // For as long as anyone must queue, clients that have stopped are hung up on.
+//
+// A request may wait for an operator's limit for any length of time. So it gets memory for that wait only from the shared pool, and
+// only while half of that stays free. Otherwise it waits with none.
 const (
 	reserveBytes = 512 << 20
 	sharedBytes  = 256 << 20
@@ -54,6 +57,11 @@ func (c Charge) plus(o Charge) Charge {
 
 func (c Charge) minus(o Charge) Charge {
 	return Charge{c.requests - o.requests, c.reserve - o.reserve, c.shared - o.shared, c.lone - o.lone}
+}
+
+// leavesRoomFor reports whether a connection that holds c may have another request.
+func (c Charge) leavesRoomFor(cost int64) bool {
+	return c.requests < connRequests && c.reserve+c.shared+c.lone+cost <= connBytes
 }
 
 // Budget is the memory for requests. All of a process's front ends share one.
@@ -121,10 +129,14 @@ func (m *Budget) open(device any) (a *account, done func()) {
 // now reads the monotonic clock. It is never zero.
 func (m *Budget) now() int64 { return int64(time.Since(m.start)) + 1 }
 
-// try charges one more request to a connection that has held, or returns the zero charge.
-func (m *account) try(held Charge, cost int64) Charge {
+// try charges one more request to a connection that has held, or returns the zero charge. allowed is as in Grant.
+func (m *account) try(held Charge, cost int64, allowed bool) Charge {
 	switch {
-	case held.requests >= connRequests || held.reserve+held.shared+held.lone+cost > connBytes:
+	case !held.leavesRoomFor(cost):
+	case !allowed:
+		if m.takeLeaving(m.shared, cost, sharedBytes/2) {
+			return Charge{requests: 1, shared: cost}
+		}
 	case held.reserve+cost <= reserveShare && m.reserve.TryAcquire(cost):
 		return Charge{requests: 1, reserve: cost}
 	case m.shared.TryAcquire(cost):
@@ -162,7 +174,10 @@ func (m *account) queue(ctx context.Context, cost int64) (Charge, error) {
 	m.countQueued(1)
 	defer m.countQueued(-1)
 	if cost <= reserveShare {
-		return Charge{requests: 1, reserve: cost}, m.reserve.Acquire(ctx, cost)
+		if err := m.reserve.Acquire(ctx, cost); err != nil {
+			return Charge{}, err
+		}
+		return Charge{requests: 1, reserve: cost}, nil
 	}
 	if err := m.share.Acquire(ctx, cost); err != nil {
 		return Charge{}, err
@@ -182,13 +197,15 @@ func (m *Budget) countQueued(more int) {
 
 // Stage sets memory aside for the data of requests that must wait, if so much would still be spare. It is for
 // a protocol that has to read on meanwhile. Unstage gives it back.
-func (m *Budget) Stage(bytes, spare int64) bool {
+func (m *Budget) Stage(bytes, spare int64) bool { return m.takeLeaving(m.staging, bytes, spare) }
+
+func (m *Budget) takeLeaving(pool *semaphore.Weighted, bytes, spare int64) bool {
 	m.mu.Lock() // or another caller could find the spare taken
 	defer m.mu.Unlock()
-	if !m.staging.TryAcquire(bytes + spare) {
+	if !pool.TryAcquire(bytes + spare) {
 		return false
 	}
-	m.staging.Release(spare)
+	pool.Release(spare)
 	return true
 }
 

@@ -22,7 +22,7 @@ const (
 	complete, noSuchTask, noSuchUnit, noReassignment, unsupportedFunction, functionRejected = 0, 1, 2, 4, 5, 255
 )
 
-// maxAborts bounds the requests that wait. An initiator needs one for each task, and a few resets.
+// maxAborts bounds the requests that wait, in a window that has not been widened. An initiator needs one for each task, and a few resets.
 const maxAborts = 2 * maxTasks
 
 // abort is a task management request. The session's mu guards it.
@@ -37,7 +37,7 @@ func (s *session) manage(q *pdu.Header) {
 	a := &abort{tag: q.Get(pdu.TaskTag), waits: 1}
 	s.mu.Lock()
 	s.aborts++
-	full := s.aborts > maxAborts
+	full := s.aborts > maxAborts+int(s.further)
 	s.mu.Unlock()
 
 	switch function := q[1] &^ pdu.Final; {

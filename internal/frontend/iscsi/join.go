@@ -50,7 +50,7 @@ func (s *session) continuation(writes joined) *task {
 	}
 	first, last := writes[0], writes[len(writes)-1]
 	inChunk := first.Offset/cluster.ChunkSize == (t.Offset+t.Length-1)/cluster.ChunkSize
-	if t.Offset != last.Offset+last.Length || !inChunk {
+	if t.Offset != last.Offset+last.Length || !inChunk || t.grant.Allowed != first.grant.Allowed {
 		return nil
 	}
 	return t
@@ -68,11 +68,12 @@ func (writes joined) submit() {
 		copy(data.B[t.Offset-first.Offset:], t.data.B[:t.Length])
 		t.data.Release()
 		t.phase, t.data = running, buf.Buf{}
+		t.grant.Spend()
 		t.unfinished.Store(1)
 	}
 	last.data = data
 	first.s.export.Submit(&frontend.Request{
-		Op: frontend.OpWrite, Offset: first.Offset, Length: length, Data: data, Joined: len(writes) - 1, Reply: writes,
+		Op: frontend.OpWrite, Offset: first.Offset, Length: length, Data: data, Joined: len(writes) - 1, Allowed: first.grant.Allowed, Reply: writes,
 	})
 }
 

@@ -35,10 +35,10 @@ func TestCommandsPastTheWindowAreIgnored(t *testing.T) {
 	withRig(t, func(r *rig) {
 		c := r.login()
 		r.hold()
-		for range 200 {
+		for range 1500 {
 			c.Read(0, 512).Start()
 		}
-		if got := r.release() + r.release(); got != 128 {
+		if got := r.release() + r.release(); got != 1408 { // as wide as its memory lets it grow
 			r.Fatalf("%d were served", got)
 		}
 	})

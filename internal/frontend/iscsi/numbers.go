@@ -12,11 +12,13 @@ type numbers struct {
 	statSN, expCmdSN uint32
 	// open counts the tasks that have taken a number and not ended. Each keeps the window from moving on.
 	open uint32
+	// further counts the places by which the window has been widened. See window.go.
+	further uint32
 	// cancelled has the numbers, after expCmdSN, of commands that were aborted before they came.
 	cancelled []uint32
 }
 
-func (n *numbers) room() uint32 { return window - n.open }
+func (n *numbers) room() uint32 { return window + n.further - n.open }
 
 // awaits reports whether a number is in the window.
 func (n *numbers) awaits(cmdSN uint32) bool { return cmdSN-n.expCmdSN < n.room() }
@@ -70,6 +72,7 @@ func (s *session) number(q *pdu.Header) (due bool, _ error) {
 	s.passCancelled()
 	if q.Opcode() == pdu.Command {
 		s.open++
+		s.keepWindowOpen()
 	}
 	return true, nil
 }

@@ -34,7 +34,7 @@ func (t *task) end(status scsi.Status, sense scsi.Sense, parts ...buf.Buf) {
 	delete(s.tasks, t.tag)
 	s.stopAsking(t)
 	if t.numbered {
-		s.open--
+		s.leaveWindow()
 	}
 	respond := func(out *stream.Batch) {
 		if !t.aborted.Load() {
@@ -43,7 +43,8 @@ func (t *task) end(status scsi.Status, sense scsi.Sense, parts ...buf.Buf) {
 	}
 	if t.started {
 		s.started--
-		s.Reply(t.charge, respond)
+		t.grant.Forgo()
+		s.Reply(t.grant.Charge, respond)
 		wait.Signal(s.ended)
 	} else {
 		s.Say(pdu.HeaderSize+len(t.Data), respond)

@@ -27,6 +27,7 @@ func (t *task) run() {
 	case t.Action == scsi.Write:
 		t.submit(frontend.OpWrite, t.data.Slice(0, int(t.Length)))
 	case t.Action == scsi.FillOrUnmap && bytes.HasPrefix(zeroSector[:], t.data.B):
+		t.grant.Forgo() // any turn that it took was for data
 		t.submit(frontend.OpZero, buf.Buf{})
 	default:
 		t.fill()
@@ -34,7 +35,8 @@ func (t *task) run() {
 }
 
 func (t *task) submit(op frontend.Op, data buf.Buf) {
-	t.request = frontend.Request{Op: op, Offset: t.Offset, Length: t.Length, Data: data, Reply: t}
+	t.request = frontend.Request{Op: op, Offset: t.Offset, Length: t.Length, Data: data, Allowed: t.grant.Allowed, Reply: t}
+	t.grant.Spend()
 	t.unfinished.Store(1)
 	t.s.export.Submit(&t.request)
 }
@@ -56,9 +58,10 @@ func (t *task) unmap() {
 		t.end(scsi.CheckCondition, sense)
 		return
 	}
+	t.grant.Spend()
 	t.unfinished.Store(int32(len(ranges)) + 1)
 	for _, r := range ranges {
-		t.s.export.Submit(&frontend.Request{Op: frontend.OpZero, Offset: r.Offset, Length: r.Length, Reply: t})
+		t.s.export.Submit(&frontend.Request{Op: frontend.OpZero, Offset: r.Offset, Length: r.Length, Allowed: t.grant.Allowed, Reply: t})
 	}
 	t.Done(frontend.OK)
 }

@@ -26,6 +26,7 @@ type session struct {
 	*core.Conn
 	terms
 	client   *client
+	budget   *core.Budget
 	in       pdu.Reader
 	upcoming pdu.Header // for a look at the next one
 	export   frontend.Export
@@ -68,10 +69,10 @@ func newSession(l *login) *session {
 		info.Serial = ^info.Serial
 	}
 	conn := l.client.Transmit(core.Options{
-		Conn: l.client.Socket, Name: l.target.Volume, Device: info.Device, Budget: l.server.Budget, Procs: l.server.Procs,
+		Conn: l.client.Socket, Name: l.target.Volume, Device: info.Device, Limits: l.export, Budget: l.server.Budget, Procs: l.server.Procs,
 	})
 	return &session{
-		Conn: conn, terms: l.terms, client: l.client, in: pdu.Reader{From: conn.In, Digests: l.terms.digests},
+		Conn: conn, terms: l.terms, client: l.client, budget: l.server.Budget, in: pdu.Reader{From: conn.In, Digests: l.terms.digests},
 		export: l.export, stretch: info.Stretch, target: l.target, listing: listing{portal: conn.Socket.LocalAddr()},
 		log: l.server.Log, disk: scsi.NewDisk(info), numbers: numbers{statSN: l.statSN, expCmdSN: l.expCmdSN},
 		turn: make(turn, 1), over: make(chan struct{}), ended: make(chan struct{}, 1), tasks: map[uint32]*task{}, pings: map[uint32]chan struct{}{},
@@ -84,6 +85,7 @@ const closeSession, closeConnection = 0, 1
 var errLogout = errors.New("the initiator logs out")
 
 func (s *session) run(ctx context.Context) error {
+	defer s.closeWindow()
 	defer s.Stop()
 	_ = s.Socket.SetDeadline(time.Time{}) // it fails only on a closed socket
 	s.client.session.Store(s)

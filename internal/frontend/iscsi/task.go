@@ -38,7 +38,7 @@ type task struct {
 
 	phase   phase
 	started bool // it has left the queue
-	charge  core.Charge
+	grant   core.Grant
 	data    buf.Buf // what the initiator sends
 
 	// received counts the bytes of data, and asked is where the last R2T ends.
@@ -147,8 +147,25 @@ func (t *task) cost() (cost int64) {
 	return cost
 }
 
+func (t *task) need() core.Need {
+	n := core.Need{Cost: t.cost(), Length: t.Length}
+	switch t.Action {
+	case scsi.Read, scsi.Verify:
+		n.Op = frontend.OpRead
+	case scsi.Write, scsi.Fill, scsi.FillOrUnmap: // only its data will tell whether the last one writes
+		n.Op = frontend.OpWrite
+	case scsi.Unmap:
+		n.Op, n.Length = frontend.OpZero, t.Takes
+	case scsi.Map:
+		n.Op = frontend.OpStatus
+	default:
+		n.Length = 0
+	}
+	return n
+}
+
 func (t *task) tryCharge() (ok bool) {
-	t.charge, ok = t.s.Try(t.cost())
+	t.grant, ok = t.s.Try(t.need())
 	return ok
 }
 
@@ -174,7 +191,7 @@ func (s *session) drain(ctx context.Context) {
 	for len(s.queue) > 0 && ctx.Err() == nil {
 		t := s.queue[0]
 		s.turn.Unlock()
-		charge, err := s.awaitRoom(ctx, t)
+		grant, err := s.awaitRoom(ctx, t)
 		s.Owe(1) // the rest of any PDU that is being read, for which the charge now waits
 		s.turn.Lock()
 		s.Owe(-1)
@@ -182,11 +199,12 @@ func (s *session) drain(ctx context.Context) {
 			continue
 		}
 		if t.aborted.Load() || ctx.Err() != nil {
-			s.Free(charge)
+			grant.Forgo()
+			s.Free(grant.Charge)
 			continue
 		}
 		staged := s.dequeue(t)
-		t.charge = charge
+		t.grant = grant
 		t.begin()
 		copy(t.data.B, staged.B)
 		staged.Release()
@@ -197,18 +215,18 @@ func (s *session) drain(ctx context.Context) {
 
 var errAborted = errors.New("the task was aborted")
 
-func (s *session) awaitRoom(ctx context.Context, t *task) (core.Charge, error) {
+func (s *session) awaitRoom(ctx context.Context, t *task) (core.Grant, error) {
 	for !s.mayStart(t) {
 		select {
 		case <-s.ended:
 		case <-ctx.Done():
-			return core.Charge{}, ctx.Err()
+			return core.Grant{}, ctx.Err()
 		}
 	}
-	if charge, ok := s.Try(t.cost()); ok {
-		return charge, nil
+	if grant, ok := s.Try(t.need()); ok {
+		return grant, nil
 	}
-	return s.Await(ctx, t.cost(), func() error {
+	return s.Await(ctx, t.need(), func() error {
 		if t.aborted.Load() {
 			return errAborted
 		}

@@ -13,7 +13,7 @@ import (
 const (
 	// maxSegment is the most data that one PDU may bring, and maxText the most that any but a write's may.
 	maxSegment, maxText = 1 << 20, 8192
-	// window is how many commands may be under way.
+	// window is how many commands may be under way, unless it is widened.
 	window = 128
 
 	portalGroup = 1

@@ -46,7 +46,7 @@ func transmit(ctx context.Context, h *handshake) error {
 	}
 	c.Conn = h.session.Transmit(core.Options{
 		Conn: h.conn, Name: h.name, Device: c.info.Device, Budget: h.server.Budget, Procs: h.server.Procs, AwaitRoom: c.awaitRoom,
-		ReadsToEnd: true,
+		Limits: c.export, ReadsToEnd: true,
 	})
 	defer c.Stop()
 

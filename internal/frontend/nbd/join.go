@@ -7,6 +7,7 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/frontend"
+	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/nbd/proto"
 )
 
@@ -69,7 +70,7 @@ func (c *conn) continuation(r *request) (next *request, err error) {
 	if !continues || int64(h.Length) > min(arrived, room) {
 		return next, nil
 	}
-	taken, ok := c.Try(0)
+	taken, ok := c.Try(core.Need{Op: frontend.OpWrite, Length: int64(h.Length)})
 	if ok {
 		r.Joined++
 		next = c.newRequest(h, taken)

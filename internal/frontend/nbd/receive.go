@@ -49,7 +49,7 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 		c.Procs.NoteSmall()
 	}
 	if room := c.roomToJoin(h); room > 0 {
-		taken, ok := c.Try(core.BufferCost(room))
+		taken, ok := c.Try(core.Need{Cost: core.BufferCost(room), Op: frontend.OpWrite, Length: length})
 		if ok {
 			return c.startJoined(c.newRequest(h, taken), room)
 		}
@@ -69,7 +69,7 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 	default:
 		cost = core.ZeroingCost(&c.info, int64(h.Offset), length)
 	}
-	r, err := c.admit(ctx, h, cost, payloadOf(h))
+	r, err := c.admit(ctx, h, core.Need{Cost: cost, Op: op, Length: length}, payloadOf(h))
 	if errors.Is(err, core.ErrNoRoute) {
 		return c.answerAtOnce(ctx, h, EIO)
 	} else if err != nil {
@@ -99,6 +99,7 @@ func (c *conn) submit(r *request) error {
 	if r.Op == frontend.OpWrite {
 		c.writtenTo = r.Offset + r.Length
 	}
+	r.grant.Spend()
 	c.export.Submit(&r.Request)
 	return nil
 }
@@ -151,7 +152,7 @@ func (c *conn) answerAtOnce(ctx context.Context, h proto.Header, errno Errno) er
 			return err
 		}
 	}
-	r, err := c.admit(ctx, h, 0, 0)
+	r, err := c.admit(ctx, h, core.Need{}, 0)
 	if err != nil {
 		return err
 	}
@@ -169,7 +170,7 @@ func (c *conn) inParts(ctx context.Context, h proto.Header, op frontend.Op, size
 		if op == frontend.OpZero {
 			cost = core.ZeroingCost(&c.info, at, length)
 		}
-		r, err := c.admit(ctx, h, cost, 0)
+		r, err := c.admit(ctx, h, core.Need{Cost: cost, Op: op, Length: length}, 0)
 		if err != nil {
 			return err
 		}
@@ -186,17 +187,17 @@ func (c *conn) inParts(ctx context.Context, h proto.Header, op frontend.Op, size
 	return nil
 }
 
-// admit waits until the connection may hold another request of this cost.
+// admit waits until the connection may hold another request.
 // payload is how much of the request is unread.
-func (c *conn) admit(ctx context.Context, h proto.Header, cost, payload int64) (*request, error) {
-	taken, ok := c.Try(cost)
+func (c *conn) admit(ctx context.Context, h proto.Header, need core.Need, payload int64) (*request, error) {
+	taken, ok := c.Try(need)
 	if !ok {
 		var reach func() <-chan bool
 		if h.Command == proto.CmdRead || h.Command == proto.CmdWrite {
 			reach = func() <-chan bool { return c.export.Reach(int64(h.Offset), int64(h.Length)) }
 		}
 		var err error
-		taken, err = c.Await(ctx, cost, c.lookAhead(payload), reach)
+		taken, err = c.Await(ctx, need, c.lookAhead(payload), reach)
 		if err != nil {
 			return nil, err
 		}
@@ -204,8 +205,8 @@ func (c *conn) admit(ctx context.Context, h proto.Header, cost, payload int64) (
 	return c.newRequest(h, taken), nil
 }
 
-func (c *conn) newRequest(h proto.Header, taken core.Charge) *request {
+func (c *conn) newRequest(h proto.Header, taken core.Grant) *request {
 	r := requests.Get().(*request)
-	r.Reply, r.conn, r.header, r.charge = r, c, h, taken
+	r.Reply, r.conn, r.header, r.grant, r.Allowed = r, c, h, taken, taken.Allowed
 	return r
 }

@@ -20,7 +20,7 @@ type request struct {
 	frontend.Request
 	conn   *conn
 	header proto.Header
-	charge core.Charge
+	grant  core.Grant
 	series *series  // set if this is one piece of the client's request
 	joined *request // the next of the writes that share one Request
 }
@@ -134,7 +134,8 @@ func (r *request) appendChunkWith(b []byte, flags, kind uint16, length int) []by
 // finish queues a reply and recycles the request.
 func (r *request) finish(head []byte, body []buf.Buf) {
 	c := r.conn
-	c.Reply(r.charge, func(out *stream.Batch) {
+	r.grant.Forgo()
+	c.Reply(r.grant.Charge, func(out *stream.Batch) {
 		if c.early.Load() > 0 && len(head) > 0 {
 			head = r.resume(head)
 		}

@@ -66,6 +66,12 @@ func (d *Disk) Reach(_, _ int64) <-chan bool {
 	return reached
 }
 
+// Limited implements frontend.Limits.
+func (d *Disk) Limited() bool { return false }
+
+// AskPermit implements frontend.Limits.
+func (d *Disk) AskPermit(frontend.Op, int64) frontend.Permit { panic("nbdtest: a disk has no limits") }
+
 // Parting implements frontend.Export.
 func (d *Disk) Parting() {
 	if d.OnParting != nil {

@@ -19,8 +19,11 @@ const (
 	// reportAfter is how much of a limit a sender spends before it says so. So a ledger gets 40 reports a second on a
 	// limit, however many share it.
 	reportAfter = 25 * time.Millisecond
-	// mostDebt bounds a pause on others' account, whatever they have reported.
-	mostDebt = 20 * time.Second
+	// A sender that keeps to its own bucket reports no more at once than longestSpan's worth, and one request of up to largestRequest.
+	longestSpan    = 20 * time.Second
+	largestRequest = 32 << 20
+	// mostDebt bounds a pause on others' account, whatever they have reported. The limit holds while one request from each sender fits in it.
+	mostDebt = time.Hour
 )
 
 // Key names a limit. One that is changed starts afresh.
@@ -64,15 +67,24 @@ type Bucket struct {
 	since      time.Time
 }
 
-// Take counts a request, and returns when it may go. It pays afterwards, so none is too large for a limit.
-func (b *Bucket) Take(now time.Time, bytes int64) time.Time {
-	due := latest(now, b.debt.paidAt())
-	b.debt.add(due, b.Limit, Use{bytes, 1})
+// Due returns when the next request may go.
+func (b *Bucket) Due() time.Time { return b.debt.paidAt() }
+
+// Reserve takes a request's turn, which must be due. It pays afterwards, so none is too large for a limit.
+func (b *Bucket) Reserve(now time.Time, bytes int64) { b.debt.add(now, b.Limit, Use{bytes, 1}) }
+
+// Spend counts a reserved request for the next report.
+func (b *Bucket) Spend(now time.Time, bytes int64) {
 	if b.unreported.Requests == 0 {
 		b.since = now
 	}
 	b.unreported = Use{b.unreported.Bytes + bytes, b.unreported.Requests + 1}
-	return due
+}
+
+// Refund gives back what is left of a turn that was reserved some time ago, and will not be spent.
+func (b *Bucket) Refund(ago time.Duration, bytes int64) {
+	b.debt.bytes = b.debt.bytes.Add(-max(worth(bytes, b.Limit.Rate)-ago, 0))
+	b.debt.requests = b.debt.requests.Add(-max(worth(1, b.Limit.IOPS)-ago, 0))
 }
 
 // Report is what a sender has spent in the span of time that has just ended.
@@ -80,6 +92,12 @@ type Report struct {
 	Key  Key
 	Use  Use
 	Span time.Duration
+}
+
+// plausible reports whether a sender that keeps to its own bucket could have spent so much.
+func (r Report) plausible() bool {
+	limit := r.Key.Limit
+	return worth(r.Use.Bytes, limit.Rate) <= longestSpan+worth(largestRequest, limit.Rate) && worth(r.Use.Requests, limit.IOPS) <= longestSpan
 }
 
 // Report returns what the ledger should now be told, if anything.
@@ -112,13 +130,17 @@ func (l *Ledger) Add(now time.Time, r Report) time.Duration {
 	if l.debts == nil {
 		l.debts = map[Key]debt{}
 	}
-	if now.Sub(l.sweptAt) > mostDebt {
+	if now.Sub(l.sweptAt) > longestSpan {
 		l.sweptAt = now
-		maps.DeleteFunc(l.debts, func(_ Key, d debt) bool { return now.Sub(d.paidAt()) > mostDebt })
+		maps.DeleteFunc(l.debts, func(_ Key, d debt) bool { return now.Sub(d.paidAt()) > longestSpan })
 	}
 	d := l.debts[r.Key]
-	d.add(now.Add(-min(max(r.Span, 0), mostDebt)), r.Key.Limit, r.Use)
-	if last := now.Add(mostDebt); d.paidAt().After(last) {
+	last := now.Add(mostDebt)
+	if !r.plausible() {
+		last = latest(now.Add(longestSpan), d.paidAt())
+	}
+	d.add(now.Add(-min(max(r.Span, 0), longestSpan)), r.Key.Limit, r.Use)
+	if d.paidAt().After(last) {
 		d = debt{last, last}
 	}
 	l.debts[r.Key] = d

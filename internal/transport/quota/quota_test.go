@@ -38,11 +38,13 @@ func TestGreedySendersShareALimitEvenly(t *testing.T) {
 		for now := start; now.Sub(start) < seconds*time.Second; {
 			s := slices.MinFunc(senders, func(a, b *sender) int { return a.due.Compare(b.due) })
 			now, s.got, all = s.due, s.got+s.size, all+s.size
-			s.due = s.Take(now, s.size)
+			s.Reserve(now, s.size)
+			s.Spend(now, s.size)
 			if r, ok := s.Report(now); ok {
 				s.Pause(now, ledger.Add(now, r))
 				reports++
 			}
+			s.due = slices.MaxFunc([]time.Time{now, s.Due()}, time.Time.Compare)
 		}
 		if share := float64(all) / seconds / float64(key.Limit.Rate); share < 0.99 || share > 1.04 || reports > 42*seconds {
 			t.Errorf("%d senders got %.3f of the limit, with %d reports", count, share, reports)
@@ -69,5 +71,28 @@ func TestAnAbsurdReportStopsNobodyForLong(t *testing.T) {
 	}
 	if pause := ledger.Add(start.Add(20*time.Second), quota.Report{Key: key}); pause != 0 {
 		t.Errorf("the pause is %v", pause)
+	}
+}
+
+func TestALimitHoldsThoughOneRoundOfItsSendersTakesMinutes(t *testing.T) {
+	const count, size = 400, 2 * mib
+	var ledger quota.Ledger
+	var pause time.Duration
+	for range count {
+		pause = ledger.Add(start, quota.Report{Key: quota.Key{Limit: cluster.Limit{Rate: mib}}, Use: quota.Use{Bytes: size, Requests: 1}})
+	}
+	if want := count * size / mib * time.Second; pause.Round(time.Second) != want {
+		t.Errorf("the last sender pauses for %v, want %v", pause, want)
+	}
+}
+
+func TestALateRefundTakesNothingOffAnothersTurn(t *testing.T) {
+	b := quota.Bucket{Key: key}
+	b.Reserve(start, 100*mib)
+	b.Reserve(start.Add(time.Second), 100*mib)
+	due := b.Due()
+	b.Refund(time.Second, 100*mib)
+	if b.Due() != due {
+		t.Errorf("the next turn came %v nearer", due.Sub(b.Due()))
 	}
 }

@@ -9,6 +9,7 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A deep queue cost QEMU its iSCSI session](a-closed-window-cost-the-session.md)
 - [Overload through attach fed itself](attach-overload.md)
 - [A coarse window stalled reads](coarse-window-stalled-reads.md)
 - [The scheduler cut requests for a busy processor](cutting-for-a-busy-processor.md)
@@ -22,6 +23,10 @@
 - [Requests with no route hold up other volumes' large ones](large-requests-wait-for-stuck-ones.md)
 - [Large writes fail on evenly capped disks](large-writes-fail-on-capped-disks.md)
 - [A window's last byte was held back, and then gave a proof](last-byte-of-a-window.md)
+- [A limit charged for requests that were never served](limits-charged-in-advance.md)
+- [Many senders passed a limit several times over](limits-forgave-debt.md)
+- [Requests that waited for a limit kept the gateway's memory](limits-kept-the-memory.md)
+- [Waiting for a limit was reported as harm](limits-were-called-harm.md)
 - [A long queue left the only copy on a server in maintenance](long-queue-and-maintenance.md)
 - [Loss anywhere put off every error](loss-passed-for-a-queue.md)
 - [A narrow clean route lost to lossy detours](narrow-clean-route.md)
@@ -38,6 +43,7 @@
 - [A port that has just narrowed passes for a dead machine](narrowed-port-passes-for-dead.md)
 - [TCP's back-off holds up a plain NBD client](nbd-back-off.md)
 - [A change of primary failed writes that only waited](new-primary-failed-waiting-writes.md)
+- [A limited program held up its neighbour on attach's socket](one-line-for-two-programs.md)
 - [One of two servers returns behind a narrow port](one-of-two-servers-returns-behind-a-narrow-port.md)
 - [Overload took healthy units to one copy](overload-drops-healthy-copies.md)
 - [Padded probes filled a gateway's narrow port](padded-probes-filled-a-narrow-port.md)

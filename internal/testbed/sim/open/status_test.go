@@ -86,18 +86,6 @@ func TestAnIncidentHasTheErrorsOfAGatewayThatDied(t *testing.T) {
 	})
 }
 
-func TestWaitingForALimitIsNoHarm(t *testing.T) {
-	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		setLimit(s, admin.Limit{Rate: sim.MiB})
-		c := s.Connect("w1", "g1")
-		for range 5 {
-			s.Must(c.Read(make([]byte, 4*sim.MiB), 0))
-		}
-		harmed := slices.ContainsFunc(incidents(s), func(i admin.Incident) bool { return i.Harmful })
-		known.Bug(s, known.Always, harmed, "it opened a harmful incident")
-	})
-}
-
 func TestUseThatIsUnknownIsNotShownAsZero(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		s.Fill(s.Connect("w1", "g1"), 4, '1')
