@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/control/admin"
@@ -62,11 +63,23 @@ func (a *app) unknownSerials(ctx context.Context, c *admin.Client, serials []str
 	known, _ := c.Revoked(ctx)
 	issued, _ := os.ReadFile(a.issuedPath())
 	known = append(known, strings.Fields(string(issued))...)
-	entries, _ := os.ReadDir(a.credentialsDir())
-	for _, e := range entries {
-		if creds, err := pki.Load(filepath.Join(a.credentialsDir(), e.Name())); err == nil {
-			known = append(known, pki.Serial(creds.Certificate()))
-		}
+	for _, held := range a.heldCredentials(serials) {
+		known = append(known, held.Serial)
 	}
 	return slices.DeleteFunc(slices.Clone(serials), func(serial string) bool { return slices.Contains(known, serial) })
+}
+
+// heldCredentials returns those of the folder's files that have one of the serial numbers.
+func (a *app) heldCredentials(serials []string) (held []cluster.Credential) {
+	if len(serials) == 0 {
+		return nil
+	}
+	entries, _ := os.ReadDir(a.credentialsDir()) // not every folder has any
+	for _, e := range entries {
+		creds, err := pki.Load(filepath.Join(a.credentialsDir(), e.Name()))
+		if err == nil && slices.Contains(serials, claims(creds).Serial) {
+			held = append(held, claims(creds))
+		}
+	}
+	return held
 }

@@ -3,9 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"causeway/internal/cluster"
@@ -16,19 +14,6 @@ import (
 
 // A credential for a name that was revoked works only if it carries the mark
 // of that revocation: see cluster.RevokedName. This file finds the mark.
-
-// revocationPath is where a folder keeps the mark, for when the managers are out of reach.
-func (a *app) revocationPath(name string) string {
-	return strings.TrimSuffix(config.CredentialPath(a.dir, name), ".pem") + ".revoked"
-}
-
-func (a *app) recordRevocation(names []string, mark string) {
-	for _, name := range names {
-		if err := pki.WritePrivate(a.revocationPath(name), []byte(mark+"\n")); err != nil {
-			a.notef("warning: %v; a new credential for %s must be issued while the managers answer\n", err, name)
-		}
-	}
-}
 
 // lastRevoked returns a function that gives a name's last revocation, or one of
 // epoch zero. It asks the managers, if the folder names any, since another operator may have
@@ -50,8 +35,7 @@ func (a *app) lastRevoked(ctx context.Context) func(name string, had cluster.Cre
 		if logged[name].Epoch != 0 && !stale {
 			return logged[name]
 		}
-		text, _ := os.ReadFile(a.revocationPath(name)) // most names have none
-		known := []cluster.RevokedName{logged[name], cluster.ParseMark(name, strings.TrimSpace(string(text))), had.LastRevoked()}
+		known := []cluster.RevokedName{logged[name], config.Revocations(a.dir).Last(name), had.LastRevoked()}
 		return slices.MaxFunc(known, func(a, b cluster.RevokedName) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	}
 }

@@ -6,9 +6,11 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
@@ -94,6 +96,11 @@ func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bo
 	if err != nil {
 		return err
 	}
+	users := a.serialUsers(ctx, c, r.Serials, len(typed) > 0 && !yes)
+	holders = append(holders, users.Nodes...)
+	for _, held := range a.heldCredentials(typed) {
+		holders = append(holders, held.Name)
+	}
 	var warnings []string
 	if members = slices.DeleteFunc(members, func(name string) bool { return !slices.Contains(holders, name) }); len(members) > 0 {
 		warnings = append(warnings, fmt.Sprintf("this cuts %s off from the cluster until given a new credential", some(members)))
@@ -110,12 +117,13 @@ func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bo
 	if err != nil { // that is no reason to leave anybody in
 		a.notef("warning: this may cut off a writer, since the volumes could not be listed: %v\n", err)
 	}
-	if err := a.confirmRevocation(ctx, yes, warnings, writtenBy(volumes, r.Names)); err != nil {
+	written := slices.Compact(slices.Sorted(slices.Values(append(writtenBy(volumes, r.Names), users.Volumes...))))
+	if err := a.confirmRevocation(ctx, yes, warnings, written); err != nil {
 		return err
 	}
 	done, err := c.Revoke(ctx, r)
-	if done.Mark != "" { // also if it is not yet in force everywhere
-		a.recordRevocation(r.Names, done.Mark)
+	if err == nil || admin.IsPending(err) {
+		a.recordRevocation(r, done.Mark)
 	}
 	if err != nil {
 		return err
@@ -124,6 +132,42 @@ func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bo
 		a.printf("Revoked %s.\n", strings.Join(said, ", "))
 		a.printUnheard(done.Unheard)
 	})
+}
+
+// renewalWait is how long a holder may take to change to a new file.
+const renewalWait = 6 * time.Second
+
+// serialUsers asks who would be cut off. If patient, it first gives them time to take up a file that was installed a moment ago.
+func (a *app) serialUsers(ctx context.Context, c *admin.Client, serials []string, patient bool) admin.SerialUsers {
+	for began := time.Now(); len(serials) > 0; {
+		users, err := c.SerialUsers(ctx, serials)
+		if err != nil { // that is no reason to leave anybody in
+			a.notef("warning: this may cut somebody off, since the managers did not say who uses the certificate: %v\n", err)
+		}
+		inUse := len(users.Nodes)+len(users.Volumes) > 0
+		if !inUse || !patient || time.Since(began) > renewalWait || !wait.Sleep(ctx, renewalWait/20) {
+			return users
+		}
+	}
+	return admin.SerialUsers{}
+}
+
+// recordRevocation notes in the folder what was revoked. A repeat may lack the mark.
+func (a *app) recordRevocation(r admin.Revocation, mark string) {
+	record := config.Revocations(a.dir)
+	for _, serial := range r.Serials {
+		if err := record.AddSerial(serial); err != nil {
+			a.notef("warning: %v\n", err)
+		}
+	}
+	if mark == "" {
+		return
+	}
+	for _, name := range r.Names {
+		if err := record.AddName(name, mark); err != nil {
+			a.notef("warning: %v; a new credential for %s must be issued while the managers answer\n", err, name)
+		}
+	}
 }
 
 // confirmRevocation asks a person before it cuts writers off. A script is only told of those: if it were

@@ -21,6 +21,9 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Caller, q wire.
 	} else if !q.OnlyRevoked {
 		a, code = g.answerAboutVolume(ctx, from, q)
 	}
+	if q.LookUp && (code == wire.Denied || code == wire.NotFound) { // see ErrNotOpen
+		a.Volume, a.Ended, code = cluster.Volume{}, wire.Attached{}.Ended, wire.NotFound
+	}
 	a.Caller, a.HearsLeader = from, g.member.HearsLeader()
 	a.Strangers = slices.DeleteFunc(q.Listed, func(name string) bool { return g.member.View().Named(name) != nil })
 	if revoked := &g.member.View().Revoked; revoked.Extent() > q.Revoked {

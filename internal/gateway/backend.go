@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
 )
+
+// ErrNotOpen is the same for a volume that is missing and for one that the client may not read, so that names cannot be probed.
+var ErrNotOpen = fmt.Errorf("%w, or access denied", frontend.ErrUnknownExport)
 
 // caller is a client of the gateway's own.
 type caller struct {
@@ -66,10 +70,8 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 	defer g.callers.add(who.identity(), name.Volume)()
 	v, readOnly, err := g.lookUp(ctx, name.Volume, name.Snapshot, who.Caller)
 	switch {
-	case errors.Is(err, wire.NotFound):
-		return nil, frontend.ErrUnknownExport
-	case errors.Is(err, wire.Denied):
-		return nil, frontend.ErrDenied
+	case errors.Is(err, wire.NotFound), errors.Is(err, wire.Denied):
+		return nil, ErrNotOpen
 	case err != nil:
 		return nil, Unsettled(name.Volume)
 	}

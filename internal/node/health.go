@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"causeway/internal/base/connlimit"
 	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/transport/link"
@@ -92,7 +93,7 @@ func (p *process) serveHealth(ctx context.Context) error {
 		mux.Handle("/debug/pprof/profile", localOnly(pprof.Profile))
 		mux.Handle("/debug/pprof/trace", localOnly(pprof.Trace))
 	}
-	p.serveHTTP(ctx, l, maxHealthConns, mux)
+	p.serveHTTP(ctx, l, connlimit.HTTP(maxHealthConns), mux)
 	return nil
 }
 

@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"time"
 
-	"causeway/internal/base/connlimit"
 	"causeway/internal/node/host"
 )
 
@@ -48,11 +47,11 @@ const (
 	maxAdminConns  = 1024
 )
 
-// serveHTTP serves until ctx ends.
-func (p *process) serveHTTP(ctx context.Context, l net.Listener, maxConns int, handler http.Handler) {
+// serveHTTP serves until ctx ends. track sees each change of a connection's state, and bounds their number: see connlimit.HTTP.
+func (p *process) serveHTTP(ctx context.Context, l net.Listener, track func(net.Conn, http.ConnState), handler http.Handler) {
 	s := &http.Server{
 		Handler:           logPanics(p.log, handler),
-		ConnState:         connlimit.HTTP(maxConns),
+		ConnState:         track,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(p.log.Handler(), slog.LevelDebug),

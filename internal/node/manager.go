@@ -3,8 +3,11 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"net"
+	"net/http"
 	"os"
 
+	"causeway/internal/base/connlimit"
 	"causeway/internal/cluster/config"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/manager"
@@ -23,7 +26,13 @@ func (p *process) runManager(ctx context.Context) error {
 	defer m.Close()
 	api := admin.NewService(m, p.link, p.settings.Self.Name, admin.Options{Log: p.log, OpenVolumes: os.Getenv(config.OpenVolumesVariable) == "1"})
 	p.health.registry.MustRegister(api.Collector())
-	p.serveHTTP(ctx, tls.NewListener(l, p.settings.Credentials.ServerTLS()), maxAdminConns, api)
+	limit := connlimit.HTTP(maxAdminConns)
+	p.serveHTTP(ctx, tls.NewListener(l, p.settings.Credentials.ServerTLS()), func(c net.Conn, state http.ConnState) {
+		limit(c, state)
+		if state == http.StateClosed {
+			api.AuditHandshake(c.(*tls.Conn), p.settings.Credentials.Authority())
+		}
+	}, api)
 	p.joined(m)
 	<-m.Done()
 	return m.Err()

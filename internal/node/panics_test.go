@@ -27,7 +27,7 @@ func TestAHandlersPanicIsLoggedAsAnError(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	p.serveHTTP(ctx, l, 1, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("broken") }))
+	p.serveHTTP(ctx, l, nil, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("broken") }))
 	if answer, err := http.Get("http://" + l.Addr().String()); err == nil {
 		_ = answer.Body.Close()
 		t.Errorf("the request was answered with %s", answer.Status)

@@ -22,6 +22,12 @@ type Set struct {
 // New returns a set of at most so many connections, or fewer if the process may open few files.
 func New(most int) *Set { return &Set{most: most} }
 
+// limit gives a Set up to 1/16 of the process's descriptors. A node has seven sets with the usual settings.
+func (s *Set) limit() int { return within(s.most, 16) }
+
+// Quarter returns most, or a quarter of the process's descriptors if that is fewer.
+func Quarter(most int) int { return within(most, 4) }
+
 // Add counts c until remove is called, which may be done more than once.
 func (s *Set) Add(c net.Conn) (remove func()) {
 	limit := s.limit()

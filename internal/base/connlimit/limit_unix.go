@@ -4,15 +4,11 @@ package connlimit
 
 import "syscall"
 
-// share is the part of the process's descriptors that one Set may take: 1/16.
-// A node has seven sets with the usual settings.
-const share = 16
-
-// limit is read each time, since prlimit can change it.
-func (s *Set) limit() int {
+// within returns most, or a share of the process's descriptors if that is fewer. It asks each time, since prlimit can change them.
+func within(most int, share uint64) int {
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return s.most
+		return most
 	}
-	return int(min(uint64(s.most), max(files.Cur/share, 1)))
+	return int(min(uint64(most), max(files.Cur/share, 1)))
 }

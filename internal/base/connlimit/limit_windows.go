@@ -1,4 +1,4 @@
 package connlimit
 
-// limit is fixed, since a process may have millions of handles.
-func (s *Set) limit() int { return s.most }
+// within returns most, since a process may have millions of handles.
+func within(most int, _ uint64) int { return most }

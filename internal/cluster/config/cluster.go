@@ -44,6 +44,7 @@ type Cluster struct {
 	Gateways []Endpoint `toml:"gateways"`
 
 	id   cluster.Nonce
+	dir  string
 	file *file
 }
 
@@ -71,7 +72,7 @@ func LoadCluster(dir string) (*Cluster, error) {
 	f.checkEndpoints("gateways", c.Gateways)
 	c.AdminCredential = f.resolve(cmp.Or(c.AdminCredential, CredentialPath("", "admin")))
 	c.ClientCredential = f.resolve(cmp.Or(c.ClientCredential, CredentialPath("", "client")))
-	c.file = f
+	c.dir, c.file = dir, f
 	return &c, f.err
 }
 

@@ -38,8 +38,9 @@ type Call struct {
 	// OnlyNote, from level 7, says that another manager has made this release of managers, and that the log should remember it.
 	OnlyNote bool `cbor:",omitempty"`
 
-	stale  bool // no leader was in reach
-	closed closed
+	stale     bool // no leader was in reach
+	unchecked bool // a restore may have forgotten that the credential is revoked
+	closed    closed
 }
 
 // Reply holds a Result or an Error, and both if the Error is Pending.

@@ -129,6 +129,9 @@ func (s *Service) commit(ctx context.Context, c Call, cmd placement.Command) (pl
 	if bytes.Equal(cmd.Encode(), (&placement.Command{Confirmed: cmd.Confirmed}).Encode()) {
 		return placement.Result{}, errorf(Invalid, "%s names nothing to act on: see docs/api.md", c.Op)
 	}
+	if s.manager.Revokes(c.Credential) {
+		return placement.Result{}, errRevokedMeanwhile
+	}
 	cmd.Operator, cmd.Request, cmd.RequestKey = c.Operator, c.ID, c.Key
 	if len(c.closed.volumes) > 0 && !s.repeated(c) {
 		return s.proposeIfClosed(ctx, &cmd, c.closed)

@@ -19,6 +19,10 @@ import (
 const (
 	// maxArgs leaves room to accept the loss of every unit that a cluster may have, as the Client words that.
 	maxArgs = 32 << 20
+	// maxSmallArgs bounds the calls of all but admins. It has room for the name of every server.
+	maxSmallArgs = 256 << 10
+	// argsWait and smallArgsWait bound the time that each may take to arrive.
+	argsWait, smallArgsWait = time.Minute, 10 * time.Second
 	// maxWait bounds a call whose client never gives up.
 	maxWait = 2 * time.Minute
 )
@@ -43,30 +47,35 @@ func (s *Service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Service) answerHTTP(w http.ResponseWriter, r *http.Request) Reply {
 	operator, refusal := s.authorise(r)
-	if refusal == nil {
-		refusal = s.checkIntended(r.Header)
+	name, ok := strings.CutPrefix(r.URL.Path, pathPrefix)
+	h, known := s.handlers[name]
+	args, unread := readArgs(w, r, refusal == nil && operator.Role == cluster.Admin)
+	call := Call{Op: name, Args: args, Operator: operator.Name, Credential: operator}
+	if refusal == nil && unread != nil && known {
+		refusal = checkRole(call, h.kind)
 	}
 	if refusal != nil {
+		s.auditTurnedAway(call, r.RemoteAddr, refusal)
 		return s.failed(refusal)
 	}
-	name, ok := strings.CutPrefix(r.URL.Path, pathPrefix)
+	if refusal := s.checkIntended(r.Header); refusal != nil {
+		return s.failed(refusal)
+	}
 	if !ok {
 		return s.failed(errorf(NotFound, "this manager serves the API under %s; for the web page, run `causeway web`", pathPrefix))
 	}
 	// A browser that holds an operator's certificate cannot be made to send this
 	// content type by another site without a preflight, which we never allow.
 	posted := r.Method == http.MethodPost && strings.HasPrefix(r.Header.Get("Content-Type"), "application/json")
-	if !posted && (r.Method != http.MethodGet || s.handlers[name].kind != question) {
+	if !posted && (r.Method != http.MethodGet || h.kind != question) {
 		return s.failed(errorf(Invalid, "send this as a POST with Content-Type: application/json"))
 	}
 	if r.URL.RawQuery != "" {
 		return s.failed(errorf(Invalid, "arguments do not go in the URL: send them as a POST with Content-Type: application/json"))
 	}
-	args, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxArgs))
-	if err != nil {
-		return s.failed(errorf(Invalid, "cannot read the arguments: %v", err))
+	if unread != nil {
+		return s.failed(errorf(Invalid, "cannot read the arguments: %v", unread))
 	}
-	call := Call{Op: name, Args: args, Operator: operator.Name, Credential: operator}
 	call.ID, call.Key = s.identify(call, r.Header.Get(idHeader))
 	ctx, cancel := context.WithTimeout(r.Context(), maxWait)
 	defer cancel()
@@ -75,6 +84,27 @@ func (s *Service) answerHTTP(w http.ResponseWriter, r *http.Request) Reply {
 		return s.failed(&Error{Code: Unavailable, Message: err.Error()})
 	}
 	return reply
+}
+
+// readArgs reads a request's body, within the size and the time that its caller is allowed.
+func readArgs(w http.ResponseWriter, r *http.Request, fromAdmin bool) ([]byte, error) {
+	most, within := int64(maxSmallArgs), smallArgsWait
+	if fromAdmin {
+		most, within = maxArgs, argsWait
+	}
+	conn := http.NewResponseController(w)
+	_ = conn.SetReadDeadline(time.Now().Add(within)) // it fails only where there is no socket
+	w.Header().Set("Connection", "close")            // until the body is read, or the server would wait for the rest before it answers
+	if r.ContentLength > most {
+		return nil, fmt.Errorf("they are too large: this credential may send %d KiB", most>>10)
+	}
+	args, err := io.ReadAll(http.MaxBytesReader(w, r.Body, most))
+	if err != nil {
+		return nil, err
+	}
+	w.Header().Del("Connection")
+	_ = conn.SetReadDeadline(time.Time{}) // or it would end a call that takes long
+	return args, nil
 }
 
 // identify returns the ID that all the repeats of a command share, and the name of its key. Both are zero if it has none.

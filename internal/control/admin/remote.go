@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
@@ -40,35 +41,49 @@ func Open(dir string) (*Client, error) {
 
 // Dial returns a client of the managers that a cluster file lists. It connects at the first call.
 func Dial(creds *pki.Credentials, file *config.Cluster) *Client {
-	pool := &connections{creds: creds}
+	v := &vetting{file: file}
+	pool, witnesses := &connections{creds: creds, vet: v.byAll}, &connections{creds: creds, vet: v.byFolder}
 	endpoints := make([]Endpoint, len(file.Managers))
 	for i, m := range file.Managers {
 		endpoints[i] = remote{pool, m.Address, headersFor(file)}
+		v.witnesses = append(v.witnesses, remote{witnesses, m.Address, headersFor(file)})
 	}
 	return NewClient(endpoints...)
 }
 
 // connections are those that were made with the certificate now in use. Older ones are left to close when idle.
 type connections struct {
-	creds  *pki.Credentials
+	creds *pki.Credentials
+	// vet must pass a manager before it is sent anything.
+	vet func(ctx context.Context, addr string, shown cluster.Credential) error
+
 	mu     sync.Mutex
 	shown  *x509.Certificate
 	client *http.Client
 }
 
 func (c *connections) current() *http.Client {
-	const connect = 2 * time.Second
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if cert := c.creds.Certificate(); cert != c.shown {
-		c.shown, c.client = cert, &http.Client{Transport: &http.Transport{
-			TLSClientConfig:     c.creds.ClientTLS(cluster.Identity{Role: cluster.Manager}),
-			DialContext:         (&net.Dialer{Timeout: connect}).DialContext,
-			TLSHandshakeTimeout: connect,
-			IdleConnTimeout:     30 * time.Second,
-		}}
+		c.shown, c.client = cert, &http.Client{Transport: &http.Transport{DialTLSContext: c.dial, IdleConnTimeout: 30 * time.Second}}
 	}
 	return c.client
+}
+
+func (c *connections) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	const connect = 3 * time.Second // with the handshake
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: connect}, Config: c.creds.ClientTLS(cluster.Identity{Role: cluster.Manager})}
+	conn, err := dialer.DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	shown, _ := pki.CredentialOf(conn.(*tls.Conn).ConnectionState().PeerCertificates[0]) // the handshake has checked it
+	if err := c.vet(ctx, addr, shown); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 // remote is an Endpoint over HTTP.

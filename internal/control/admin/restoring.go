@@ -1,6 +1,10 @@
 package admin
 
-import "causeway/internal/control/placement"
+import (
+	"slices"
+
+	"causeway/internal/control/placement"
+)
 
 // errRestoring answers a command until a restore has finished. It is no refusal, and the log keeps no note of it.
 var errRestoring = Error{Code: Unavailable, Message: placement.ErrRestoring.Error()}
@@ -14,4 +18,32 @@ func (s *Service) awaitsRestore(c Call) (awaits bool) {
 	}
 	s.manager.View(func(state *placement.State) { awaits = state.Restoring() })
 	return awaits && !s.repeated(c)
+}
+
+// awaitsRevocations holds a call back until a restored log has learned from a server who was revoked since its backup.
+// It passes only what leads there: a bare status, a release of the managers, and the end of a restore whose servers have no catalogs.
+func awaitsRevocations(c Call) *Error {
+	leadsOn := c.Op == opStatus.name || c.Op == opReleaseManagers.name || c.Op == opFinishRestore.name
+	refusesItself := c.Op == opBackup.name
+	if !c.unchecked || leadsOn || refusesItself {
+		return nil
+	}
+	return &errRestoring
+}
+
+// bare returns only what a status says of the managers, and how to go on with the restore. That names no volume or client.
+func (s *Status) bare() Status {
+	ofOthers := func(w Wait) bool {
+		return !slices.ContainsFunc(s.Managers, func(m Manager) bool { return m.Name == w.Node })
+	}
+	return Status{
+		Cluster: s.Cluster, Leader: s.Leader, Epoch: s.Epoch, AnsweredBy: s.AnsweredBy, Stale: s.Stale, Managers: s.Managers,
+		Servers: s.Servers, Gateways: s.Gateways, Machines: s.Machines, Volumes: s.Volumes, Units: s.Units,
+		Serving: Serving{State: "failing", Headline: "No client is served until the restore has finished."},
+		Waits:   slices.DeleteFunc(s.Waits, ofOthers),
+		Notes:   []string{"No more is shown until a server has told the leader which credentials are revoked."},
+
+		Verdicts: []Verdict{}, FencedGateways: []string{}, SilentMachines: []string{}, Attention: []Node{}, Settling: []Settling{},
+		PendingFences: []PendingFence{}, Outages: []Outage{}, Copies: []Copy{}, OneCopy: []OneCopy{}, Missing: []Missing{}, ApprovedRacks: []string{},
+	}
 }

@@ -56,20 +56,23 @@ func (s *Service) handleRevocations() {
 	view(s, opRevokedNames, func(state *placement.State, _ none) ([]RevokedName, error) {
 		return each(state.Revoked().Names, func(n cluster.RevokedName) RevokedName { return RevokedName{n.Name, n.Epoch, n.Mark()} }), nil
 	})
+	handle(s, opSerialUsers, s.serialUsers)
 	handle(s, opRevoke, s.revoke)
 }
 
-func (s *Service) revoke(ctx context.Context, c Call, r Revocation) (_ Revoked, err error) {
-	for i, text := range r.Serials {
-		r.Serials[i], err = cluster.ParseSerial(text)
-		if err != nil {
-			return Revoked{}, &Error{Code: Invalid, Message: err.Error()}
-		}
+func (s *Service) revoke(ctx context.Context, c Call, r Revocation) (Revoked, error) {
+	if err := respell(r.Serials); err != nil {
+		return Revoked{}, err
 	}
 	if own := c.Credential; slices.Contains(r.Names, own.Name) || slices.Contains(r.Serials, own.Serial) {
 		return Revoked{}, fmt.Errorf("that is the credential that this command uses: revoke it as another operator, or run `causeway credential renew %s` and revoke the old serial", own.Name)
 	}
-	result, err := s.commit(ctx, c, placement.Command{Revoke: r.Serials, RevokeNames: r.Names})
+	managers := s.managersAtStake(ctx, r)
+	result, err := s.commitChecked(ctx, c, placement.Command{Revoke: r.Serials, RevokeNames: r.Names},
+		func(state *placement.State) error { return s.keepsQuorum(managers, state.Revoked(), r) })
+	if err == nil {
+		err = s.admitted.endRevoked(ctx, s.manager.Revokes)
+	}
 	if err != nil {
 		return Revoked{}, err
 	}

@@ -38,19 +38,3 @@ func checkRole(c Call, kind opKind) *Error {
 	}
 	return errorf(Denied, "%s needs the role %s, and %s has the role %s, so nothing was done", what, least, c.Credential.Name, has)
 }
-
-// loggedArgs bounds the characters of a command's arguments in the log.
-const loggedArgs = 2048
-
-// audit logs each call that needs more than a viewer, with its outcome.
-func (s *Service) audit(c Call, kind opKind, reply Reply) {
-	if least, _ := needs(c, kind); least == cluster.Viewer {
-		return
-	}
-	outcome := "done"
-	if reply.Error != nil {
-		outcome = string(reply.Error.Code) + ": " + reply.Error.Message
-	}
-	s.options.Log.Info("an operator's command", "operator", c.Operator, "role", c.Credential.Role, "serial", c.Credential.Serial,
-		"command", c.Op, "arguments", string(c.Args[:min(len(c.Args), loggedArgs)]), "outcome", outcome)
-}

@@ -31,6 +31,9 @@ type Service struct {
 	handlers map[string]handler
 	running  singleflight.Group  // commands, by ID
 	checking *semaphore.Weighted // see commitChecked
+
+	admitted   admitted
+	turnedAway turnedAway
 }
 
 // Options configure a Service.
@@ -177,11 +180,11 @@ func (s *Service) asLeader(ctx context.Context, c Call) Reply {
 	}
 	if c.ID == 0 { // nobody can repeat it
 		c.ID = cluster.NewNonce()
-		return s.saved(ctx, c, s.run(ctx, c))
+		return s.audited(c, s.saved(ctx, c, s.run(ctx, c)))
 	}
 	// The log ignores repeats. This only spares it those that overlap.
 	reply, _, _ := s.running.Do(strconv.FormatUint(uint64(c.ID), 16), func() (any, error) {
-		return s.completed(ctx, c, s.saved(ctx, c, s.runOnce(ctx, c))), nil
+		return s.audited(c, s.completed(ctx, c, s.saved(ctx, c, s.runOnce(ctx, c)))), nil
 	})
 	return reply.(Reply)
 }
@@ -199,12 +202,17 @@ func (s *Service) run(ctx context.Context, c Call) Reply {
 		return s.failed(errorf(NotFound, "%s has no operation %q"+olderRelease, s.name, c.Op))
 	}
 	reply := s.answer(ctx, c, h)
-	s.audit(c, h.kind, reply)
-	return reply
+	if h.kind == command { // its outcome is known only once it is saved
+		return reply
+	}
+	return s.audited(c, reply)
 }
 
 func (s *Service) answer(ctx context.Context, c Call, h handler) Reply {
-	if refusal := cmp.Or(s.admit(c.Credential), checkRole(c, h.kind)); refusal != nil { // here, since it is the leader that runs a command
+	ctx, end := s.admitted.begin(ctx, c.Credential)
+	defer end()
+	c.unchecked = c.Credential != cluster.Credential{} && !s.manager.KnowsRevocations()
+	if refusal := cmp.Or(s.admit(c.Credential), checkRole(c, h.kind), awaitsRevocations(c)); refusal != nil { // here, since it is the leader that runs a command
 		return s.failed(refusal)
 	}
 	reply := Reply{Manager: s.name, Stale: c.stale}
@@ -216,6 +224,8 @@ func (s *Service) answer(ctx context.Context, c Call, h handler) Reply {
 	}
 	switch {
 	case err == nil || errors.As(err, &reply.Error):
+	case errors.Is(context.Cause(ctx), errRevokedMeanwhile):
+		reply.Error = errRevokedMeanwhile
 	case errors.Is(err, manager.ErrNotLeader), errors.Is(err, consensus.ErrStopped), errors.Is(err, context.Canceled), ctx.Err() != nil:
 		reply.Error = s.noLeader()
 	default:

@@ -48,6 +48,9 @@ func (s *Service) status(ctx context.Context, c Call, _ none) (Status, error) {
 		status.Managers = append(status.Managers, Manager{p.Name, p.Addr, state})
 	}
 	slices.SortFunc(status.Managers, func(a, b Manager) int { return compareNames(a.Name, b.Name) })
+	if c.unchecked {
+		return status.bare(), nil
+	}
 	return status, nil
 }
 

@@ -17,3 +17,12 @@ func (m *Manager) Revokes(c cluster.Credential) (revoked bool) {
 	}
 	return slices.ContainsFunc(slices.Concat(l.inventoriesHeard(0)), func(in placement.Inventory) bool { return in.Catalog != nil && in.Catalog.Revoked.Covers(c) })
 }
+
+// KnowsRevocations reports whether Revokes goes by more than a restored log, which lacks those since its backup.
+func (m *Manager) KnowsRevocations() bool {
+	if !m.restoring() {
+		return true
+	}
+	l := m.leader.Load()
+	return l != nil && slices.ContainsFunc(slices.Concat(l.inventoriesHeard(0)), func(in placement.Inventory) bool { return in.Catalog != nil })
+}

@@ -58,12 +58,12 @@ func (a Acceptor) Serve(ctx context.Context, l net.Listener) error {
 		<-ctx.Done()
 		_ = l.Close()
 	})
-	handshakes := connlimit.New(maxHandshakes)
+	handshakes, perClient := connlimit.New(maxHandshakes), &quotas{open: map[string]int{}}
 	for {
 		socket, err := l.Accept()
 		switch {
 		case err == nil:
-			client := &Client{Socket: socket, serving: serving, negotiated: handshakes.Add(socket)}
+			client := &Client{Socket: socket, serving: serving, negotiated: handshakes.Add(socket), quotas: perClient}
 			conns.Go(func() { a.serve(ctx, client) })
 		case ctx.Err() != nil:
 			return nil
@@ -79,6 +79,7 @@ func (a Acceptor) Serve(ctx context.Context, l net.Listener) error {
 
 func (a Acceptor) serve(ctx context.Context, c *Client) {
 	defer c.negotiated()
+	defer c.uncount()
 	c.ctx, c.hangUp = context.WithCancel(ctx)
 	defer c.hangUp()
 	c.AfterEnd(func() { _ = c.Socket.Close() })
@@ -104,7 +105,9 @@ type Client struct {
 
 	serving, ctx context.Context // the second ends with the connection
 	hangUp       func()
-	negotiated   func()                    // takes it out of the count of handshakes
+	negotiated   func() // takes it out of the count of handshakes
+	quotas       *quotas
+	holder       *string                   // whom Count has charged
 	transmitting atomic.Pointer[Conn]      // nil during the handshake
 	answered     atomic.Pointer[time.Time] // when Answers last found that it does
 }

@@ -237,6 +237,9 @@ func (l *login) identify(keys pdu.Keys) error {
 func (l *login) open(ctx context.Context) (err error) {
 	info := &l.client.Info
 	info.Credential = l.auth.credential
+	if err := l.client.Count(); err != nil {
+		return refuse(serviceUnavailable, "%w", err)
+	}
 	if l.discovery {
 		return nil
 	}

@@ -97,6 +97,9 @@ func (h *handshake) open(ctx context.Context, name string) (frontend.Info, error
 		h.withdraw()
 		ctx, cancel := context.WithTimeout(ctx, core.HandshakeTimeout)
 		defer cancel()
+		if err := h.session.Count(); err != nil {
+			return frontend.Info{}, fmt.Errorf("%w: %w", frontend.ErrDenied, err)
+		}
 		began := time.Now()
 		export, err := h.server.Backend.Open(ctx, name, h.session.Info)
 		_ = h.extend(time.Since(began)) // it fails only on a closed socket

@@ -71,7 +71,8 @@ type Attachment struct {
 	mu       sync.Mutex
 	programs []*program    // oldest first; some have ended
 	cluster  cluster.Nonce // the one that it started in
-	revoked  uint64        // the Extent of the revocations that the link has
+	revoked  revocations
+	vetted   bool          // until then, a gateway's answer counts only for its revocations
 	epoch    cluster.Epoch // the highest that a gateway has answered from
 }
 
@@ -101,6 +102,11 @@ func Start(ctx context.Context, cfg Config) (*Attachment, error) {
 	a.mu.Lock()
 	a.cluster = found.Cluster
 	a.mu.Unlock()
+	if a.vetGateways(ctx) { // the one that answered may be among the revoked
+		if found, err = a.lookUp(ctx, a.snapshot); err != nil {
+			return nil, err
+		}
+	}
 	a.learn(&found)
 	a.tokens.file, a.tokens.scope = cfg.Tokens, tokenScope{Boot: cfg.Tokens.Boot, Cluster: found.Cluster, Volume: found.Volume.ID}
 	if _, err := a.tokens.load(); err != nil {
@@ -172,9 +178,9 @@ func (a *Attachment) lookUp(ctx context.Context, snapshot string) (wire.Attached
 	case errors.Is(err, wire.Denied):
 		err = fmt.Errorf("%w: add this credential's name to the readers or writers of volume %q", frontend.ErrDenied, a.cfg.Volume)
 	case errors.Is(err, wire.NotFound) && snapshot != "":
-		err = fmt.Errorf("%w: `causeway snapshot list %s` has no snapshot %q", frontend.ErrUnknownExport, a.cfg.Volume, snapshot)
+		err = fmt.Errorf("%w: `causeway snapshot list %s` has no snapshot %q, or this credential's name is not among the readers or writers", gateway.ErrNotOpen, a.cfg.Volume, snapshot)
 	case errors.Is(err, wire.NotFound):
-		err = fmt.Errorf("%w: `causeway volume list` has no volume %q", frontend.ErrUnknownExport, a.cfg.Volume)
+		err = fmt.Errorf("%w: `causeway volume list` has no volume %q, or this credential's name is not among its readers or writers", gateway.ErrNotOpen, a.cfg.Volume)
 	case err != nil:
 		err = fmt.Errorf("no gateway answered for volume %q, or none that hears the managers' leader: check `causeway status`, and that this host's credential has not expired or been revoked, and try again: %w", a.cfg.Volume, err)
 	}

@@ -109,11 +109,12 @@ func (a *Attachment) Leave(ctx context.Context, q wire.Leave) error {
 
 func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (wire.Attached, error) {
 	a.mu.Lock()
-	q.Cluster, q.Volume, q.Process, q.Revoked = a.cluster, a.cfg.Volume, a.process, a.revoked
+	q.Cluster, q.Volume, q.Process, q.Revoked = a.cluster, a.cfg.Volume, a.process, a.revoked.knownOf(gateway)
 	q.Idle = !slices.ContainsFunc(a.programs, func(p *program) bool { return !wait.Happened(p.Ended()) })
 	a.mu.Unlock()
 	q.Home, q.Opening = a.home.is(gateway), a.opening.current()
 	found, err := a.remote.Ask(ctx, gateway, q)
+	a.learnRevoked(gateway, &found)
 	a.learn(&found)
 	if q.Register != nil {
 		a.keepPass(q.Register.Volume, q.Register.Writer, found.Registered.Pass)
@@ -139,7 +140,7 @@ func (a *Attachment) keepPass(volume cluster.VolumeID, w cluster.Writer, pass *w
 func (a *Attachment) learn(found *wire.Attached) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if found.Cluster != a.cluster {
+	if found.Cluster != a.cluster || !a.vetted {
 		return
 	}
 	if found.HearsLeader {
@@ -147,7 +148,6 @@ func (a *Attachment) learn(found *wire.Attached) {
 	} else {
 		a.unled.Store(true)
 	}
-	a.learnRevoked(found.Revoked)
 	if found.Epoch == 0 || found.Epoch < a.epoch {
 		return
 	}

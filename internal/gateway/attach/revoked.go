@@ -2,10 +2,12 @@ package attach
 
 import (
 	"context"
+	"time"
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/gateway"
 	"causeway/internal/transport/timing"
 )
 
@@ -33,11 +35,77 @@ func (a *Attachment) askSpares(ctx context.Context) {
 	}
 }
 
-// learnRevoked ends the links to revoked gateways, and refuses new ones. The caller holds a.mu.
-func (a *Attachment) learnRevoked(revoked *cluster.Revocations) {
-	if revoked == nil || revoked.Extent() <= a.revoked {
+// vetGateways is part of the start, so that no data goes to a gateway on its own word. It asks one after another for their revocations,
+// until two that hear a leader have answered, or for timing.Retry. Only then do any take effect, or a revoked gateway
+// could silence those that would tell on it. It reports whether there are any.
+func (a *Attachment) vetGateways(ctx context.Context) (anyRevoked bool) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Retry)
+	defer cancel()
+	near := a.remote.Linked()
+	unasked := append(near, a.others(near)...)
+	const witnesses = 2
+	led := make(chan bool, len(unasked))
+	for heard, asking := 0, 0; len(a.cfg.Gateways) > 1 && heard < witnesses && asking+len(unasked) > 0 && ctx.Err() == nil; {
+		askNext := heard+asking < witnesses && len(unasked) > 0
+		if !askNext {
+			select {
+			case hears := <-led:
+				asking--
+				if hears {
+					heard++
+				}
+			case <-time.After(gateway.AskNextAfter):
+				askNext = len(unasked) > 0
+			}
+		}
+		if askNext {
+			name := unasked[0]
+			unasked, asking = unasked[1:], asking+1
+			go func() {
+				found, err := a.call(ctx, name, wire.Attach{OnlyRevoked: true})
+				led <- err == nil && found.HearsLeader
+			}()
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.vetted = true
+	a.cfg.Link.Revoke(a.revoked.all)
+	return len(a.revoked.extents) > 0
+}
+
+// learnRevoked ends the links to revoked gateways, and refuses new ones.
+func (a *Attachment) learnRevoked(from string, found *wire.Attached) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if found.Revoked == nil || found.Cluster != a.cluster {
 		return
 	}
-	a.revoked = revoked.Extent()
-	a.cfg.Link.Revoke(*revoked)
+	a.revoked.add(from, *found.Revoked)
+	if a.vetted {
+		a.cfg.Link.Revoke(a.revoked.all)
+	}
 }
+
+// revocations are those that any gateway has told of. No list replaces another, so no gateway can take itself off.
+type revocations struct {
+	all     cluster.Revocations
+	extents map[string]uint64 // of each gateway's last list
+	agreed  uint64            // the greatest extent that two gateways have given
+}
+
+func (r *revocations) add(from string, list cluster.Revocations) {
+	if r.extents == nil {
+		r.extents = map[string]uint64{}
+	}
+	extent := list.Extent()
+	for other, theirs := range r.extents {
+		if other != from {
+			r.agreed = max(r.agreed, min(extent, theirs))
+		}
+	}
+	r.all, r.extents[from] = r.all.With(list), extent
+}
+
+// knownOf returns the extent up to which a gateway need not send its list. No other gateway can raise that alone.
+func (r *revocations) knownOf(gateway string) uint64 { return max(r.agreed, r.extents[gateway]) }

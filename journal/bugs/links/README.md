@@ -13,6 +13,7 @@
 - [A dead rack with an empty server was rebuilt without approval](dead-rack-with-an-empty-server.md)
 - [`status` said that a dead server had just been heard from](dead-server-just-heard-from.md)
 - [A server that was cut off for good was "reached again"](dead-server-reached-again.md)
+- [A detour's secret outlasted its certificate](detours-secret-outlasted-its-certificate.md)
 - [A full connection held up the detour that would have emptied it](full-connection-blocks-its-detour.md)
 - [A write that was held for the log spent its deadline](held-write-spent-its-deadline.md)
 - [The last gateway was fenced beside a drained one](last-gateway-was-fenced-beside-a-drained-one.md)

@@ -33,6 +33,7 @@
 - [A new volume was open to every admitted client](closed-by-default.md)
 - [A process died when its log's reader went away](closed-log-kills-the-process.md)
 - [Commands acted on stale answers](commands-acted-on-stale-answers.md)
+- [Commands believed a revoked manager](commands-believed-a-revoked-manager.md)
 - [Commands succeeded before their effect held](commands-succeeded-before-they-held.md)
 - [Connections outlasted their certificates](connections-outlasted-their-certificates.md)
 - [A deleted volume gave `EPERM`](deleted-volume-error.md)
@@ -52,6 +53,7 @@
 - [A key that a group could read was accepted](key-open-to-a-group.md)
 - [A key that was used again with other arguments ran both commands](key-used-with-other-arguments.md)
 - [An attach found its only gateway after the deadline](last-gateway-of-many.md)
+- [The log lacked denied commands, and a long one's volume](log-lacked-denied-and-long-commands.md)
 - [A volume with a long name could not become a device](long-names-could-not-connect.md)
 - [An invalid call put 30 MiB into the managers' log](long-number-filled-the-log.md)
 - [`accept-loss` and `disk-lost` could not be run for a large volume](loss-commands-for-a-large-volume.md)
@@ -62,6 +64,7 @@
 - [Managers from before the first key were not found out](managers-from-before-the-first-key.md)
 - [A new manager was recorded at a mistyped address](mistyped-address-of-a-new-manager.md)
 - [A mistyped serial number was reported as revoked](mistyped-serial-was-revoked.md)
+- [CHAP secrets from an earlier cluster outlasted a revocation](name-revoked-at-the-same-epoch.md)
 - [Nodes whose links work wait for the managers](no-path-to-the-managers.md)
 - [A restore refused a credential that was newer than its backup](old-list-refused-a-newer-credential.md)
 - [An old roster elected a stale log](old-roster-elected-a-stale-log.md)
@@ -92,6 +95,8 @@
 - [`credential revoke` cut off a writer without asking](revoke-cut-off-a-writer-unasked.md)
 - [Revoking a name missed a credential from an earlier cluster](revoked-name-from-an-earlier-cluster.md)
 - [A revoked operator gave commands through a manager that was behind](revoked-operator-at-a-follower.md)
+- [Revoking a serial number cut off a writer, or the quorum, unasked](revoking-a-serial-cut-off-unasked.md)
+- [A running command outlasted its operator's revocation](running-command-outlasted-its-revocation.md)
 - [A second, empty cluster answered operators' commands](second-cluster-answered-operators.md)
 - [A second accepted loss took snapshots that were whole](second-loss-took-whole-snapshots.md)
 - [A server that moved to another rack's machine counted as a second rack](server-moved-to-another-racks-machine.md)
@@ -102,6 +107,7 @@
 - [Restarted copies gave a silent gateway 2 s, and then served old data](silent-gateway-was-given-two-seconds.md)
 - [A sleeping `attach` was forgotten in three more ways](sleeping-attach-was-forgotten-again.md)
 - [A stalled log stopped failover](stalled-log-stops-failover.md)
+- [A starting `attach` believed a revoked gateway](starting-attach-believed-a-revoked-gateway.md)
 - [A crawling resync had a second left](time-left-of-a-crawling-resync.md)
 - [The trash made gateways forget their receipts](trash-made-gateways-forget.md)
 - [A second gateway of one name hid the first one's clients](two-gateways-of-one-name.md)

@@ -57,6 +57,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [An idle connection's goodbye spoke for a lost one](goodbye-of-an-idle-connection.md)
 - [A goodbye skipped the check of the access lists](goodbye-skipped-the-read-check.md)
 - [A goodbye that had been found behind a full connection freed nothing](goodbye-was-found-and-dropped.md)
+- [A group of readers could write](group-of-readers-could-write.md)
 - [A guest that was saved after an error was resumed into a new volume of its name](guest-saved-after-an-error.md)
 - [A guest that was saved unheard could be resumed](guest-saved-on-a-read-only-connection.md)
 - [A guest outdated what its tag had left at a dead gateway](guests-tag-was-outdated-by-a-dead-gateway.md)
@@ -90,12 +91,14 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [Readmitting a tool forgot a frozen run with its tag](readmit-forgot-a-frozen-run.md)
 - [Readmitting a tool forgot a saved guest with its tag](readmit-forgot-a-saved-guest.md)
 - [Reads of a client that had gone held a gateway's memory for an hour](reads-of-a-client-that-has-gone.md)
+- [A refusal showed that a volume's name exists](refusal-showed-that-a-name-exists.md)
 - [An outdated QEMU reconnected 300 times a second](refused-clients-loop.md)
 - [`release --owner` said nothing of shared volumes](release-by-owner-was-silent-on-shared-volumes.md)
 - [A release left a guest unable to boot](release-forgot-a-crashed-runs-successor.md)
 - [A confirmed release took a volume from an owner that it had not named](release-from-an-unnamed-owner.md)
 - [A release named a guest that it had kept](release-named-a-guest-that-it-kept.md)
 - [Releasing a volume from fio cleared a saved guest](releasing-a-tool-cleared-a-saved-guest.md)
+- [Taking a reader off a list let it write](removed-reader-became-a-writer.md)
 - [A removed reader read later writes as its gateway's cut healed](removed-reader-read-later-writes.md)
 - [A writer that had lost its access wrote over the listed one](removed-writer-wrote-on.md)
 - [A repeated `release --owner` succeeded while the owner still wrote](repeated-release-by-owner.md)

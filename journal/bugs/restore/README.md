@@ -92,6 +92,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A restore could not finish with one rack left](restore-with-one-rack-left.md)
 - [After `--gone`, `accept-loss` said that a copy had fallen behind](restored-copy-said-to-have-fallen-behind.md)
 - [Revoking a name missed a credential from a lost history](revoked-name-from-a-lost-history.md)
+- [A restore answered a revoked operator until a server reported](revoked-operator-before-the-first-server.md)
 - [A revoked operator was let in again during a restore](revoked-operator-during-a-restore.md)
 - [The right disk was erased after a restore on an old one](right-disk-erased-after-a-restore.md)
 - [Old data was served beside the right disk](right-disk-stood-beside-old-data.md)

@@ -1,7 +1,6 @@
 package open
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -40,17 +39,5 @@ func TestAViewersGoodbyeFailsNoWriteToASharedVolume(t *testing.T) {
 		viewer.Disconnect(s.Context())
 		time.Sleep(time.Second)
 		known.Bug(s, known.Always, writer.Write(sim.BlockOf('1'), 0) != nil, "the only writer was hung up on")
-	})
-}
-
-func TestARefusalDoesNotShowThatAVolumeExists(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		_, missing := s.TryExport("w1", "g1", "closed")
-		s.Create(admin.NewVolume{Name: "closed", Size: sim.MiB, Writers: []string{"w2"}})
-		_, closed := s.TryExport("w1", "g1", "closed")
-		if missing == nil || closed == nil {
-			s.Fatalf("the handshakes gave %v and %v", missing, closed)
-		}
-		known.Bug(s, known.Always, missing.Error() != closed.Error(), fmt.Sprintf("%q became %q", missing, closed))
 	})
 }

@@ -76,14 +76,3 @@ func TestARepeatReleasesNoManagersThoughTheFirstCallsManagerStopped(t *testing.T
 		known.Bug(s, known.Always, !s.Status().Stale, "the repeat ended a later wait")
 	})
 }
-
-func TestARestoreAdmitsNoRevokedOperatorBeforeAServerReports(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		restore := s.BackUp()
-		_, err := s.Admin().Revoke(s.Context(), admin.Revocation{Serials: []string{sim.Bob.Serial}})
-		s.Must(err)
-		s.ExpectCode(s.AsBob(s.Leader(), "status", "{}"), admin.Denied)
-		restore(true, s.Named("s")...)
-		known.Bug(s, known.Always, s.AsBob(s.Leader(), "status", "{}").Error == nil, "the operator got an answer")
-	})
-}

@@ -1,0 +1,133 @@
+package operators
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/sim"
+	"causeway/internal/transport/link"
+)
+
+func TestARefusalDoesNotShowThatAVolumeExists(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		refusals := func() (said string) {
+			for _, export := range []string{"closed", "closed@monday"} {
+				_, plain := s.TryExport("w1", "g1", export)
+				_, attached := s.Attach(s.Context(), "w1", export)
+				if plain == nil || attached == nil {
+					s.Fatalf("the handshakes gave %v and %v", plain, attached)
+				}
+				said += plain.Error() + attached.Error()
+			}
+			return said
+		}
+		missing := refusals()
+		s.Create(admin.NewVolume{Name: "closed", Size: sim.MiB, Writers: []string{"w2"}})
+		if closed := refusals(); closed != missing {
+			s.Errorf("%q became %q", missing, closed)
+		}
+	})
+}
+
+func TestARestoreAdmitsNoRevokedOperatorBeforeAServerReports(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		s.Create(admin.NewVolume{Name: "unreleased", Size: sim.MiB, Writers: []string{"w2"}})
+		restore := s.BackUp()
+		_, err := s.Admin().Revoke(s.Context(), admin.Revocation{Serials: []string{sim.Bob.Serial}})
+		s.Must(err)
+		s.ExpectCode(s.AsBob(s.Leader(), "status", "{}"), admin.Denied)
+		restore(true, s.Named("s")...)
+		for _, manager := range s.Named("m") {
+			for op, args := range map[string]string{"nodes": "{}", "volumes": "{}", "groups": "{}", "decisions": "{}", "remove-manager": `{"name":"m3"}`} {
+				s.ExpectCode(s.AsBob(manager, op, args), admin.Unavailable)
+			}
+			status := string(s.AsBob(manager, "status", "{}").Result)
+			if !strings.Contains(status, "finish-restore") || strings.Contains(status, "unreleased") || !strings.Contains(status, `"attention":[]`) {
+				s.Errorf("the status of %s is %s", manager, status)
+			}
+		}
+	})
+}
+
+// askG1 makes a call as a workstation's own program could.
+func askG1(s *sim.Story, q wire.Attach) (wire.Attached, error) {
+	links := s.Link(cluster.Identity{Name: "w1", Role: cluster.Client}, s.Net.Host("w1"), nil)
+	defer links.Close()
+	links.Learn(s.Gateways...)
+	return link.Ask[wire.Attach, wire.Attached](s.Context(), links.Peer("g1", link.Main), wire.KindAttach, q)
+}
+
+// lyingGateway revokes g1, which goes on answering as if it heard a leader, with revocations of its own.
+// The function starts an attach and a client of it, and reports whether g1 was asked to let that client in.
+func lyingGateway(s *sim.Story, claimed *cluster.Revocations) (isUsed func() bool) {
+	lie, err := askG1(s, wire.Attach{Volume: "v", LookUp: true})
+	s.Must(err)
+	lie.Revoked = claimed
+	_, err = s.Admin().Revoke(s.Context(), admin.Revocation{Names: []string{"g1"}})
+	s.Must(err)
+	var started, used atomic.Bool
+	link.Answer(s.Process("g1").Links, wire.KindAttach, func(_ context.Context, _ cluster.Identity, q wire.Attach) (wire.Attached, wire.Code) {
+		used.CompareAndSwap(false, started.Load() && q.LookUp)
+		return lie, wire.OK
+	})
+	return func() bool {
+		ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+		defer cancel()
+		dial, err := s.Attach(ctx, "w1", "v")
+		if err != nil && claimed != nil { // it cannot tell who lies
+			return false
+		}
+		s.Must(err)
+		started.Store(true)
+		conn, err := dial(ctx)
+		s.Must(err)
+		defer func() { _ = conn.Close() }()
+		_, err = nbdclient.Connect(ctx, conn, "v", nbdclient.Options{})
+		if !used.Load() {
+			s.Must(err)
+		}
+		return used.Load()
+	}
+}
+
+func TestAStartingAttachUsesNoRevokedGateway(t *testing.T) {
+	for name, accuses := range map[string]bool{"it keeps quiet": false, "it accuses the others": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+				var claimed *cluster.Revocations
+				if accuses {
+					claimed = new(cluster.Revocations)
+					for _, other := range s.Named("g")[1:] {
+						claimed.Names = append(claimed.Names, cluster.RevokedName{Name: other, Epoch: 1 << 50})
+					}
+				}
+				if lyingGateway(s, claimed)() {
+					s.Errorf("it used a revoked gateway that claimed %v", claimed)
+				}
+			})
+		})
+	}
+}
+
+func TestAnAttachThatReachesOnlyARevokedGatewayDoesNotUseIt(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		isUsed := lyingGateway(s, nil)
+		s.CutBetween(true, []string{"w1"}, s.Named("g")[1:])
+		known.Bug(s, known.Always, isUsed(), "nobody could tell it of the revocation")
+	})
+}
+
+func TestAMadeUpCallDoesNotShowThatAVolumeExists(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Writers: []string{"w2"}}, func(s *sim.Story) {
+		found, _ := askG1(s, wire.Attach{Volume: "v"})
+		known.Bug(s, known.Always, found.Volume.ID != 0, "a heartbeat's answer has the volume's ID")
+	})
+}

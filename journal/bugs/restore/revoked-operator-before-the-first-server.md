@@ -1,0 +1,18 @@
+# A restore answered a revoked operator until a server reported
+
+**Found by** an independent tester (a model), by reading the journal's own remainders.
+
+**How it showed.** In the simulation, an operator who was revoked after the backup got answers while the servers were still down.
+
+**Cause.** Only the servers' catalogs have the later revocations, and no catalog counted as no revocation.
+
+**Fix.** Until the leader has one catalog, and at any manager that answers without a leader, a restore tells every operator to restart the servers first. That also holds back changes of the managers.
+
+**What was chosen against.** Refusing `status` too. It is what says which servers to start, so it is cut down to the managers, some counts and that sentence.
+`managers release` and `finish-restore` pass as well: the first may be needed before there is a leader, and the second if no catalog is left.
+
+**Test.** `sim` `TestARestoreAdmitsNoRevokedOperatorBeforeAServerReports`.
+
+**Cost.** A backup's volumes cannot be listed before a server runs.
+
+**What remains.** A server that missed the revocation cannot tell of it. `revoke` does not succeed while such a server holds data.
