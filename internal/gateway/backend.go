@@ -70,8 +70,10 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 	defer g.callers.add(who.identity(), name.Volume)()
 	v, readOnly, err := g.lookUp(ctx, name.Volume, name.Snapshot, who.Caller)
 	switch {
-	case errors.Is(err, wire.NotFound), errors.Is(err, wire.Denied):
+	case errors.Is(err, wire.NotFound), errors.Is(err, errUnlisted):
 		return nil, ErrNotOpen
+	case errors.Is(err, wire.Denied):
+		return nil, frontend.ErrDenied
 	case err != nil:
 		return nil, Unsettled(name.Volume)
 	}

@@ -2,12 +2,16 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
+
+// errUnlisted is the denial that only a volume which exists can give. A revoked credential is denied whatever it names.
+var errUnlisted = fmt.Errorf("%w by the access lists", wire.Denied)
 
 // lookUp returns the volume that has a name now, with its snapshot if one is named, and whether the caller may only read.
 // The error is wire.NotFound, wire.Denied, or ctx's.
@@ -26,7 +30,7 @@ func (g *Gateway) lookUp(ctx context.Context, name, snapshot string, who cluster
 		v := g.volumeNamed(name)
 		switch {
 		case !read:
-			return nil, false, wire.Denied
+			return nil, false, errUnlisted
 		case found.Snapshot.Name != snapshot:
 			return nil, false, wire.NotFound
 		case v != nil && v.Equal(&found.Volume):

@@ -173,7 +173,7 @@ func TestCHAPSecretsFollowAccessListsAndRevocations(t *testing.T) {
 	expect(with("target_secret", edit1["secret"]), "Invalid CHAP_R")
 	expect(with("secret", edit1["target_secret"]), "Authentication failure")
 	expect(nil, "Authentication failure")
-	expect(secrets("edit2"), "Authorization failure")
+	expect(secrets("edit2"), "Target not found")
 	r.causeway("credential", "revoke", "edit1", "--yes")
 	expect(edit1, "Authorization failure")
 	expect(secrets("edit1"), "Vendor:CAUSEWAY")
