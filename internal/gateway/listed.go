@@ -50,6 +50,7 @@ type listed struct {
 	lister     Lister
 	goodbye    wire.Leave
 	stopAsking context.CancelFunc
+	viewer     bool
 }
 
 // listReader returns a new export once the log lists it, if that is needed. It withdraws the export if that fails.
@@ -65,7 +66,7 @@ func (p *pipeline) listReader(ctx context.Context, e frontend.Export, v *wire.Lo
 	}
 	name.Describe(&q)
 	connected, stop := context.WithCancel(p.ctx)
-	reader := &listed{e, p, lister, wire.Leave{Volume: v.ID, Name: v.Name, Identity: w.Identity, Token: w.Token, Orderly: true}, stop}
+	reader := &listed{e, p, lister, wire.Leave{Volume: v.ID, Name: v.Name, Identity: w.Identity, Token: w.Token, Orderly: true}, stop, q.Lists == wire.ListViewer}
 	refusal, err := ListCache(ctx, connected, lister, q)
 	if err != nil { // it may be listed all the same
 		reader.Withdraw()
@@ -91,6 +92,9 @@ func (v *listed) Close(orderly bool) {
 		case <-v.leave():
 		case <-time.After(LeaveWait):
 		}
+	} else if v.viewer { // so that a release may forget it
+		v.goodbye.Orderly = false
+		v.leave()
 	}
 }
 

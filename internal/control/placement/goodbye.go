@@ -29,6 +29,7 @@ func (r roster) left(q *wire.Leave, itself func(cluster.Writer) bool) roster {
 	if leftToAttach || cleared || neverOpened {
 		return slices.Delete(r, at, at+1)
 	}
+	r[at].Dropped = own.Viewer
 	if q.Orderly {
 		r[at].part()
 		r = r.forget(own.outlives)

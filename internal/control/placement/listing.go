@@ -56,14 +56,17 @@ func (t *txn) listViewer(r roster, v *volume, q *wire.Register) (roster, wire.Re
 // listTag vets and remembers the tag of a process on an attach's socket. Its cache may go on in another process, as a
 // saved guest's does. The process owns the volume, and names its tags when it claims that, so that they stay current.
 func (t *txn) listTag(r roster, v *volume, q *wire.Register) (roster, wire.Refusal) {
-	o := &v.Ownership
-	if !v.Shared && len(o.Writers) > 0 && o.Writers[0].Token != q.Writer.Token { // its writes would go unnoticed
+	t.p.Generation++
+	own := tagVisit(v, q.Writer, q.Boot)
+	own.Generation = t.p.Generation
+	// Only a process that connected before the upgrade was finished can be outdated already. It has its export, whatever the answer.
+	if slices.ContainsFunc(r, func(e visit) bool { return e.Process && e.Token == q.Writer.Token && v.outdates(e) }) {
+		own.Outdated = true
+		return append(r.forget(func(e visit) bool { return e.Lost && e.alike(own) }), own), wire.Interrupted
+	}
+	if o := &v.Ownership; !v.Shared && len(o.Writers) > 0 && o.Writers[0].Token != q.Writer.Token { // its writes would go unnoticed
 		return r, wire.Owned
 	}
-	t.p.Generation++
-	own := visit{Writer: q.Writer, Boot: q.Boot, Volume: v.ID, Sharer: v.Shared, Lost: true}
-	own.part()
-	own.Token, own.Generation = 0, t.p.Generation
 	refusal := t.vetTag(r, v, q)
 	switch {
 	case refusal != 0, slices.ContainsFunc(r, func(e visit) bool { return e.Lost && e.alike(own) }):
@@ -74,6 +77,38 @@ func (t *txn) listTag(r roster, v *volume, q *wire.Register) (roster, wire.Refus
 	return append(r.forget(own.outlives), own), 0
 }
 
+func tagVisit(v *volume, w cluster.Writer, mount cluster.Nonce) visit {
+	own := visit{Writer: w, Boot: mount, Volume: v.ID, Sharer: v.Shared, Lost: true, OnSocket: true}
+	own.Token = 0
+	own.part()
+	return own
+}
+
+// listOwnersTags lists those tags of a new owner that a restore or an operator has made the log forget. They are current, since it has just written.
+func (r roster) listOwnersTags(v *volume, tags []string) roster {
+	for _, identity := range tags { // no entry before level 7 has any
+		if !slices.ContainsFunc(r, func(e visit) bool { return e.Identity == identity }) && len(r) < maxVisits {
+			r = append(r, tagVisit(v, cluster.Writer{Identity: identity}, 0))
+		}
+	}
+	return r
+}
+
+// mayBeConnected reports whether a cache that is listed as lost from the start may still have its connection.
+// The log does not know which process of a socket has a tag. So any counts, even the owner, whose visit stands for its host's others.
+func (t *txn) mayBeConnected(v *volume) func(visit) bool {
+	hosts := map[string]bool{}
+	for _, e := range t.p.Rosters[v.Name] {
+		if e.Process && !t.lost(e) {
+			hosts[e.Identity] = true
+		}
+	}
+	return func(e visit) bool {
+		viewing := e.Viewer && !e.Dropped && (e.Attach || t.runs(e.Writer))
+		return v.openedBy(e) && (viewing || e.OnSocket && hosts[cluster.Principal(e.Identity)])
+	}
+}
+
 // vetTag refuses the tag of a process that may have its cache from before another's write.
 func (t *txn) vetTag(r roster, v *volume, q *wire.Register) wire.Refusal {
 	host, u := cluster.Principal(q.Writer.Identity), t.unlistedFor(v)
@@ -81,8 +116,7 @@ func (t *txn) vetTag(r roster, v *volume, q *wire.Register) wire.Refusal {
 		return 0
 	}
 	// A restore knows only which host wrote last, and not under which of its tags.
-	hostDoubted := u.mayBeOutdated(host) && (u.First == nil || u.First.Identity != host)
-	if hostDoubted && u.refuses(q) {
+	if u.refuses(q) && !slices.Contains(u.Cleared, host) {
 		return wire.Unlisted
 	}
 	return t.vetListed(r, v, q).Refusal

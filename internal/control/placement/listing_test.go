@@ -20,13 +20,16 @@ func TestAnOwnerIsNeverRefusedForItsTag(t *testing.T) {
 	f.expect("its tag", owner.listTag("vm"), 0)
 }
 
-func TestAfterARestoreOnlyTheLastWritersSocketTakesTags(t *testing.T) {
-	for host, want := range map[string]wire.Refusal{"last": 0, "other": wire.Unlisted} {
+// Another tag of the last writer's host may have made that write.
+func TestAfterARestoreNoSocketTakesAnUnknownTag(t *testing.T) {
+	for _, host := range []string{"last", "other"} {
 		f := withVolume(t, false, 1)
 		backup := f.Snapshot()
 		f.mustTurn("last", asUntagged)
 		f.restore(backup, f.writtenBy(f.disks(), 1))
-		f.expect(host, f.arrive(host, asProcess).listTag("vm"), want)
+		f.expect(host, f.arrive(host, asProcess).listTag("vm"), wire.Unlisted)
+		f.must(Command{Readmit: &Readmit{Name: "v", Identity: host + "/vm"}})
+		f.expect("once it is readmitted", f.arrive(host, asProcess).listTag("vm"), 0)
 	}
 }
 
@@ -81,4 +84,61 @@ func TestASharedVolumesViewerIsOutdatedOnItsNamesake(t *testing.T) {
 	}
 	f.makeAgain()
 	f.expect("its return", f.turn("/iscsi", asSystemInitiator), wire.Interrupted)
+}
+
+// asListedProcess names its host's boot, as a real one does, and so has a visit.
+func asListedProcess(q *wire.Register) {
+	asProcess(q)
+	q.Boot = 1
+}
+
+func (c *plain) exit() {
+	w := c.Writer
+	c.f.must(Command{Leave: &wire.Leave{Volume: c.Volume, Name: "v", Identity: w.Identity, Token: w.Token, Incarnation: w.Incarnation, Generation: w.Generation, Orderly: true}})
+}
+
+func TestAReleaseForgetsNoCacheThatIsConnected(t *testing.T) {
+	asViewer := func(q *wire.Register) { q.Lists = wire.ListViewer }
+	for owner, kind := range map[string]func(*wire.Register){"/colleague": asTool, "host": asListedProcess} {
+		f := withVolume(t, false, 1)
+		guest, saved := f.arrive("host", asListedProcess), f.arrive("away", asListedProcess)
+		f.expect("the tags", guest.listTag("vm")+saved.listTag("saved"), 0)
+		saved.exit()
+		f.expect("the owner", f.arrive(owner, kind).write(), 0)
+		f.arrive("/viewer", asViewer)
+		f.arrive("/gone", asViewer).end(false)
+		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+		guest.exit()
+
+		f.expect("the resumed guest", f.arrive("host", asListedProcess).listTag("vm"), wire.Interrupted)
+		f.expect("the viewer's return", f.turn("/viewer", asSystemInitiator), wire.Interrupted)
+		f.expect("a tag that had no connection", f.arrive("away", asListedProcess).listTag("saved"), 0)
+		f.expect("a viewer that had none", f.turn("/gone", asSystemInitiator), 0)
+	}
+}
+
+// The process connected before the upgrade was finished.
+func TestTheLateListingOfAnOutdatedProcessOutdatesItsTag(t *testing.T) {
+	for _, ownerStays := range []bool{false, true} {
+		f := withVolume(t, false, 1)
+		guest, colleague := f.arrive("host", asListedProcess), f.arrive("/colleague", asTool)
+		f.expect("the colleague", colleague.write(), 0)
+		if !ownerStays {
+			colleague.end(true)
+		}
+		guest.listTag("vm")
+		colleague.end(true)
+		guest.exit()
+		f.expect("the resumed guest", f.arrive("host", asListedProcess).listTag("vm"), wire.Interrupted)
+	}
+}
+
+// A restore has forgotten its listing.
+func TestAWriteListsItsProcessesTags(t *testing.T) {
+	f := withVolume(t, false, 1)
+	guest := f.arrive("host", asListedProcess)
+	f.expect("its write", f.must(Command{Owns: []wire.Own{{Volume: 1, Writer: guest.Writer, Tags: []string{"host/vm"}}}}).Ownings[0].Refusal, 0)
+	guest.exit()
+	f.mustTurn("/colleague", asTool)
+	f.expect("the resumed guest", f.arrive("host", asListedProcess).listTag("vm"), wire.Interrupted)
 }

@@ -300,7 +300,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 		}
 		o.Owner = &w
 		t.noteWriter(v, w)
-		t.editRoster(v.Name, func(r roster) roster { return r.wrote(v.ID, w, q.Tags, t.lost) })
+		t.editRoster(v.Name, func(r roster) roster { return r.wrote(v.ID, w, q.Tags, t.lost).listOwnersTags(v, q.Tags) })
 		t.hashOldTags(v.Name)
 	}
 	a.Owner = o.ownerName()
@@ -467,9 +467,10 @@ func (t *txn) forgetClients(v *volume, from []string) {
 	if !owned {
 		delete(t.p.Hashed, v.Name)
 	}
+	connected := t.mayBeConnected(v) // none is, before level 7
 	t.editRoster(v.Name, func(r roster) roster {
 		return r.forget(func(e visit) bool {
-			gone := t.lost(e) || slices.Contains(from, e.Identity)
+			gone := t.lost(e) && !connected(e) || slices.Contains(from, e.Identity)
 			return gone && (!owned || !e.Guest)
 		})
 	})

@@ -72,6 +72,9 @@ type visit struct {
 	// Initiator marks the session of an iSCSI initiator that has a tag. Viewer marks one with a write-protected disk instead.
 	Initiator bool `cbor:",omitempty" json:",omitempty"`
 	Viewer    bool `cbor:",omitempty" json:",omitempty"`
+	// Dropped means that a viewer's session has ended with no logout. OnSocket marks the tag of a process.
+	Dropped  bool `cbor:",omitempty" json:",omitempty"`
+	OnSocket bool `cbor:",omitempty" json:",omitempty"`
 	// Outdated means that another has written to Volume since. Replaced says the same of a later volume of its name.
 	Outdated bool             `cbor:",omitempty"`
 	Replaced cluster.VolumeID `cbor:",omitempty"`
@@ -145,7 +148,7 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 // alike reports whether two visits to one volume shut out the same connections once they are outdated.
 func (v *visit) alike(e visit) bool {
 	sameName := v.Identity == e.Identity && v.Start == e.Start && v.Boot == e.Boot
-	sameKind := v.Guest == e.Guest && v.Process == e.Process && v.Viewer == e.Viewer && v.Departed == e.Departed
+	sameKind := v.Guest == e.Guest && v.Process == e.Process && v.Viewer == e.Viewer && v.Departed == e.Departed && v.OnSocket == e.OnSocket
 	return sameName && sameKind && v.Volume == e.Volume && !v.Socket && !e.Socket
 }
 

@@ -19,8 +19,11 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A goodbye failed a write on a slow disk](a-goodbye-failed-a-write-on-a-slow-disk.md)
 - [A goodbye failed a write that waited behind other volumes](a-goodbye-failed-a-write-that-waited-behind-other-volumes.md)
 - [A goodbye failed requests that were being served](a-goodbye-failed-requests-that-were-being-served.md)
+- [The listing after the upgrade took an outdated process's tag for current](a-late-listing-cleared-an-outdated-process.md)
 - [A look made the log forget a tag's open connection](a-look-cleared-the-mark-of-an-open-connection.md)
 - [A volume that took a new name forgot who was outdated](a-new-name-forgot-who-was-outdated.md)
+- [`release --no-bar` forgot caches that were connected](a-release-forgot-connected-caches.md)
+- [A restore spared every tag of the last writer's host](a-restore-spared-the-last-writers-other-tags.md)
 - [A second process took the volume from an owner that was still running](a-second-process-took-a-running-owners-volume.md)
 - [A client that left a shared volume in order was forgotten](a-sharer-that-left-was-forgotten.md)
 - [`attach`'s socket ignored a client's tag](a-socket-ignored-tags.md)
@@ -126,6 +129,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A guest with a start did not outdate a client that had only its tag](start-does-not-outdate-a-client-without.md)
 - [Two clients of the check from outside shut each other out](steady-cut-clients-shared-a-tag.md)
 - [Two attaches shared a generation](two-attaches-one-generation.md)
+- [An old QEMU loses a write after a resize, and a saved guest cannot move back](two-finds-that-were-not-causeways-faults.md)
 - [An unforced change of access cut off an owner whose gateway was down](unforced-change-cut-off-an-owner.md)
 - [Ending a volume's sharing shut its guest out, and did not say so](unsharing-shut-a-guest-out-unsaid.md)
 - [Two clients with no tags were taken for one](untagged-clients-were-taken-for-one.md)

@@ -15,7 +15,7 @@
 
 Its first form wrapped the export in a type that hid the lists of changed blocks, which the existing tests caught.
 Another tester (a model) found that a tagged reader stayed listed for a lost connection, though it had returned and said goodbye. A tag's goodbye was then made to end its earlier connections too.
-That was the wrong way round: an emulator says goodbye as it saves its guest, which was then given the next snapshot. A tag now stays listed, as it does for a volume. A goodbye clears only a reader that cannot take a new tag: one with none, or a system's initiator.
+That was the wrong way round. A third tester (a model) showed that `qemu-img info` then unlisted a running copy with its tag (`TestALookAtASnapshotUnlistsNoCopyWithItsTag`). And an emulator says goodbye as it saves its guest, which was then given the next snapshot. A tag now stays listed, as it does for a volume. A goodbye clears only a reader that cannot take a new tag: one with none, or a system's initiator.
 
 **Tests.** `TestAReaderThatReconnectsIsNotGivenAnotherSnapshotOfTheName` and `TestASavedReaderIsNotGivenAnotherSnapshotOfTheName`, at a gateway and through `attach`, and the tester's script.
 

@@ -68,4 +68,22 @@ func TestASavedReaderIsNotGivenAnotherSnapshotOfTheName(t *testing.T) {
 	})
 }
 
+func TestALookAtASnapshotUnlistsNoCopyWithItsTag(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o := &operator{Story: s}
+		open := func() (*nbdclient.Client, error) { return s.OpenExport(s.Dial("w1", "g1"), "v@nightly/job") }
+		s.Must(o.create("nightly", 0))
+		copying, err := open()
+		s.Must(err)
+		look, err := open()
+		s.Must(err)
+		look.Disconnect(s.Context())
+		copying.Close()
+		o.delete("nightly")
+		s.Must(o.create("nightly", 0))
+		_, err = open()
+		s.ExpectRefusal(err, "an earlier snapshot of that name")
+	})
+}
+
 var refusedIdentity = regexp.MustCompile(`denied to (\S+): `)

@@ -1,0 +1,14 @@
+# `release --no-bar` forgot caches that were connected
+
+**Found by** an independent tester (a model), with QEMU on a socket and with an iSCSI viewer.
+
+**How it showed.** A crashed owner was released while a guest or a write-protected initiator was connected. The guest was later saved and resumed, or the initiator logged in again. Either then wrote over the owner's data from its cache.
+
+**Cause.** Such caches have no writer to ask for a sign of life, so the log lists them as lost from the start. The release forgot all that were lost.
+
+**Fix.** It spares a viewer whose gateway still runs and has not reported its end. It spares a socket's tags while that host has a process connected. Leaving the owner out of that failed the test, since its write takes the place of its host's other visits.
+Keeping each tag's process would be exact, but one visit stands for all of a tag's connections.
+
+**Test.** `TestAReleaseForgetsNoCacheThatIsConnected`.
+
+**Cost.** One log entry when a viewer loses its connection. A tag on a busy socket, or a viewer behind an `attach` that died, needs `readmit`.
