@@ -43,8 +43,8 @@
 - [A port that has just narrowed passes for a dead machine](narrowed-port-passes-for-dead.md)
 - [TCP's back-off holds up a plain NBD client](nbd-back-off.md)
 - [A change of primary failed writes that only waited](new-primary-failed-waiting-writes.md)
-- [A limited program held up its neighbour on attach's socket](one-line-for-two-programs.md)
 - [One client could use up a gateway's descriptors, or a manager's memory](one-client-used-up-descriptors.md)
+- [A limited program held up its neighbour on attach's socket](one-line-for-two-programs.md)
 - [One of two servers returns behind a narrow port](one-of-two-servers-returns-behind-a-narrow-port.md)
 - [Overload took healthy units to one copy](overload-drops-healthy-copies.md)
 - [Padded probes filled a gateway's narrow port](padded-probes-filled-a-narrow-port.md)
