@@ -43,6 +43,10 @@ type Delta struct {
 	Done []Done `cbor:",omitempty"`
 	// Groups is for a server's catalog too. It has them all, or is nil if none has changed.
 	Groups *AccessGroups `cbor:",omitempty" json:",omitempty"`
+	// Upkeep is for a server's catalog too. From level 7 it comes with Settings.
+	Upkeep *Upkeep `cbor:",omitempty" json:",omitempty"`
+	// Accepted goes only to servers, and only if Full. It is the last epoch in which a loss was accepted for any unit.
+	Accepted Epoch `cbor:",omitempty" json:",omitempty"`
 	// Vacated is for a server's catalog too: names that volumes have given up, and by which clients may return. A full delta has them all.
 	Vacated []string `cbor:",omitempty"`
 	// Destroyed goes only to servers, to keep on disk, and only if Full. DeletedVolumes adds to it.

@@ -49,12 +49,15 @@ type Catalog struct {
 	Groups      cluster.AccessGroups `cbor:",omitzero" json:",omitzero"`
 	// Gaps are those of the log that Epoch is of.
 	Gaps []cluster.Gap `cbor:",omitempty"`
+	// Upkeep is nil before level 7.
+	Upkeep *cluster.Upkeep `cbor:",omitempty" json:",omitempty"`
 	// Level is zero in a catalog before version 4.
 	Level cluster.Level `cbor:",omitempty" json:",omitempty"`
 }
 
 // Save asks a server to save its catalog now, with an operator's request in it. It is answered once that is on disk.
 type Save struct {
+	// Done may be zero from level 7, if there is no request.
 	Done cluster.Done
 	// Volume is the request's, if it exists. The server keeps this even if it holds no part of it.
 	Volume *Described `cbor:",omitempty"`

@@ -96,8 +96,8 @@ func (s *Service) saved(ctx context.Context, c Call, reply Reply) Reply {
 	case ctx.Err() != nil: // its repeats may share this reply
 		return s.failed(s.noLeader())
 	case !saved && reply.Error == nil:
-		reply.Error = pendingf("this is committed, but no server could record it, so a restore of the managers would undo it: " +
-			"start a server, or run `causeway managers backup`")
+		reply.Error = pendingf("this is committed, but too few racks could record it, so a restore of the managers could undo it: " +
+			"start the servers of another rack, or run `causeway managers backup`")
 	}
 	return reply
 }

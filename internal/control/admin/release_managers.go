@@ -18,7 +18,7 @@ func (s *Service) releaseManagers(ctx context.Context, c Call, _ none) (Done, er
 		s.proposeNote(ctx, c)
 		return s.done(nil)
 	}
-	err := s.manager.Release(ctx)
+	err := s.manager.Release(ctx, c.ID)
 	if err == nil && c.ID != 0 {
 		s.awaitNote(ctx, c)
 	}

@@ -118,6 +118,7 @@ const (
 	DrainsDropped         Kind = "drains-dropped"
 	AsideAfterRestore     Kind = "aside-after-restore"
 	MaintenanceInBackup   Kind = "maintenance-in-backup"
+	GoneWithKeptFiles     Kind = "gone-with-kept-files"
 	MovesPausedInBackup   Kind = "moves-paused-in-backup"
 	StaysDeleted          Kind = "stays-deleted"
 	OldDiskInRestore      Kind = "old-disk-in-restore"

@@ -236,7 +236,7 @@ func TestPeersSayWhatWaitsAndReleaseEndsIt(t *testing.T) {
 		if m.Healthy() == nil || peers[2].Status != nil || !strings.Contains(peers[1].Status.Waiting, "m3") {
 			t.Fatalf("health: %v; peers: %+v", m.Healthy(), peers)
 		}
-		if err := m.Release(context.Background()); err != nil {
+		if err := m.Release(context.Background(), 0); err != nil {
 			t.Fatal(err)
 		}
 		f.create("a", 1)

@@ -36,11 +36,14 @@ func (l *leader) own(ctx context.Context, from cluster.Identity, q []wire.Own) (
 		writers[i] = &q[i].Writer
 	}
 	result, err := l.forWriter(ctx, from, &placement.Command{Owns: q}, writers...)
+	var owned []cluster.VolumeID
 	for i, a := range result.Ownings {
 		if a.Refusal == 0 && !a.Gone {
 			result.Ownings[i].Pass = l.pass(q[i].Volume, q[i].Writer, q[i].Writer.Generation)
+			owned = append(owned, q[i].Volume)
 		}
 	}
+	l.awaitOwnersSaved(ctx, owned, result.Epoch)
 	return result.Ownings, err
 }
 

@@ -2,8 +2,6 @@ package manager
 
 import (
 	"context"
-	"errors"
-	"strings"
 	"sync"
 	"time"
 
@@ -36,23 +34,6 @@ func (m *Manager) Peers(ctx context.Context) []Peer {
 	return peers
 }
 
-// Release tells every manager in reach to stop waiting for those that are not,
-// and to trust the best log among them. If their disks are old, decisions that
-// only the missing managers have are lost. Restarted servers stop waiting for those too. It needs no leader.
-func (m *Manager) Release(ctx context.Context) error {
-	members, replies := m.askAll(ctx, peerCall{Release: true})
-	var refusals []string
-	for i, reply := range replies {
-		if reply != nil && reply.Error != "" {
-			refusals = append(refusals, members[i].Name+": "+reply.Error)
-		}
-	}
-	if len(refusals) > 0 {
-		return errors.New(strings.Join(refusals, "; "))
-	}
-	return nil
-}
-
 // askAll returns the members and their replies, nil where there was none.
 func (m *Manager) askAll(ctx context.Context, q peerCall) ([]consensus.Member, []*peerReply) {
 	ctx, cancel := context.WithTimeout(ctx, peerWait)
@@ -81,12 +62,17 @@ func (m *Manager) askAll(ctx context.Context, q peerCall) ([]consensus.Member, [
 type peerCall struct {
 	Release    bool
 	FloorsFrom cluster.UnitID `cbor:",omitempty"`
+	// Recall asks for the outcome of a release, and Keep gives one. A manager of level 6 ignores both.
+	Recall cluster.Nonce   `cbor:",omitempty"`
+	Keep   *releaseOutcome `cbor:",omitempty"`
 }
 
 type peerReply struct {
 	Status consensus.Status
 	Error  string
 	Floors *savedFloors `cbor:",omitempty"`
+	// Recalled is nil if the manager knows of no such release.
+	Recalled *releaseOutcome `cbor:",omitempty"`
 }
 
 func (m *Manager) askManager(ctx context.Context, name string, q peerCall) (peerReply, error) {
@@ -108,6 +94,9 @@ func (m *Manager) answerPeer(ctx context.Context, _ cluster.Identity, q peerCall
 	if q.FloorsFrom != 0 {
 		reply.Floors = m.floorsFrom(q.FloorsFrom)
 	}
-	reply.Status = m.Status()
+	if q.Keep != nil {
+		m.keepRelease(ctx, *q.Keep)
+	}
+	reply.Status, reply.Recalled = m.Status(), m.releases.find(q.Recall)
 	return reply, wire.OK
 }

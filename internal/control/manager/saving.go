@@ -14,6 +14,9 @@ import (
 
 // A restore knows only what its backup and the servers' catalogs do. So an operator hears of a command's outcome only once catalogs
 // in two racks have it. Any server will do: it is sent the outcome and the volume's description, and has the rest from the log.
+//
+// The loss of one rack must not stop commands, so in a cluster of two, one has to do. Every unit there has a copy in each,
+// and a restore that gives one up serves nothing until an operator has accepted the loss.
 
 const (
 	// saveWait bounds a command's wait for catalogs. It leaves the caller time to hear that none could be saved.
@@ -22,16 +25,26 @@ const (
 	saveStagger = 200 * time.Millisecond
 )
 
+type saveOutcome struct {
+	cluster.Node
+	saved bool
+}
+
 // AwaitCatalogs has servers in two racks save a request that the log has answered, and all those whose copies it changed.
-// It makes do with those that can. It reports false if there are servers, and none of them could.
+// It reports whether enough racks could.
 func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (saved bool) {
 	var saving *placement.Saving
 	var unasked []cluster.Node
+	withDisks := map[string]bool{}
 	m.View(func(s *placement.State) {
 		saving = s.Saving(request)
 		for _, n := range s.Nodes() {
-			if n.Role == cluster.Server && !n.Removed {
-				unasked = append(unasked, n.Node)
+			if n.Role != cluster.Server || n.Removed {
+				continue
+			}
+			unasked = append(unasked, n.Node)
+			if !n.DiskLost {
+				withDisks[n.Rack] = true
 			}
 		}
 	})
@@ -48,11 +61,7 @@ func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (sav
 	defer asking.Wait()
 	ctx, cancel := context.WithTimeout(ctx, saveWait)
 	defer cancel()
-	type outcome struct {
-		cluster.Node
-		saved bool
-	}
-	outcomes, racks := make(chan outcome, len(unasked)), map[string]bool{}
+	outcomes, racks := make(chan saveOutcome, len(unasked)), map[string]bool{}
 	var pending []cluster.Node
 	needed := func(n cluster.Node) bool { return affected(n) || len(racks) < 2 && !racks[n.Rack] }
 	askMore := func() {
@@ -62,7 +71,7 @@ func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (sav
 				return false
 			}
 			asked[n.Rack], pending = true, append(pending, n)
-			asking.Go(func() { outcomes <- outcome{n, m.save(ctx, n, saving)} })
+			asking.Go(func() { outcomes <- saveOutcome{n, m.save(ctx, n, saving)} })
 			return true
 		})
 	}
@@ -82,7 +91,7 @@ func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (sav
 		case <-ctx.Done():
 		}
 	}
-	return len(racks) > 0
+	return len(racks) >= 2 || len(racks) == 1 && len(withDisks) <= 2
 }
 
 // inTurn begins with another server in each epoch. Their watches are paced, so a run of commands must not wait for the same ones.

@@ -93,6 +93,12 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		settings := s.p.Settings
 		d.Settings = &settings
 	}
+	if c.settings && server && s.Level() >= 7 {
+		d.Upkeep = s.upkeep()
+	}
+	if d.Full && server && n.Release.Supports(7) {
+		d.Accepted = s.index.lastAccepted()
+	}
 	if c.managers {
 		d.Managers = append([]cluster.Address{}, s.p.Managers...)
 	}

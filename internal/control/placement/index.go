@@ -32,6 +32,8 @@ type index struct {
 	units, lost, paused int
 	// further counts each volume's copies beyond two a unit. No count is zero.
 	further map[cluster.VolumeID]int
+	// accepted has the units for which a loss has ever been accepted.
+	accepted unitSet
 }
 
 type serverIndex struct {
@@ -52,6 +54,13 @@ func (x *index) server(id cluster.NodeID) serverIndex {
 	return x.servers[id]
 }
 
+func (x *index) lastAccepted() (last cluster.Epoch) {
+	for _, u := range x.accepted {
+		last = max(last, u.Accepted)
+	}
+	return last
+}
+
 func (x *index) addNode() {
 	x.servers = append(x.servers, serverIndex{held: unitSet{}, retained: unitSet{}, dropped: unitSet{}, partners: map[cluster.NodeID]int{}})
 }
@@ -60,6 +69,9 @@ func (x *index) addNode() {
 // before it changes and entered again after.
 func (x *index) count(u *Unit, by int) {
 	x.units += by
+	if u.Accepted != 0 {
+		x.accepted.count(u, by)
+	}
 	if u.Degraded {
 		x.degraded.count(u, by)
 	}

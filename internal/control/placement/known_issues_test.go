@@ -8,17 +8,6 @@ import (
 	"causeway/internal/testbed/known"
 )
 
-func TestTheUpgradeOutdatesADestroyedNamesakesClientsThatARestoreForgot(t *testing.T) {
-	f := withVolumeAtLevel6(t)
-	backup := f.Snapshot()
-	f.expect("its write to the old volume", f.session("/a"), 0)
-	f.must(Command{TrashVolume: &TrashVolume{Name: "v", Now: true}})
-	f.must(create("v", 1))
-	f.restore(backup, f.disks())
-	f.must(Command{format: 7})
-	known.Bug(t, known.Always, f.session("/a") == 0, "the old volume's client wrote to the new one")
-}
-
 func TestACloneThatWasRecoveredAtLevel6IsJoinedToItsParent(t *testing.T) {
 	const unit = 1 << 30
 	f := withVolumeAtLevel6(t)

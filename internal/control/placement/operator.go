@@ -188,7 +188,7 @@ func (t *txn) flip(sw *bool, on bool, d Decision) {
 		return
 	}
 	*sw, d.Fact.On = on, on
-	t.epoch()
+	t.touchUpkeep()
 	t.decide(d)
 }
 

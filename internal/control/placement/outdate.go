@@ -74,7 +74,8 @@ func (t *txn) outdateOnUnwritten() {
 		}
 		// A restore doubts the clients of every name. Those of an empty volume that it found have seen no other data, unless it has had a namesake.
 		foundEmpty := v.Inherited == 0 && v.Records[0].Born <= t.p.Restored
-		if !foundEmpty || inTrash[v.Name] || slices.ContainsFunc(t.p.Rosters[v.Name], v.unseenBy) {
+		anyDestroyed := len(t.p.Destroyed) > 0 // nothing keeps their names
+		if !foundEmpty || anyDestroyed || inTrash[v.Name] || slices.ContainsFunc(t.p.Rosters[v.Name], v.unseenBy) {
 			t.outdateOnNew(v)
 		}
 	}

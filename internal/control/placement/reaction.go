@@ -17,11 +17,6 @@ func (t *txn) react(r *Reaction) {
 		t.failDisk(n)
 	}
 	t.noteStalls(r.Stalls)
-	for _, kept := range r.KeptFiles { // no entry before format 5 has any
-		if n := t.named[kept.Name]; n != nil {
-			n.KeptFiles = kept.On
-		}
-	}
 	for _, name := range r.Bare { // nor any of these
 		if n := t.named[name]; n != nil {
 			n.GivenUp = false
@@ -40,10 +35,11 @@ func (t *txn) react(r *Reaction) {
 	t.editMoves(r.Resume, func(u *Unit) bool { return u.Paused && !t.p.Switches.MovesPaused }, func(u *Unit) { u.Paused = false })
 	t.editMoves(r.Cancel, func(*Unit) bool { return true }, t.cancelMove)
 	if r.Balanced && t.p.Switches.Rebalancing {
-		t.epoch()
+		t.touchUpkeep()
 		t.p.Switches.Rebalancing = false
 	}
 	t.decide(d)
+	t.noteKeptFiles(r.KeptFiles)
 }
 
 // swap is safe because any current copy may order the writes.

@@ -242,17 +242,8 @@ func (r *restoration) restoreRules() {
 			n.Draining = m.Draining
 		}
 	}
+	r.restoreUpkeep(c.Upkeep)
 	if c.Settings != nil && c.Settings.Validate() == nil {
 		r.p.Settings = *c.Settings
-	}
-}
-
-// noteSwitches tells of what the backup has switched on, since no catalog says whether it still should be.
-func (r *restoration) noteSwitches() {
-	if r.p.Switches.Maintenance || slices.ContainsFunc(r.servers(), func(n *Node) bool { return n.Maintenance }) {
-		r.note(fact.Fact{Kind: fact.MaintenanceInBackup})
-	}
-	if r.p.Switches.MovesPaused {
-		r.note(fact.Fact{Kind: fact.MovesPausedInBackup})
 	}
 }

@@ -34,8 +34,17 @@ func (t *txn) date(v *volume, action Action) {
 		v.Dates.Defined = now
 	case ActionShare, ActionUndelete:
 		v.Dates.Defined = now
-		t.forgetWriter(v)
+		if action == ActionShare || !t.returnsAsShared(v) {
+			t.forgetWriter(v)
+		}
 	}
+}
+
+// returnsAsShared reports whether a volume that leaves the trash is to the clients that a restore forgot what it was
+// before: shared, and with the only data that their name has had. Whatever else comes under a name ends its Spared.
+func (t *txn) returnsAsShared(v *volume) bool {
+	u := t.unlistedOn(v.Name)
+	return !t.before(7) && v.Shared && u != nil && u.Spared == v.ID && v.Swapped < t.p.Restored
 }
 
 // dateOwners notes the changes of owners and bars in the open epoch.

@@ -22,7 +22,7 @@ func (c *catalog) nextEdit(s *Server) (edit *catalogEdit, whole bool) {
 		Version: catalogVersion, Reached: c.view.Reached, Entrusted: map[cluster.VolumeID]bool{}, savedCopies: newSavedCopies(),
 		Catalog: wire.Catalog{
 			Epoch: c.view.Epoch, Settings: &c.view.Settings, Revoked: c.view.Revoked, Destroyed: c.destroyed.Clone(),
-			Done: c.unsavedDone, Vacated: c.vacated, Gaps: c.gaps, DestroyedIn: c.destroyedIn, Level: c.view.Level,
+			Done: c.unsavedDone, Vacated: c.vacated, Gaps: c.gaps, DestroyedIn: c.destroyedIn, Level: c.view.Level, Upkeep: c.upkeep,
 		},
 	}}
 	if !edit.SameNodes {

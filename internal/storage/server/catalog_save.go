@@ -19,7 +19,9 @@ const catalogPause = 200 * time.Millisecond
 func (c *catalog) answerSave(ctx context.Context, _ cluster.Identity, q wire.Save) (struct{}, wire.Code) {
 	saved := make(chan error, 1)
 	c.mu.Lock()
-	c.noteDone(q.Done)
+	if q.Done.Request != 0 {
+		c.noteDone(q.Done)
+	}
 	if v := q.Volume; v != nil && !c.destroyed.Has(v.ID) {
 		c.entrust(v.ID)
 		if v.At > c.volumes[v.ID].At {

@@ -65,3 +65,16 @@ func TestARestoreKeepsWhatItsBackupKnewOfAGoneServersFiles(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoreKeepsWhatTheCatalogsKnewOfAGoneServersFiles(t *testing.T) {
+	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
+		backup := s.BackUpManagers()
+		keepFirstBlock(s, c)
+		s.DrainKeeper()
+		time.Sleep(10 * time.Second)
+		s.CrashAndRestore(backup, s.B)
+		if _, err := s.Admin().Remove(s.Context(), s.B); err == nil || !strings.Contains(err.Error(), "the kept-* files in the folder of "+s.B) {
+			s.Fatalf("the removal gives %v", err)
+		}
+	})
+}

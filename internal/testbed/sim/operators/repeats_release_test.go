@@ -42,3 +42,38 @@ func TestARepeatReleasesNoManagersThoughTheFirstCallBroughtNoLeader(t *testing.T
 		}
 	})
 }
+
+func TestARepeatReleasesNoManagersThoughTheFirstCallsManagerStopped(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		release := s.Repeatable("release-managers", nil)
+		s.PowerCut("m3", func() {})
+		s.Must(s.Stop("m2", true))
+		first := release()
+		s.Restart(s.Named("m")...)
+		time.Sleep(10 * time.Second)
+		s.PowerCut("m3", func() {})
+		waited := s.Status().Stale
+		again := release()
+		if first != nil || again != nil || !waited {
+			s.Fatalf("the calls gave %v and %v, and the managers waited between them: %v", first, again, waited)
+		}
+		time.Sleep(10 * time.Second)
+		if !s.Status().Stale {
+			s.Error("the repeat ended a later wait")
+		}
+	})
+}
+
+func TestARepeatReleasesNoManagersThoughThePowerFailedJustAfterTheFirstCall(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		release := s.Repeatable("release-managers", nil)
+		s.PowerCut("m3", func() {})
+		first := release()
+		s.Restart("m1", "m2")
+		again := release()
+		time.Sleep(10 * time.Second)
+		if status := s.Status(); first != nil || again != nil || !status.Stale {
+			s.Fatalf("the calls gave %v and %v, and the leader is %q", first, again, status.Leader)
+		}
+	})
+}

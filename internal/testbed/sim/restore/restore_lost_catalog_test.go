@@ -133,10 +133,8 @@ func TestDamagedFilesOutlastWhatGoesOnWithoutThem(t *testing.T) {
 				s.Flip(s.A, "manifest")
 				goOn(s, backup)
 				time.Sleep(time.Minute)
-				names, err := s.Disk(s.A).List()
-				s.Must(err)
-				if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "damaged-1.") }) {
-					s.Errorf("the only copy of a write is gone: the folder has %v", names)
+				if !hasDamagedFiles(s, s.A) {
+					s.Error("the only copy of a write is gone")
 				}
 			})
 		})
@@ -151,6 +149,40 @@ func TestARestoreWithoutACatalogRefillsACopyThatIsOnlyStale(t *testing.T) {
 		restoreWithoutCatalog(s, backup, s.A)
 		if u := s.Unit(); u.Degraded || len(u.Aside) > 0 {
 			s.Errorf("the unit is %+v", u)
+		}
+	})
+}
+
+func hasDamagedFiles(s *sim.Story, server string) bool {
+	names, err := s.Disk(server).List()
+	s.Must(err)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "damaged-1.") })
+}
+
+func TestDamagedFilesOutlastALossThatTheirServerMissed(t *testing.T) {
+	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 12, Servers: 12, Gateways: 1}, sim.OneUnit, func(s *sim.Story) {
+		s.Set("rebuild-after", "3s")
+		dropped := s.Record().Primary
+		s.WriteAloneOnA()
+		s.Must(s.Kill(s.A))
+		s.Flip(s.A, "manifest")
+		s.Must(s.Start(s.B))
+		time.Sleep(10 * time.Second)
+		s.AcceptLoss(s.B)
+		risks, err := s.Admin().Aside(s.Context(), s.A)
+		s.Must(err)
+		_, err = s.Admin().DiscardAside(s.Context(), s.A, risks)
+		s.Must(err)
+		s.AwaitRebuild(s.A)
+		s.Set("cooldown", "1s")
+		for moves := 0; slices.Contains(s.Record().Dropped, dropped) && moves < 20; moves++ { // a listed server would hear of the loss
+			s.DrainAway(s.Unit().Copies[0])
+		}
+		s.Must(s.Start(s.A))
+		s.Await("the damaged files", func() bool { return hasDamagedFiles(s, s.A) })
+		time.Sleep(5 * time.Second)
+		if !hasDamagedFiles(s, s.A) {
+			s.Error("the only copy of a write is gone")
 		}
 	})
 }

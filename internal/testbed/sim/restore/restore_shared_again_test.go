@@ -14,6 +14,15 @@ func TestANewTagWritesToASharedVolumeThatIsUndeletedAfterARestore(t *testing.T) 
 		s.CrashAndRestore(s.BackUpManagers())
 		s.DeleteVolume("v", false)
 		s.Command(placement.Command{Undelete: &placement.Undelete{Name: "v"}})
+		s.Write(s.Tagged(s.Dial("w1", "g1"), "new"), '1')
+	})
+}
+
+func TestANewTagWritesToASharedVolumeThatIsMadeAgainAfterARestore(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		s.CrashAndRestore(s.BackUpManagers())
+		s.DeleteVolume("v", false)
+		s.Create(admin.NewVolume{Name: "v", Size: sim.MiB, Shared: true})
 		refused := s.Tagged(s.Dial("w1", "g1"), "new").Write(sim.BlockOf('1'), 0) != nil
 		s.Release(true)
 		s.Write(s.Tagged(s.Dial("w1", "g1"), "new"), '2')

@@ -1,0 +1,50 @@
+package manager
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// After a restore only a volume's last writer may write, and only the catalogs name that one. So a claim is answered
+// once a server of its volume has saved it. If none does in time, the write goes on, and a restore just then refuses
+// that writer until it is readmitted. That is safe, so nothing but convenience rests on the time.
+
+// ownerSaveWait is short, since a gateway's claims to other volumes wait too.
+const ownerSaveWait = 100 * time.Millisecond
+
+// awaitOwnersSaved returns once, for each volume, a server of its first unit has an epoch on disk.
+func (m *Manager) awaitOwnersSaved(ctx context.Context, volumes []cluster.VolumeID, e cluster.Epoch) {
+	var unsaved [][]cluster.NodeID
+	servers := map[cluster.NodeID]cluster.Node{}
+	m.View(func(s *placement.State) {
+		for _, id := range volumes {
+			units := s.UnitsOf(id)
+			if len(units) == 0 || s.Level() < 7 {
+				continue
+			}
+			unsaved = append(unsaved, units[0].Copies())
+			for _, server := range units[0].Copies() {
+				if n := s.Node(server); !n.Down && !n.Failed {
+					servers[server] = n.Node
+				}
+			}
+		}
+	})
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithTimeout(ctx, ownerSaveWait)
+	defer cancel()
+	outcomes := make(chan saveOutcome, len(servers))
+	for _, n := range servers {
+		asking.Go(func() { outcomes <- saveOutcome{n, m.save(ctx, n, &placement.Saving{Epoch: e})} })
+	}
+	for left := len(servers); left > 0 && len(unsaved) > 0; left-- {
+		o := <-outcomes
+		unsaved = slices.DeleteFunc(unsaved, func(copies []cluster.NodeID) bool { return o.saved && slices.Contains(copies, o.ID) })
+	}
+}
