@@ -58,6 +58,8 @@ type Prune struct {
 	Units map[cluster.UnitID]cluster.Epoch
 	// NoFormerCopies means that no server that has left a unit may still have blocks that it misses.
 	NoFormerCopies bool
+	// WantsBegan, from level 7, asks for Pruned.Began.
+	WantsBegan bool `cbor:",omitempty"`
 }
 
 // Pruned answers a Prune, for all its units together.
@@ -71,6 +73,8 @@ type Pruned struct {
 	Unlisted, Merging []cluster.SnapshotID `cbor:",omitempty"`
 	// Waits counts the units whose merge cannot go on: for another copy (Busy), a bad block (Corrupt) or room (NoSpace).
 	Waits map[Code]int `cbor:",omitempty"`
+	// Began has, by index, the units that can show that they had no part in any snapshot from before some epoch.
+	Began map[int]cluster.Epoch `cbor:",omitempty"`
 }
 
 // SnapshotRoom is what one snapshot takes in some units. KindSnapshotRoom takes a list of units of one

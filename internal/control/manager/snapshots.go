@@ -191,6 +191,7 @@ func (k *snapshotter) pruneQuestions(id cluster.VolumeID) (set snapshots.Set, un
 			if !found {
 				q = set.Prune(s.Epoch())
 				q.Units, q.NoFormerCopies = map[cluster.UnitID]cluster.Epoch{}, noFormerCopies
+				q.WantsBegan = set.Doubted != 0 && s.Level() >= 7
 				questions[s.Name(u.Primary)] = q
 			}
 			q.Units[u.ID] = u.Epoch

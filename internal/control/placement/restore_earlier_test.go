@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"strings"
 	"testing"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/testbed/known"
 )
 
@@ -32,29 +34,6 @@ func TestAVolumeOfAnEarlierReleaseMayHaveAnotherNameThanInTheBackup(t *testing.T
 	}
 }
 
-// An earlier release's restores had no Leap, so two of one backup skipped to the same epoch.
-func TestOppositeRestoresOfAnEarlierReleaseAreToldApart(t *testing.T) {
-	f, u := withOneUnit(t, 2, 4)
-	halves := [][]string{f.Names([]cluster.NodeID{u.Primary, f.neighbour(u.Secondary).ID}), f.Names([]cluster.NodeID{u.Secondary, f.neighbour(u.Primary).ID})}
-	backup, before, after := f.Snapshot(), f.disks(), disks{}
-	for _, half := range halves {
-		before.write(half[0], u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
-	}
-	for i, half := range halves {
-		f.restore(backup, before, halves[1-i]...)
-		f.must(Command{Accept: &Accept{Server: half[0], Units: []Ref{f.Unit(u.ID).Ref()}}})
-		for _, server := range half {
-			after[server] = f.disks()[server]
-			after[server].Catalog.Members, after[server].Catalog.Destroyed.Surveys = nil, nil
-			after.write(server, u.ID, cluster.Head{Epoch: f.Epoch(), Seq: uint64(5 + i)})
-		}
-	}
-	f.restore(backup, after)
-	if !f.Unit(u.ID).Lost {
-		t.Error("one side is served unasked")
-	}
-}
-
 // An earlier release kept no list of destroyed volumes, and its restores skipped IDs.
 func TestAVolumeThatAnEarlierReleaseDestroyedBeforeARestoreStaysDestroyed(t *testing.T) {
 	f, _ := withOneUnit(t, 2, 4)
@@ -69,4 +48,73 @@ func TestAVolumeThatAnEarlierReleaseDestroyedBeforeARestoreStaysDestroyed(t *tes
 		t.Error("the volume is served")
 	}
 	known.Bug(t, known.Always, v != nil, "the volume is listed again")
+}
+
+// afterOppositeRestores returns a unit whose copies were written after two restores of an earlier release, and have met in a third.
+// Those had no Leap, so two of one backup skipped to the same epoch. The second side's head is ahead by so many writes.
+func afterOppositeRestores(t *testing.T, ahead int, age func(*wire.Catalog)) *Unit {
+	f, u := withOneUnit(t, 2, 4)
+	halves := [][]string{f.Names([]cluster.NodeID{u.Primary, f.neighbour(u.Secondary).ID}), f.Names([]cluster.NodeID{u.Secondary, f.neighbour(u.Primary).ID})}
+	backup, before, after := f.Snapshot(), f.disks(), disks{}
+	for _, half := range halves {
+		before.write(half[0], u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
+	}
+	for i, half := range halves {
+		f.restore(backup, before, halves[1-i]...)
+		f.must(Command{Accept: &Accept{Server: half[0], Units: []Ref{f.Unit(u.ID).Ref()}}})
+		for _, server := range half {
+			after[server] = f.disks()[server]
+			after[server].Catalog.Members, after[server].Catalog.Destroyed.Surveys = nil, nil
+			age(after[server].Catalog)
+			after.write(server, u.ID, cluster.Head{Epoch: f.Epoch(), Seq: uint64(5 + i*ahead)})
+		}
+	}
+	f.restore(backup, after)
+	return f.Unit(u.ID)
+}
+
+func TestOppositeRestoresOfAnEarlierReleaseAreToldApart(t *testing.T) {
+	for ahead := range 2 {
+		if !afterOppositeRestores(t, ahead, func(*wire.Catalog) {}).Lost {
+			t.Errorf("with heads %d apart, one side is served unasked", ahead)
+		}
+	}
+}
+
+func TestOppositeRestoresAreToldApartByTheFirstCatalogs(t *testing.T) {
+	u := afterOppositeRestores(t, 0, func(c *wire.Catalog) { c.Processes, c.Destroyed = nil, nil })
+	known.Bug(t, known.Always, !u.Lost, "one side is served unasked")
+}
+
+func TestOneRestoreOfAnEarlierReleaseIsNotTakenForTwo(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	backup := f.Snapshot()
+	f.restore(backup, f.disks())
+	d := f.disks()
+	for _, in := range d {
+		in.Catalog.Members, in.Catalog.Destroyed.Surveys = nil, nil
+	}
+	for _, server := range f.Names(f.Unit(u.ID).Copies()) {
+		d.write(server, u.ID, cluster.Head{Epoch: f.Epoch(), Seq: 5})
+		d[server].Holdings[0].Standing.Current = true
+	}
+	f.restore(backup, d)
+	if f.Unit(u.ID).Lost {
+		t.Error("the unit waits")
+	}
+}
+
+func TestNamesakesThatAnEarlierReleaseGaveOneIDAreToldApart(t *testing.T) {
+	refused := func(unitSizes map[string]int64) bool {
+		c := newClash(t, func(*fixture) {})
+		for _, in := range c.d {
+			v := &in.Catalog.Volumes[0]
+			v.Series, v.Name, v.UnitSize = 0, "masters", unitSizes[v.Name]
+		}
+		return strings.Contains(c.beginRestore(c.backup["an older backup"], c.d).Refusal, "gave one ID to")
+	}
+	if !refused(map[string]int64{"masters": 1 << 30, "trial": 2 << 30}) {
+		t.Error("volumes of two layouts are taken for one")
+	}
+	known.Bug(t, known.Always, !refused(map[string]int64{"masters": 1 << 30, "trial": 1 << 30}), "volumes of one name and layout are taken for one")
 }

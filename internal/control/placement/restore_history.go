@@ -72,7 +72,7 @@ func (p *past) follows(o *past) (parted cluster.Epoch, all bool) {
 		parted = parting(&wire.Catalog{Epoch: p.surveys[after].Last, Gaps: p.surveys[after].Gaps}, o.catalog)
 	default:
 		unrecorded := o.early() || len(p.surveys) == 0 || o.restored < p.surveys[0].First
-		return 0, older && unrecorded // see unequalSinceEarlyRestore
+		return 0, older && unrecorded // see restore_earlier.go
 	}
 	return parted, parted == 0 || o.commanded <= parted
 }

@@ -63,13 +63,14 @@ func (r *restoration) listCopies(n *Node, in Inventory) {
 		r.note(fact.Fact{Kind: fact.OldDiskInRestore, Name: n.Name})
 	}
 	own := pastOf(&in, cmp.Or(in.Catalog, &wire.Catalog{}))
+	r.earlyRivals = r.earlyRivals || slices.ContainsFunc(r.line.pasts, own.startUnknownTo)
 	for _, h := range in.Holdings {
 		if h.Head == (cluster.Head{}) && h.Empty && h.Standing == nil {
 			continue
 		}
 		// Nothing says what became of the units of a server that the log no longer lists.
 		c := found{server: n.ID, Holding: h, outOfTouch: old || down || !listed}
-		c.leftOut, c.afterEarlyRestore = c.heard() < r.line.lastRestore(), own.restored != 0 && len(own.surveys) == 0
+		c.leftOut, c.afterEarlyRestore = c.heard() < r.line.lastRestore(), own.afterEarlyRestore()
 		c.heedHead()
 		if s := c.Standing; s != nil && s.Current {
 			c.Standing = new(*s)

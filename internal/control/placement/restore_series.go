@@ -36,16 +36,18 @@ func (t *txn) series() cluster.Series {
 type claim struct {
 	series cluster.Series
 	name   string
+	layout cluster.Layout // zero if it is not known
 	from   *past
 }
 
 // differs reports whether two claims are of different volumes. A volume of an earlier release has no series, so there
-// the names decide. That is left to the disks, as a backup may well be from before a volume was undeleted under a new name.
+// the layouts decide, and the names. Those are left to the disks, as a backup may well be from before a volume was undeleted under a new name.
 func (c claim) differs(o claim) bool {
 	if c.series != 0 && o.series != 0 {
 		return c.series != o.series
 	}
-	return c.name != o.name && !c.from.isBackup() && !o.from.isBackup()
+	otherLayout := c.layout.Valid() && o.layout.Valid() && c.layout != o.layout
+	return otherLayout || c.name != o.name && !c.from.isBackup() && !o.from.isBackup()
 }
 
 // claims lists a past's claims. A disk makes them only for the volumes of which it has a copy, and not for what a restore made up.
@@ -59,7 +61,11 @@ func (p *past) claims() (all map[cluster.VolumeID]claim) {
 	for _, d := range p.catalog.Volumes {
 		madeUp := d.Series == 0 && strings.HasPrefix(d.Name, recoveredPrefix)
 		if (p.isBackup() || held[d.ID]) && !d.Gone && !madeUp {
-			all[d.ID] = claim{d.Series, d.Name, p}
+			c := claim{series: d.Series, name: d.Name, from: p}
+			if !d.SizesUnknown {
+				c.layout = d.Layout()
+			}
+			all[d.ID] = c
 		}
 	}
 	return all

@@ -200,18 +200,11 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		return true
 	case r.line.fork.since(u.Born) && u.Born < r.p.Restored && r.line.fork.lost(best.Head.Epoch):
 		return true // the lost end gave its ID to another unit
-	case unequalSinceEarlyRestore(r.copies[u.ID]):
+	case r.mayBeOfEarlyRivals(r.copies[u.ID]):
 		return true
 	}
 	// A copy that knows itself to be stale will do only if it has all that a current one has.
 	return !best.current() && !slices.ContainsFunc(copies, func(c found) bool { return c.current() && c.heard() >= best.heard() })
-}
-
-// unequalSinceEarlyRestore reports whether two current copies differ, and may be of rival restores. An earlier
-// release's restores kept no surveys, and two of one backup could skip to the same epoch, so nothing else tells those apart.
-func unequalSinceEarlyRestore(copies []found) bool {
-	copies = slices.DeleteFunc(slices.Clone(copies), func(c found) bool { return !c.afterEarlyRestore || !c.current() })
-	return slices.ContainsFunc(copies, func(c found) bool { return c.Head != copies[0].Head })
 }
 
 // stayed reports whether some copy shows that its unit has not moved to servers of which nothing is found.

@@ -26,6 +26,8 @@ type Pruned struct {
 	Gone, Unlisted, Merging []cluster.SnapshotID `cbor:",omitempty"`
 	// Settles is the Doubted that this ends, or zero.
 	Settles cluster.Epoch `cbor:",omitempty"`
+	// Units, from level 7, has how many units the volume had at each snapshot since which it has gained some.
+	Units map[cluster.SnapshotID]int `cbor:",omitempty" json:",omitempty"`
 }
 
 // WantsPruning reports whether the units must be asked.
@@ -44,7 +46,9 @@ func (s Set) Weigh(answers []wire.Pruned, units int) (_ *Pruned, waits map[wire.
 	var p Pruned
 	var left []cluster.SnapshotID
 	waits = map[wire.Code]int{wire.NoRoute: units}
+	began := map[int]cluster.Epoch{}
 	for _, a := range answers {
+		maps.Copy(began, a.Began)
 		left, p.Unlisted, p.Merging = union(left, a.Left), union(p.Unlisted, a.Unlisted), union(p.Merging, a.Merging)
 		waits[wire.NoRoute] -= a.Answered
 		for code, n := range a.Waits {
@@ -53,13 +57,34 @@ func (s Set) Weigh(answers []wire.Pruned, units int) (_ *Pruned, waits map[wire.
 	}
 	if waits[wire.NoRoute] == 0 {
 		p.Gone = slices.DeleteFunc(s.IDs(cluster.SnapshotDeleting), func(id cluster.SnapshotID) bool { return slices.Contains(left, id) })
-		p.Settles = s.Doubted
+		p.Settles, p.Units = s.Doubted, unitsAt(union(p.Unlisted, s.IDs(cluster.SnapshotReady)), began, units)
 	}
 	maps.DeleteFunc(waits, func(_ wire.Code, n int) bool { return n == 0 })
 	if len(p.Gone)+len(p.Unlisted)+len(p.Merging) == 0 && p.Settles == 0 {
 		return nil, waits
 	}
 	return &p, waits
+}
+
+// unitsAt returns Pruned.Units.
+func unitsAt(ids []cluster.SnapshotID, began map[int]cluster.Epoch, units int) map[cluster.SnapshotID]int {
+	counts := map[cluster.SnapshotID]int{}
+	for _, id := range ids {
+		for last := units - 1; last > 0 && began[last] > cluster.Epoch(id); last-- {
+			counts[id] = last
+		}
+	}
+	return counts
+}
+
+// shorten ends each recovered snapshot where the first unit begins that came after it. Nothing has its exact size.
+func (s *Set) shorten(units map[cluster.SnapshotID]int, v *cluster.Volume) {
+	for id, count := range units {
+		p := s.find(id)
+		if p != nil && p.Wall == 0 && !p.Cloned {
+			p.Size = min(p.Size, v.Layout().VolumeOffset(count, 0))
+		}
+	}
 }
 
 func union(a, b []cluster.SnapshotID) []cluster.SnapshotID {
@@ -85,6 +110,9 @@ func (s *Set) pruned(p *Pruned, e Entry) fact.Fact {
 	s.List = slices.DeleteFunc(s.List, func(old cluster.Snapshot) bool {
 		return old.State == cluster.SnapshotDeleting && slices.Contains(p.Gone, old.ID)
 	})
+	if !e.Before7 {
+		s.shorten(p.Units, e.Volume)
+	}
 	if p.Settles == s.Doubted {
 		s.Doubted = 0
 	}

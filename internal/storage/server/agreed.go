@@ -32,6 +32,21 @@ func agreedContent(own *store.CorruptError, secondaries []wire.Inspected) *store
 	return &agreed
 }
 
+// uncheckedContent is for an only copy, which has nobody to agree with. It takes the blocks whose checksums are erased or unreadable.
+// One that merely differs may be sound, and that of a write whose data the disk has dropped.
+func uncheckedContent(own *store.CorruptError) *store.Sums {
+	if own.Found == nil {
+		return nil
+	}
+	unchecked := *own.Found
+	for i := range unchecked {
+		if own.Sums != nil && own.Sums[i] != 0 {
+			unchecked[i] = 0
+		}
+	}
+	return &unchecked
+}
+
 func sumAt(sums *[store.ChunkBlocks]uint32, block int) uint32 {
 	if sums == nil {
 		return 0

@@ -58,7 +58,7 @@ func (s *Server) endHolds(units []*unit, after time.Duration) {
 
 // answerPrune goes by each unit's table only once that is committed.
 func (s *Server) answerPrune(ctx context.Context, _ cluster.Identity, q wire.Prune) (wire.Pruned, wire.Code) {
-	a := wire.Pruned{Waits: map[wire.Code]int{}}
+	a := wire.Pruned{Waits: map[wire.Code]int{}, Began: map[int]cluster.Epoch{}}
 	tables, accepted := map[commit]cluster.LayerTable{}, map[commit]cluster.Epoch{}
 	for id, epoch := range q.Units {
 		u, c := s.unit(id), newCommit()
@@ -70,6 +70,9 @@ func (s *Server) answerPrune(ctx context.Context, _ cluster.Identity, q wire.Pru
 				return
 			}
 			tables[c], accepted[c] = r.Layers(), r.Record().Accepted
+			if q.WantsBegan && !r.Incomplete() {
+				a.Began[id.Index()] = began(s.store.Terms(id), r.Layers())
+			}
 			undeleted := func(id cluster.SnapshotID) bool { return !r.Layers().Deleted(id) }
 			if merging := r.Layers().Layers.Merging(); merging != 0 && slices.ContainsFunc(q.Delete, undeleted) {
 				a.Waits[u.merge.waits]++
@@ -86,6 +89,18 @@ func (s *Server) answerPrune(ctx context.Context, _ cluster.Identity, q wire.Pru
 		}
 	}
 	return a, wire.OK
+}
+
+// began returns an epoch before which a copy's unit cut no snapshot, or zero.
+// A cut is a write, so it is in some term, and a copy that has lost nothing has its unit's first.
+func began(terms cluster.Terms, table cluster.LayerTable) cluster.Epoch {
+	switch {
+	case len(terms) == 0 || terms[0].Inherited != cluster.Head{}:
+		return 0
+	case len(table.Layers) > 0: // the term may have begun between a snapshot's entry and its cut
+		return min(terms[0].Since, cluster.Epoch(table.Layers[0].Snapshot))
+	}
+	return terms[0].Since
 }
 
 // compareTable adds to an answer how one unit differs from the log. accepted is as in the unit's record.

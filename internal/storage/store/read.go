@@ -43,6 +43,8 @@ type blockRead struct {
 	bad   CorruptError
 	// wantsSync means that a block has failed its check before it was ever synced.
 	wantsSync bool
+	// unset has the blocks that were made bad. What their slot holds is not their content.
+	unset Mask
 }
 
 func (r *blockRead) part(block, n int) []byte { return r.p[(block-r.first)*blockSize:][:n*blockSize] }
@@ -59,6 +61,7 @@ func (r *blockRead) run(asked, stored, missing Mask) {
 		for i := missing.And(known).next(0); i < ChunkBlocks; i = missing.And(known).next(i + 1) {
 			r.refuse(i, le.Uint32(sums[i*sumSize:]))
 		}
+		r.findUnchecked(inFiles.Without(known).Without(missing))
 		for block, n := range asked.Without(held).Runs() {
 			r.readFile(inFiles.Without(r.bad.Blocks).And(Span(block, n)), &sums)
 		}
@@ -68,20 +71,33 @@ func (r *blockRead) run(asked, stored, missing Mask) {
 	}
 }
 
+func (r *blockRead) readData(block, n int) bool {
+	return r.from.readAt(r.data[r.slot%stripes], r.uncached[r.slot%stripes], r.part(block, n), r.slot.offset(block))
+}
+
+// findUnchecked notes the content of blocks whose checksums cannot be read.
+func (r *blockRead) findUnchecked(blocks Mask) {
+	for first, n := range blocks.Runs() {
+		if r.from == cacheOnly || !r.readData(first, n) {
+			return
+		}
+		for i := range n {
+			r.noteFound(first + i)
+		}
+	}
+}
+
 // readFile reads and checks some blocks. One read takes in what lies between them too, and if it fails, it is repeated block by block.
 func (r *blockRead) readFile(blocks Mask, sums *[sumsSize]byte) {
-	read := func(block, n int) bool {
-		return r.from.readAt(r.data[r.slot%stripes], r.uncached[r.slot%stripes], r.part(block, n), r.slot.offset(block))
-	}
 	from, to := blocks.bounds()
-	whole := from >= to || read(from, to-from)
+	whole := from >= to || r.readData(from, to-from)
 	if !whole && r.from == cacheOnly {
 		r.bad.Blocks = r.bad.Blocks.Or(blocks)
 		return
 	}
 	for i := from; i < to; i = blocks.next(i + 1) {
 		sum := le.Uint32(sums[i*sumSize:])
-		failed := sum != 0 && !whole && !read(i, 1)
+		failed := sum != 0 && !whole && !r.readData(i, 1)
 		switch {
 		case sum == 0:
 			r.bad.Blocks.Set(i)
@@ -122,7 +138,7 @@ func unlessFilled(sum uint32) uint32 {
 // noteFound takes a block that has been read, and has failed its check.
 func (r *blockRead) noteFound(block int) {
 	data := r.part(block, 1)
-	if bytes.Equal(data, zeroBlock[:]) {
+	if r.unset.Has(block) || bytes.Equal(data, zeroBlock[:]) {
 		return
 	}
 	if r.bad.Found == nil {

@@ -153,7 +153,7 @@ func (s *Store) read(u cluster.UnitID, off int64, p []byte, from source) (Corrup
 		if err != nil {
 			return CorruptError{}, err
 		}
-		r := blockRead{blockFiles: &s.blocks, from: from, first: BlockIn(off), p: p}
+		r := blockRead{blockFiles: &s.blocks, from: from, first: BlockIn(off), p: p, unset: c.bad}
 		for home, asked := range homes(c.place, c.split, Span(r.first, len(p)/blockSize)) {
 			r.slot, r.key = home.slot, keyOf(u, off/chunkSize, home)
 			r.run(asked, c.blocks.And(asked), missing.And(asked))

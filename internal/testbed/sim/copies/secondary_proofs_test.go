@@ -30,16 +30,16 @@ func tellOfASource(t *testing.T, script func(s *sim.Story, c *nbdclient.Client))
 
 // spoilSecondHalf loses the chunk's second sector of checksums on both current copies.
 func spoilSecondHalf(s *sim.Story) {
+	spoilCurrentCopies(s, overwriteSums(bytes.Repeat([]byte{0x5a}, 512)))
+}
+
+func spoilCurrentCopies(s *sim.Story, spoil func(*sim.Story, string)) {
 	copies := s.Unit().Copies
 	time.Sleep(time.Minute) // for a checkpoint
 	s.WithoutManagers(func() {
 		for _, server := range copies {
 			s.Must(s.Stop(server, false))
-			f, err := s.Disk(server).Open("sums")
-			s.Must(err)
-			_, err = f.WriteAt(bytes.Repeat([]byte{0x5a}, 512), 512)
-			s.Must(err)
-			s.Must(f.Sync())
+			spoil(s, server)
 		}
 		for _, server := range copies {
 			s.Must(s.Start(server))

@@ -164,10 +164,30 @@ func TestARecoveredSnapshotCountsNoLaterUnitAsLost(t *testing.T) {
 		restore(false)
 		s.FinishRestore()
 		list := o.list()
-		if len(list) != 1 || list[0].LostUnits > 1 {
+		if len(list) != 1 || list[0].LostUnits > 0 || list[0].Size != volumeSize {
 			s.Fatalf("the list is %+v", list)
 		}
-		known.Bug(s, known.Always, list[0].LostUnits == 1, "a unit that came after the snapshot counts as lost")
+		s.ExpectAt(o.open(list[0].Name), map[int64]byte{0: 'a', volumeSize - block: 0})
+	})
+}
+
+func TestARecoveredSnapshotStillCountsALastUnitThatWasLost(t *testing.T) {
+	sim.Tell(t, twoUnits, func(s *sim.Story) {
+		o, f, restore := &operator{Story: s}, newFamily(s), s.BackUp()
+		f.edit("v", change{0, volumeSize, 'a'})
+		o.snapshot()
+		units, err := s.Admin().Placement(s.Context(), "v")
+		s.Must(err)
+		x, y := units[1].Copies[0], units[1].Copies[1]
+		s.Must(errors.Join(s.Kill(x), s.Kill(y), s.Wipe(x), s.Wipe(y), s.Start(x), s.Start(y)))
+		time.Sleep(10 * time.Second)
+		s.AcceptLoss(x)
+		time.Sleep(10 * time.Second)
+		restore(false)
+		s.FinishRestore()
+		if list := o.list(); len(list) != 1 || list[0].LostUnits+list[0].SilentUnits != 1 || list[0].Size != volumeSize {
+			s.Fatalf("the list is %+v", list)
+		}
 	})
 }
 
