@@ -85,13 +85,20 @@ func writtenByAttach(o placement.Ownership) bool {
 	return o.Owner != nil && o.Owner.Attach || slices.ContainsFunc(o.Writers, func(w cluster.Writer) bool { return w.Attach })
 }
 
+// savedByOneRack are the commands that end an outage. A restore that has lost one keeps more copies, or refuses more clients,
+// or would have undone it anyway.
+var savedByOneRack = []string{
+	opDiskLost.name, opAcceptLoss.name, opUseAside.name, opDiscardAside.name, opGiveUp.name,
+	opReadmit.name, opApproveRack.name, opAddManager.name, opRemoveManager.name,
+}
+
 // saved holds a command's reply back until a restore would keep its outcome. A refusal stands either way: it has changed nothing.
 func (s *Service) saved(ctx context.Context, c Call, reply Reply) Reply {
 	first, found := s.answered(c)
 	if !found || first.Completed {
 		return reply
 	}
-	saved := s.manager.AwaitCatalogs(ctx, c.ID)
+	saved := s.manager.AwaitCatalogs(ctx, c.ID, slices.Contains(savedByOneRack, c.Op))
 	switch {
 	case ctx.Err() != nil: // its repeats may share this reply
 		return s.failed(s.noLeader())

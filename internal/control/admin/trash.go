@@ -40,7 +40,7 @@ type TrashedVolume struct {
 	Volume
 	Deleted      time.Time     `json:"deleted"`
 	DeletedEpoch cluster.Epoch `json:"deleted_epoch"`
-	// SecondsLeft is about how long it is still kept. It is null after a restore of the managers, when it stays until emptied.
+	// SecondsLeft is about how long it is still kept. It is null after a restore of the managers, when it stays until emptied, and while it has a clone.
 	SecondsLeft *float64 `json:"seconds_left"`
 	// Held is what all its copies take on the servers that answered.
 	Held int64 `json:"held_bytes"`

@@ -119,6 +119,7 @@ const (
 	AsideAfterRestore     Kind = "aside-after-restore"
 	MaintenanceInBackup   Kind = "maintenance-in-backup"
 	GoneWithKeptFiles     Kind = "gone-with-kept-files"
+	NamedAsInBackup       Kind = "named-as-in-backup"
 	MovesPausedInBackup   Kind = "moves-paused-in-backup"
 	StaysDeleted          Kind = "stays-deleted"
 	OldDiskInRestore      Kind = "old-disk-in-restore"

@@ -59,7 +59,11 @@ func (l *leader) pass(id cluster.VolumeID, w cluster.Writer, writes cluster.Gene
 }
 
 func (l *leader) leave(ctx context.Context, from cluster.Identity, q wire.Leave) (struct{}, error) {
-	_, err := l.forWriter(ctx, from, &placement.Command{Leave: &q})
+	owned := l.hasOwner(q.Volume)
+	result, err := l.forWriter(ctx, from, &placement.Command{Leave: &q})
+	if err == nil && owned && !l.hasOwner(q.Volume) {
+		l.awaitOwnersSaved(ctx, []cluster.VolumeID{q.Volume}, result.Epoch)
+	}
 	return struct{}{}, err
 }
 

@@ -32,7 +32,7 @@ type saveOutcome struct {
 
 // AwaitCatalogs has servers in two racks save a request that the log has answered, and all those whose copies it changed.
 // It reports whether enough racks could.
-func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (saved bool) {
+func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce, oneWillDo bool) (saved bool) {
 	var saving *placement.Saving
 	var unasked []cluster.Node
 	withDisks := map[string]bool{}
@@ -91,7 +91,7 @@ func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (sav
 		case <-ctx.Done():
 		}
 	}
-	return len(racks) >= 2 || len(racks) == 1 && len(withDisks) <= 2
+	return len(racks) >= 2 || len(racks) == 1 && (oneWillDo || len(withDisks) <= 2)
 }
 
 // inTurn begins with another server in each epoch. Their watches are paced, so a run of commands must not wait for the same ones.

@@ -77,13 +77,14 @@ func (c found) lostAt() cluster.Epoch {
 }
 
 // heedLosses marks what the copies themselves know to be incomplete. The catalogs that said so may be lost.
+// A copy that loses chunks again loses its terms too, so it has lost none since its mark.
 func (r *restoration) heedLosses(u *Unit, placed []found) {
 	if len(placed) > 0 && placed[0].Loss != 0 {
-		u.Incomplete = true
+		u.Incomplete, u.LostAt = true, cmp.Or(u.LostAt, placed[0].Loss)
 	}
 	for _, c := range r.copies[u.ID] {
 		if aside := u.AsideOn(c.server); aside != nil && c.Loss != 0 {
-			aside.Incomplete = true
+			aside.Incomplete, aside.LostAt = true, cmp.Or(aside.LostAt, c.Loss)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package placement
 import (
 	"testing"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
 
@@ -36,4 +37,21 @@ func TestASharedVolumeLeavesTheTrashOpenOnlyIfItsNameHasHadNoOtherData(t *testin
 		f.must(Command{Undelete: &c.back})
 		f.expect("a write after "+name, f.joinShared("/a").answer.Refusal, c.want)
 	}
+}
+
+func TestARestoreWithoutCatalogsLetsNobodyWriteByANameThatHasChangedHands(t *testing.T) {
+	f := withVolume(t, false, 1)
+	f.must(create("next", 1))
+	f.expect("its write to the old volume", f.session("/a"), 0)
+	backup := f.Snapshot()
+	f.must(Command{RenameVolume: &RenameVolume{Name: "v", To: "archive", ID: 1}})
+	f.must(Command{RenameVolume: &RenameVolume{Name: "next", To: "v", ID: 2}})
+	d := f.disks().editAll(func(h *wire.Holding) {
+		h.Standing, h.Empty, h.Head = nil, false, cluster.Head{Epoch: f.Epoch(), Seq: 1}
+	})
+	for _, in := range d {
+		in.Catalog = nil
+	}
+	f.restore(backup, d)
+	f.expect("its return", f.session("/a"), wire.Unlisted)
 }

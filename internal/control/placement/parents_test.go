@@ -45,6 +45,8 @@ func TestACopyFromBeforeAFlatteningGetsItsParentBackFromTheTrash(t *testing.T) {
 	f.must(f.restart(server))
 	f.must(trash("v"))
 	f.must(Command{Accept: &Accept{Server: f.Name(server), Units: []Ref{u.Ref()}, Copies: []wire.Holding{early}}})
+	f.p.Clock.Now += 2 * f.Settings().TrashFor // it does not expire while it has a clone
+	f.must(Command{})
 	f.must(Command{Undelete: &Undelete{Name: "v"}})
 	if got := f.Volume(2).Parent; got != parent {
 		t.Errorf("the parent is %+v, want %+v", got, parent)

@@ -41,13 +41,13 @@ type claim struct {
 }
 
 // differs reports whether two claims are of different volumes. A volume of an earlier release has no series, so there
-// the layouts decide, and the names. Those are left to the disks, as a backup may well be from before a volume was undeleted under a new name.
+// the names and layouts decide. That is left to the disks, as a backup may well be from before a volume was undeleted under a new name.
 func (c claim) differs(o claim) bool {
 	if c.series != 0 && o.series != 0 {
 		return c.series != o.series
 	}
 	otherLayout := c.layout.Valid() && o.layout.Valid() && c.layout != o.layout
-	return otherLayout || c.name != o.name && !c.from.isBackup() && !o.from.isBackup()
+	return (otherLayout || c.name != o.name) && !c.from.isBackup() && !o.from.isBackup()
 }
 
 // claims lists a past's claims. A disk makes them only for the volumes of which it has a copy, and not for what a restore made up.

@@ -79,18 +79,24 @@ func (r *restoration) restoreVolumes() {
 	r.doubtUndescribed()
 }
 
-// doubtUndescribed deals with a volume whose name no disk knows. It may have taken that of any other which no catalog describes.
+// doubtUndescribed deals with the volumes whose last names no disk knows. Any of them may have taken another's.
 func (r *restoration) doubtUndescribed() {
 	described := map[cluster.VolumeID]bool{}
 	for _, d := range r.catalog.Volumes {
 		described[d.ID] = true
 	}
-	nameless := func(v *volume) bool { return v.SizesUnknown && !described[v.ID] }
-	if !slices.ContainsFunc(r.p.Volumes, nameless) {
+	rest := slices.DeleteFunc(slices.Clone(r.p.Volumes), func(v *volume) bool { return described[v.ID] })
+	if len(rest) < 2 {
 		return
 	}
-	for _, v := range r.p.Volumes {
-		r.redefined[v.ID] = r.redefined[v.ID] || !described[v.ID] && !v.SizesUnknown
+	var names []string
+	for _, v := range rest {
+		if !v.SizesUnknown {
+			r.redefined[v.ID], names = true, append(names, v.Name)
+		}
+	}
+	if len(names) > 0 {
+		r.note(fact.Fact{Kind: fact.NamedAsInBackup, Names: names[:min(len(names), namedVolumes)]})
 	}
 }
 

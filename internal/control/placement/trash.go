@@ -208,8 +208,11 @@ func (t *txn) emptyTrash(deletions []cluster.Epoch) error {
 }
 
 // expires reports whether time alone may destroy a volume in the trash. Not
-// after a restore: the log that was lost may have brought it back into use.
-func (s *State) expires(v *volume) bool { return !s.p.Restoring && v.Trash.Epoch > s.p.Restored }
+// after a restore: the log that was lost may have brought it back into use. Nor once a clone has got it back as its parent.
+func (s *State) expires(v *volume) bool {
+	isParent := s.p.Format >= 7 && slices.ContainsFunc(v.Snapshots.List, func(p cluster.Snapshot) bool { return p.Cloned })
+	return !s.p.Restoring && v.Trash.Epoch > s.p.Restored && !isParent
+}
 
 func (s *State) due(v *volume, now time.Duration) bool { return s.expires(v) && now >= v.Trash.Until }
 

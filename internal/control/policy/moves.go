@@ -151,6 +151,8 @@ func (p *plan) tend() {
 			r.Pause = append(r.Pause, u.Ref())
 		}
 		switch gone := p.leaving[u.Target]; {
+		case target.MayBeAhead && slices.ContainsFunc(u.CurrentCopies(), p.mayBeAhead):
+			// A copy that has yet to start may need the target's name (replica/nominees_old.go).
 		case gone != nil && gone.due:
 			cancel("Moves to %s are cancelled, because %s.", target.Name, gone.why)
 		case !wanted && u.Cause == placement.MoveAdd, p.sheds(u):

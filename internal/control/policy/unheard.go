@@ -94,3 +94,5 @@ func (g waitGroups) addForManagers(u *placement.Unit, n *placement.Node, awaited
 				"That loses nothing unless a server's disk was put back to an earlier state.", words.And(awaited))
 	}
 }
+
+func (b *Planner) mayBeAhead(id cluster.NodeID) bool { return b.state.Node(id).MayBeAhead }

@@ -26,6 +26,10 @@ type Host interface {
 	Named(name string) *cluster.Node
 	Fence(cluster.VolumeID) *cluster.Fence
 	Level() cluster.Level
+	// End is how far a unit's volume reaches into it, or zero if that is not known.
+	End(cluster.UnitID) int64
+	// LacksNominees reports whether the disk comes from a release that stored none.
+	LacksNominees() bool
 
 	// Peer returns nil when Node does.
 	Peer(cluster.NodeID) Peer

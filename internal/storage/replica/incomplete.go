@@ -64,7 +64,7 @@ func (c *clients) inHigherLayers(q *Request) bool {
 	from, to := q.Range()
 	needed := blocksOf(from, to)
 	if q.IO.Op.Writes() {
-		needed = q.edges()
+		needed = c.neededEdges(q)
 	}
 	covered, _, err := c.Store.Written(c.rec.ID, 0, q.IO.Snapshot, from/cluster.ChunkSize)
 	return err == nil && needed.Without(covered).Empty()

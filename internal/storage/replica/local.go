@@ -31,6 +31,8 @@ type local struct {
 	writingTerm cluster.Epoch
 	// tookLast is set if this process took the write at head, and did not find it on the disk or get it in a seal.
 	tookLast bool
+	// stepped is set by the replica's first Step.
+	stepped bool
 	// horizonAt is the op that last changed the writer table's horizon.
 	horizonAt opNumber
 	// setChunks has the last SetChunk of each chunk of an Incomplete unit, at least until the store shows it.

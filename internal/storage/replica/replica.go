@@ -86,6 +86,7 @@ func (r *Replica) Step(now time.Time) {
 	if e.now = now; e.dropped {
 		return
 	}
+	r.local.nominateOldLearners()
 	r.local.markOldLoss()
 	r.showHead()
 	r.weighReturned()

@@ -86,6 +86,8 @@ type spaceNews struct {
 	at    time.Time
 }
 
+func (p *process) End(cluster.UnitID) int64             { return 0 }
+func (p *process) LacksNominees() bool                  { return false }
 func (p *process) Level() cluster.Level                 { return cluster.NewestLevel }
 func (p *process) Settings() *cluster.Settings          { return &p.w.settings }
 func (p *process) Node(id cluster.NodeID) *cluster.Node { return p.w.log.nodes[id] }

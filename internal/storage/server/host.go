@@ -18,6 +18,8 @@ func (h host) Settings() *cluster.Settings          { return h.s.settings() }
 func (h host) Node(id cluster.NodeID) *cluster.Node { return h.s.member.View().Node(id) }
 func (h host) Named(name string) *cluster.Node      { return h.s.member.View().Named(name) }
 func (h host) Level() cluster.Level                 { return h.s.member.View().Level }
+func (h host) End(id cluster.UnitID) int64          { return h.s.catalog.ends.of(id) }
+func (h host) LacksNominees() bool                  { return h.s.catalog.predatesNominees() }
 func (h host) DiskStalled() bool                    { return h.s.watchdog.diskStalled.Load() }
 func (h host) ProbeHangs() bool {
 	return h.s.hangs.probing.Load() && h.s.hangs.writesHungFor.Load() > 0

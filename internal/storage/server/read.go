@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -114,6 +115,13 @@ func (u *unit) readEdges(write *wire.IO, from int64, size int) (buf.Buf, error) 
 			continue
 		}
 		edge, err := u.readLayers(0, at, cluster.BlockSize)
+		if last := at == from+int64(size)-cluster.BlockSize; last && readCode(err) == wire.Corrupt {
+			replaces, unanswered := u.replacesLastBlock(write)
+			if replaces {
+				continue
+			}
+			err = cmp.Or(unanswered, err)
+		}
 		if err != nil {
 			blocks.Release()
 			return buf.Buf{}, err

@@ -81,8 +81,10 @@ func (r *blockRead) findUnchecked(blocks Mask) {
 		if r.from == cacheOnly || !r.readData(first, n) {
 			return
 		}
-		for i := range n {
-			r.noteFound(first + i)
+		for i := first; i < first+n; i++ {
+			if !r.sums.unsynced(r.slot, i) { // or its write-back may have failed
+				r.noteFound(i)
+			}
 		}
 	}
 }

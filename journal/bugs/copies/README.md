@@ -94,6 +94,7 @@
 - [A receipt that was 32 terms old passed unweighed](old-receipts-passed-unweighed.md)
 - [One stuck read stopped a whole server](one-stuck-read.md)
 - [One stuck write stopped its unit](one-stuck-write.md)
+- [An only copy lost a sector of checksums, and its source could not help](only-copy-lost-a-sector-of-checksums.md)
 - [A drain can move an only copy while its partner is catching up](only-copy-moved-beside-its-resync.md)
 - [A copy whose clock was stopped lost the wait that it had inherited](paused-copy-lost-its-inherited-wait.md)
 - [A primary that was put back alone, with its memory, served old data](primary-put-back-alone.md)

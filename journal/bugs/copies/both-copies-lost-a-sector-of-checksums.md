@@ -13,7 +13,7 @@ The block is then taken from a former copy that has these very bytes under a sou
 | --- | --- |
 | Keep the change log through a resync | Mends this case, but not a second drop, or a copy that was replaced. |
 | Copy the log to learners, or store checksums twice | Changes the wire or the store's format. |
-| **Compare the content** | Needs no history. It does not help blocks of zeros, or an only copy (`TestASourceSuppliesBlocksWhoseChecksumsRotOnAnOnlyCopy`). |
+| **Compare the content** | Needs no history. It does not help blocks of zeros, and [an only copy](only-copy-lost-a-sector-of-checksums.md) needs more. |
 
 Only the last was built.
 

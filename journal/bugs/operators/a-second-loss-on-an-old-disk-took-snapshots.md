@@ -13,4 +13,4 @@ The head's epoch is such a bound too, but each failover moves it past more snaps
 
 **Cost.** It holds from level 7.
 
-**Still open.** A `recovered-ID` snapshot counts the units that came after it as lost (`TestARecoveredSnapshotCountsNoLaterUnitAsLost`). No data is lost. A fix needs the snapshot's size in the store's format, and was not tried.
+The same bound later mended [the size of a recovered snapshot](../restore/recovered-snapshot-was-too-large.md).

@@ -11,6 +11,13 @@ Refusing a release that brings no leader would have broken releasing one manager
 
 **Test.** `TestARepeatReleasesNoManagersThoughTheFirstCallBroughtNoLeader`.
 
-**Cost.** None. Only the log keeps keys, so a repeat still acts if that manager stops before any leader comes, or below level 7 if another leads.
+That left only the log with the key, so a repeat still acted if that manager stopped before any leader came.
 
-**The fix is not whole.** Another independent tester (a model) ran the first script again, and it failed 3 times of 3: if all managers are killed 4 s after a leader came, the repeat still acts. It passed with 15 s, or with another command between. The likely cause is that the note's commit is not yet on disk. That case has no test yet.
+**It was not whole in another way.** Another independent tester (a model) ran the first script again, and it failed 3 times of 3: if all managers are killed 4 s after a leader came, the repeat still acts. It passed with 15 s, or with another command between. The likely cause is that the note's commit is not yet on disk.
+
+**The second fix.** A release is for when the log does not work, so the log is the wrong place for its key. Each manager in reach now keeps the outcome in its file `releases`, and a call first asks them all (`manager/release.go`).
+A second entry after the note was suggested, but would have mended only one case. The note stays, for a manager that was out of reach.
+
+`TestARepeatReleasesNoManagersThoughTheFirstCallsManagerStopped` and `TestARepeatReleasesNoManagersThoughThePowerFailedJustAfterTheFirstCall` fail without it.
+
+**Cost.** The call takes up to a second longer while a manager is silent. It needs no level.

@@ -22,7 +22,9 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [The backup of an empty manager was restored](backup-of-an-empty-manager.md)
 - [A restore lost a change made just before a crash](change-just-before-a-crash.md)
 - [A restore undid what was done to a volume while its servers were down](change-while-a-volumes-servers-were-down.md)
+- [A command succeeded though only one rack had saved it](command-that-one-rack-saved.md)
 - [A server that ran through a restore erased its disk](cut-off-server-erased-after-a-restore.md)
+- [A server that had missed an accepted loss deleted its damaged files](damaged-files-went-after-a-missed-loss.md)
 - [After a restore, a server deleted the damaged files that had an only copy](damaged-files-went-after-a-restore.md)
 - [A server deleted whatever a delta left out](deleting-by-absence.md)
 - [A volume that was destroyed just before a crash returned as zeros](destroyed-just-before-a-crash.md)
@@ -44,15 +46,19 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [Managers that forgot the end of a move let the old copies serve](managers-forgot-the-end-of-a-move.md)
 - [A volume's new backups passed for the oldest](new-backups-passed-for-the-oldest.md)
 - [`release --no-bar` did nothing on a restored shared volume](no-bar-did-nothing-on-a-restored-shared-volume.md)
+- [An incomplete copy from before the upgrade read as zeros after a restore](old-incomplete-copy-had-no-mark.md)
+- [Managers that forgot an old release's move let the old copies serve](old-releases-learners-were-not-awaited.md)
 - [A restore merged one history's changes with each other](one-historys-changes-were-rivals.md)
 - [After two opposite restores, a third believed only the side with the higher epochs](one-side-destroyed-what-the-other-used.md)
 - [After opposite restores, two fixes still left mixes in the advice](one-side-is-recorded-for-each-volume.md)
 - [A restore forgot which clients were outdated](outdated-after-a-restore.md)
 - [An owner behind attach was refused after a restore](owner-behind-attach-is-refused-after-a-restore.md)
+- [The trash destroyed a parent that a clone had got back](parent-expired-in-the-trash.md)
 - [The planner died unseen after a restore](planner-died-after-a-restore.md)
 - [The recorded side offered a disk that was put back](recorded-side-offered-a-disk-that-was-put-back.md)
 - [The recorded side offered its stale copy](recorded-side-offered-its-stale-copy.md)
 - [A recovered clone could never read its parent again](recovered-clone-lost-its-parent.md)
+- [A recovered snapshot counted later units as lost](recovered-snapshot-was-too-large.md)
 - [A release after a restore forgot an outdated run](release-after-a-restore-forgot-an-outdated-run.md)
 - [A release missed the sharers that a restore had forgotten](release-missed-sharers-after-a-restore.md)
 - [A removed server was told to restore again](removed-server-was-told-to-restore-again.md)
@@ -67,10 +73,12 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A restore believed the history of managers that had been put back](restore-believed-the-wrong-history.md)
 - [A restore cleared a last writer that was outdated](restore-cleared-an-outdated-last-writer.md)
 - [A second restore called a live volume deleted](restore-condemned-a-live-volume.md)
+- [A restore without a unit's catalogs called a whole snapshot lost](restore-dated-a-loss-too-late.md)
 - [A restore served old data, though it had seen the newer disk](restore-did-not-weigh-a-head-that-it-saw.md)
 - [A restore doubted units whose moves had not begun](restore-doubted-a-move-that-had-not-begun.md)
 - [A restore dropped one of two diverged copies in one rack](restore-dropped-a-diverged-copy.md)
-- [A restore forgets an owner from its last moment](restore-forgot-a-new-owner.md)
+- [A restore forgot an owner from its last moment](restore-forgot-a-new-owner.md)
+- [A restore forgot maintenance, paused moves and a lost server's kept files](restore-forgot-maintenance.md)
 - [A restore forgot the source of missing blocks, and cooldowns](restore-forgot-sources-and-cooldowns.md)
 - [A restore grew a volume with an incomplete unit](restore-grew-a-volume.md)
 - [A backup was restored into a manager that its settings did not list](restore-into-an-unlisted-manager.md)
@@ -114,7 +122,9 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A restore put the trash in the order of its IDs](trash-order-after-a-restore.md)
 - [A side that was restored twice counted as idle](twice-restored-side-counted-as-idle.md)
 - [A restore took two histories' volumes for one](two-histories-shared-a-volume-id.md)
+- [Two restores by an old release looked like one](two-old-restores-looked-like-one.md)
 - [A restore served a pair whose unit had moved to a server that is gone](unsaved-move-to-a-gone-server.md)
+- [The upgrade spared the clients of a destroyed volume that a restore had forgotten](upgrade-spared-a-destroyed-namesakes-clients.md)
 - [`use-aside` brought back only part of a side that wrote nothing](use-aside-brought-back-part-of-a-side.md)
 - [A volume that an older release destroyed came back as waiting](volume-destroyed-by-an-older-release-waits.md)
 <!-- end -->

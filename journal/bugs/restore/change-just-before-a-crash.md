@@ -14,5 +14,5 @@ The first one's first form lost nothing, since an idle server saves at once. It 
 
 **Cost.** Each command waits for two or more saves, and for up to 3 s if a server that it needs has just died. Not measured. One new call on the wire.
 
-**What remains.** With one rack in reach, one catalog has to do. With no server in reach, only the managers' disks can have the change, and a restore is for when those are lost.
+**What remains.** With [one rack in reach](command-that-one-rack-saved.md), or none, the managers' disks are needed to keep the change, and a restore is for when those are lost.
 The only other course is to refuse, but `revoke`, `disk-lost` and `managers remove` are needed in just such an outage. So the command acts, and [fails until a server has saved it](../operators/commands-succeeded-before-they-held.md).

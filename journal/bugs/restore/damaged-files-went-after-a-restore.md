@@ -15,6 +15,6 @@ A list of the damaged store's units was suggested. That store cannot be trusted 
 
 **Cost.** After a restore, the files' room comes back only when an operator deletes them. `status` names the server.
 
-**What remains.** If the server is down from before the acceptance until after `discard-aside` of its copy, it sees neither, and deletes the files.
+A server that was down throughout [still deleted them](damaged-files-went-after-a-missed-loss.md).
 
 **Test.** `TestDamagedFilesOutlastWhatGoesOnWithoutThem` has three forms, and all fail without the fix.

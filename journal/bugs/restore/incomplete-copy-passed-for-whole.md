@@ -22,6 +22,6 @@ Only the last was built.
 
 **Cost.** One test of a flag in each write. An acceptance believes the mark from level 7, since that changes what an entry does. A restore believes it at any level.
 
-**What remains.** A copy that an earlier release made incomplete gets the mark at its next write. One that has been set aside since before the upgrade has none.
+The copies that an earlier release made incomplete were [at first left out](old-incomplete-copy-had-no-mark.md).
 
 **Tests.** `TestLostBlocksStayErrorsInACopyThatWasDiscardedAndAcceptedAgain` and `TestLostBlocksStayErrorsThroughARestoreWithoutTheCatalog`. Both read zeros without the fix.

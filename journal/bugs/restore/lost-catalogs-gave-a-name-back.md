@@ -12,3 +12,7 @@ The restore gave the old volume its name back, and called the new one `recovered
 **Cost.** In that case each of those needs `readmit` or `release --no-bar`.
 
 **Test.** `TestARestoreWithNoCatalogsDoubtsANameThatALaterVolumeMayHaveHad`, which fails without the fix.
+
+**A twin.** Another independent tester (a model) renamed two volumes that were both in the backup, so that one took the other's name. With no catalogs the restore gave the names back, and a client wrote into the wrong volume.
+The rule had needed a volume with no name. It now holds whenever two volumes lack a description, and `finish-restore` names them (`TestARestoreWithoutCatalogsLetsNobodyWriteByANameThatHasChangedHands`, which fails without it).
+So after such a restore even the last writer needs `volume readmit`. No disk has the later names, so only an operator can put them back.

@@ -40,7 +40,7 @@ while a nominee is so marked, unless that nominee's consent is needed anyway. Ac
 | `node remove` of an unheard server | It asks first while any unit waits or is unavailable. Only the copies know their nominees, and they may be down, so the question cannot be narrower. |
 | The managers are restored without the nominee | The unit waits for `accept-loss`. Each catalog names the nominees that its copies await. |
 | The nominee returns on an empty disk | It counts as heard, and the old copies serve, just as when a current partner does. Every disk that knew of the write is then put back or erased, which is a limit of the fault model. If the right disk returns, the managers stop, and a restore brings the write back. |
-| Released data | It has no nominees. A request that an earlier release made is not covered. |
+| Released data | It has no nominees, so [all its learners count](old-releases-learners-were-not-awaited.md). |
 
 **Cost.** One more sync on each copy for each rejoin or move, beside the confirmation that the request already waited for, and one when that copy is next dropped.
 After a gap, each batch of servers that are heard takes an epoch. A power cut that kills a half-filled target needs no operator now; under the first fix it did.

@@ -1,6 +1,6 @@
 # After a restore, a shared volume turns read-only for new tags
 
-**Open.** `TestANewTagWritesToASharedVolumeThatIsUndeletedAfterARestore` is expected to fail.
+**Partly open.** `TestANewTagWritesToASharedVolumeThatIsMadeAgainAfterARestore` is expected to fail.
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -11,4 +11,8 @@ So was one that had had 40 owners since the backup. `rollback` and `undelete` di
 
 **What was done.** `rollback` and `undelete` now print who may write, and the `release --no-bar` that ends this.
 
-**Why it stays.** By reading, a cure needs every connection to a shared volume to be in the catalogs before its client reads, and every hashed tag too. That was not built. To refuse is the safe answer.
+**Fix.** Leaving the trash brings no other data. From level 7 a volume that was shared at the restore stays open through that, unless its name has had another volume or a copy was swapped.
+`TestANewTagWritesToASharedVolumeThatIsUndeletedAfterARestore` fails without it, and `TestASharedVolumeLeavesTheTrashOpenOnlyIfItsNameHasHadNoOtherData` has its bounds. It costs nothing.
+
+**Why the rest stays.** Take two histories. In one a tag opened the volume after the backup, and only read. In the other it was never used. The backup and every disk are the same, and so are the bytes of its handshake.
+After a rollback the first must be refused, so the second is too. Only saving each connection on the servers before its client may read would part them, and then no volume could be opened while those are out of the managers' reach.

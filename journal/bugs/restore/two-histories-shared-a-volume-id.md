@@ -28,5 +28,6 @@ It costs 8 bytes in each description, and one span in each catalog for each run 
 The spans are now exact, and a volume is spared only if its own series has not destroyed it. That costs up to one span for each volume that is left, so a delta carries only those that have changed.
 The tests are `TestAVolumeWhoseIDOnceClashedStaysDestroyed`, and `TestAVolumeIsSparedThoughItsNeighboursWereDestroyed` against sparing too little.
 
-**What remains.** An ID that an earlier release has already given out twice is not mended, and cannot be. Its descriptions have no series, and one volume's name and size can change as well.
-`TestTwoVolumesThatAnEarlierReleaseGaveOneIDAreToldApart` is expected to fail.
+**What remains.** An earlier release's descriptions have no series. Two of its volumes with one ID are told apart by their names, or by their layouts, which never change, and the restore then refuses as above.
+With one name and one layout, the descriptions are those of a single volume, whose unit has moved while its first servers' disks were put back. That must be restored as one, so no rule that reads them can part the two.
+The last part of `TestNamesakesThatAnEarlierReleaseGaveOneIDAreToldApart` is expected to fail. Its first fails without the check of layouts.

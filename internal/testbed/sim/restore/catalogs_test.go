@@ -58,21 +58,22 @@ func TestARestoreKeepsARevocationMadeJustBeforeACrash(t *testing.T) {
 	})
 }
 
-func TestACommandSucceedsOnlyIfAServerSavesIt(t *testing.T) {
+func TestACommandSucceedsOnlyIfEnoughServersSaveIt(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Writers: []string{"first", "second", "kept"}}, func(s *sim.Story) {
 		servers := s.Named("s")
 		for _, name := range servers[1:] {
 			s.Must(s.Stop(name, true))
 		}
-		s.EditAccess(admin.AccessEdit{Remove: []string{"first"}})
+		_, err := s.Admin().EditAccess(s.Context(), admin.AccessEdit{Name: "v", Remove: []string{"first"}})
+		s.ExpectPending(err)
 		s.Must(s.Stop(servers[0], true))
-		_, err := s.Admin().EditAccess(s.Context(), admin.AccessEdit{Name: "v", Remove: []string{"second"}})
+		_, err = s.Admin().EditAccess(s.Context(), admin.AccessEdit{Name: "v", Remove: []string{"second"}})
 		s.ExpectPending(err)
 		expectListed(s, "kept")
 	})
 }
 
-// The change is made while no server runs. Its repeat succeeds once one that holds nothing of the volume is back.
+// The change is made while no server runs. Its repeat succeeds once those that hold nothing of the volume are back.
 func TestARestoreKeepsAChangeThatNoServerCouldSave(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Writers: []string{"removed", "kept"}}, func(s *sim.Story) {
 		backup := s.BackUpManagers()
@@ -83,7 +84,9 @@ func TestARestoreKeepsAChangeThatNoServerCouldSave(t *testing.T) {
 		if e := remove(); e == nil || !e.Pending {
 			s.Fatalf("with no server to save it, the change got %v", e)
 		}
-		s.Must(s.Start(slices.DeleteFunc(s.Named("s"), func(name string) bool { return name == s.A || name == s.B })[0]))
+		for _, name := range s.Besides("s", s.A, s.B) {
+			s.Must(s.Start(name))
+		}
 		s.Await("the repeat to succeed", func() bool { return remove() == nil })
 		s.CrashAndRestore(backup)
 		expectListed(s, "kept")

@@ -10,18 +10,6 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// editState changes what a stopped server stores beside a unit's head.
-func editState(s *sim.Story, server string, id cluster.UnitID, edit func(*store.Store, *store.Op)) {
-	st, err := store.Open(s.Disk(server), store.Options{})
-	s.Must(err)
-	op := store.Op{Kind: store.SetState, Unit: id}
-	op.Head, _ = st.State(id)
-	edit(st, &op)
-	s.Must(st.Submit(op))
-	time.Sleep(time.Second)
-	s.Must(st.Close())
-}
-
 func TestLostBlocksStayErrorsInACopyThatWasSetAsideBeforeTheUpgrade(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		leaveOnlyThePair(s)
@@ -61,7 +49,7 @@ func restartUnmarked(s *sim.Story, servers ...string) {
 	s.WithoutManagers(func() {
 		for _, server := range servers {
 			s.Must(s.Kill(server))
-			editState(s, server, id, func(st *store.Store, op *store.Op) {
+			s.EditState(server, id, func(st *store.Store, op *store.Op) {
 				terms := slices.Clone(st.Terms(id))
 				terms[0].Inherited = cluster.Head{}
 				op.Terms = &terms

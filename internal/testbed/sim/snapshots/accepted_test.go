@@ -11,7 +11,6 @@ import (
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/transport/link"
 )
@@ -114,7 +113,7 @@ func TestACopyThatIsBroughtBackDeletesNoSnapshot(t *testing.T) {
 			s.Must(s.Kill(server))
 		}
 		s.Await("the drop", func() bool { return s.Unit().Degraded })
-		s.Must(f.tryDelete(snapshot))
+		s.ExpectPending(f.tryDelete(snapshot)) // only one rack has it
 		time.Sleep(5 * time.Second)
 		s.CrashAndRestore(backup, s.A)
 		s.AcceptLoss(s.B)
@@ -191,6 +190,23 @@ func TestARecoveredSnapshotStillCountsALastUnitThatWasLost(t *testing.T) {
 	})
 }
 
+func TestAWriteOfAUnitsLastSectorKeepsTheRestOfItsBlock(t *testing.T) {
+	sim.Tell(t, twoUnits, func(s *sim.Story) {
+		const firstEnd = volumeSize / 2
+		f := newFamily(s)
+		f.edit("v", change{0, volumeSize, 'a'})
+		clone := f.clone(f.snapshot("v"))
+		f.edit(clone, change{firstEnd - 512, 512, 'b'}, change{volumeSize - 512, 512, 0})
+		f.check(clone)
+
+		f.edit("v", change{firstEnd - block, block, 'c'})
+		awaitCheckpoint()
+		s.Rot(s.A, sim.BlockOf('c'))
+		s.Rot(s.B, sim.BlockOf('c'))
+		s.ExpectError("a write into a rotten block", change{firstEnd - 512, 512, 'd'}.send(s.Connect("w3", "g1")), nbd.EIO)
+	})
+}
+
 func TestALostLastBlockCanBeWrittenThoughTheVolumeEndsInsideIt(t *testing.T) {
 	const tail, size = 3 * 512, sim.MiB + 3*512
 	for name, lose := range map[string]func(*sim.Story){
@@ -215,26 +231,27 @@ func TestALostLastBlockCanBeWrittenThoughTheVolumeEndsInsideIt(t *testing.T) {
 					c := s.Connect("w3", "g1")
 					s.ExpectError("a write of its first part", change{sim.MiB, 512, 'x'}.send(c), nbd.EIO)
 					s.ExpectError("a write of its last part", change{size - 512, 512, 'x'}.send(c), nbd.EIO)
-					known.Bug(s, known.Always, s.GaveEIO(change{0, size, with}.send(c)), "a change of the whole volume failed")
+					(&editor{s, c, f.images["v"]}).edit(change{0, size, with})
+					c.Disconnect(s.Context())
+					f.check("v")
 				})
 			})
 		}
 	}
 }
 
-func TestAWriteOfAUnitsLastSectorKeepsTheRestOfItsBlock(t *testing.T) {
-	sim.Tell(t, twoUnits, func(s *sim.Story) {
-		const firstEnd = volumeSize / 2
-		f := newFamily(s)
-		f.edit("v", change{0, volumeSize, 'a'})
-		clone := f.clone(f.snapshot("v"))
-		f.edit(clone, change{firstEnd - 512, 512, 'b'}, change{volumeSize - 512, 512, 0})
-		f.check(clone)
-
-		f.edit("v", change{firstEnd - block, block, 'c'})
+// For all that its server knows, the volume has grown, and the rest of the block has been written.
+func TestALostLastBlockIsNotReplacedWithoutTheManagersWord(t *testing.T) {
+	const tail = 3 * 512
+	sim.Tell(t, admin.NewVolume{Size: sim.MiB + tail}, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Must(change{sim.MiB, tail, 'a'}.send(c))
 		awaitCheckpoint()
-		s.Rot(s.A, sim.BlockOf('c'))
-		s.Rot(s.B, sim.BlockOf('c'))
-		s.ExpectError("a write into a rotten block", change{firstEnd - 512, 512, 'd'}.send(s.Connect("w3", "g1")), nbd.EIO)
+		last := append(bytes.Repeat([]byte{'a'}, tail), make([]byte, block-tail)...)
+		s.Rot(s.A, last)
+		s.Rot(s.B, last)
+		s.WithoutManagers(func() { s.ExpectError("the write", change{sim.MiB, tail, 'b'}.send(c), nbd.EIO) })
+		time.Sleep(10 * time.Second)
+		s.Must(change{sim.MiB, tail, 'c'}.send(c))
 	})
 }

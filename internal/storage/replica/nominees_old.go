@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
+
+// A release from before nominees may have asked the log to count any learner. So a current copy
+// that such a release has left nominates them all, by itself, before it does anything else.
+
+func (l *local) nominateOldLearners() {
+	first := !l.stepped
+	l.stepped = true
+	if !first || !l.Host.LacksNominees() || !l.rec.Current(l.Self) || len(l.nominees.Servers) > 0 {
+		return
+	}
+	learners := slices.DeleteFunc(append(slices.Clone(l.rec.Stale), l.rec.Target), func(id cluster.NodeID) bool {
+		return id == 0 || l.rec.AsideOn(id) != nil
+	})
+	if len(learners) > 0 {
+		l.nominees = cluster.Nominees{Epoch: l.rec.Epoch, Servers: learners}
+		_ = l.submit(&store.Op{Kind: store.SetState, Head: l.head, Nominees: new(l.nominees)}, then{}) // only a store that has failed refuses it
+	}
+}
+
+// Barrier wakes the waiter once all that the copy has given to the store is on disk.
+func (r *Replica) Barrier(waiter any) wire.Code { return r.local.barrier(then{out: Wake{waiter}}) }
