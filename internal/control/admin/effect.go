@@ -98,13 +98,17 @@ func (s *Service) saved(ctx context.Context, c Call, reply Reply) Reply {
 	if !found || first.Completed {
 		return reply
 	}
-	saved := s.manager.AwaitCatalogs(ctx, c.ID, slices.Contains(savedByOneRack, c.Op))
+	saved, enough := s.manager.AwaitCatalogs(ctx, c.ID)
 	switch {
 	case ctx.Err() != nil: // its repeats may share this reply
 		return s.failed(s.noLeader())
-	case !saved && reply.Error == nil:
-		reply.Error = pendingf("this is committed, but too few racks could record it, so a restore of the managers could undo it: " +
-			"start the servers of another rack, or run `causeway managers backup`")
+	case reply.Error != nil:
+	case !saved:
+		reply.Error = pendingf("this is committed, but no server could record it, so a restore of the managers would undo it: " +
+			"start a server, or run `causeway managers backup`")
+	case !enough && !slices.Contains(savedByOneRack, c.Op):
+		reply.Error = pendingf("this is committed, but only one rack could record it, so a restore of the managers without that rack would undo it: " +
+			"start a server of another rack, or run `causeway managers backup`")
 	}
 	return reply
 }

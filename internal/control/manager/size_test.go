@@ -29,7 +29,8 @@ func (f *fleet) give(c placement.Command) time.Duration {
 		m.Unheard(ctx, result.Epoch, cluster.Gateway)
 		err = ctx.Err()
 	}
-	if err != nil || !m.AwaitCatalogs(ctx, c.Request, false) {
+	saved, _ := m.AwaitCatalogs(ctx, c.Request)
+	if err != nil || !saved {
 		f.t.Fatal("a command failed, or was not saved:", err)
 	}
 	return time.Since(began)
