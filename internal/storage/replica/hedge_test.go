@@ -151,16 +151,39 @@ func TestTheManagersConfirmNoHedgeWhileANomineeMayBeAhead(t *testing.T) {
 
 // No gateway asks C. So if A had been put back, the managers' word alone would let it serve old data.
 func TestTheManagersConfirmNoReadThatNeedsALearner(t *testing.T) {
-	s := withSilentNominee(t)
-	p, served := s.servers[1].process, false
-	io := wire.IO{Op: wire.ReadParallel, Length: cluster.BlockSize, Epoch: s.log.record.Epoch}
+	for _, op := range []wire.IOOp{wire.Read, wire.ReadParallel} {
+		for _, ahead := range []bool{false, true} {
+			if withSilentNominee(t).managersConfirm(op, ahead) {
+				t.Errorf("op %v was served, with MayBeAhead %t", op, ahead)
+			}
+		}
+	}
+}
+
+// A has restarted, so C is a nominee but no learner. If the log has lost its end, C may have been counted there, and have gone on alone.
+func TestTheManagersConfirmNoReadWhileANomineeMayBeAhead(t *testing.T) {
+	for word, ahead := range map[string]bool{"heard": false, "unheard": true} {
+		s := withSilentNominee(t)
+		s.run("crash A", "log "+word+" C", "heal A log", "start A", "wait 100ms", "cut A log", "cut A B")
+		if served := s.managersConfirm(wire.Read, ahead); served == ahead {
+			t.Errorf("served is %t, with MayBeAhead %t", served, ahead)
+		}
+	}
+}
+
+// managersConfirm has a read wait at A. A then hears whether C may be ahead, and that its record stands. It reports whether the read was served.
+func (s *script) managersConfirm(op wire.IOOp, ahead bool) (served bool) {
+	p := s.servers[1].process
+	io := wire.IO{Op: op, Length: cluster.BlockSize, Epoch: s.log.record.Epoch}
 	s.world.request(1, io, nil, func(q *request) { served = q.Code == wire.OK })
 	s.settle()
+	if served {
+		s.t.Fatal("the read did not wait for the managers")
+	}
+	p.Node(3).MayBeAhead = ahead
 	p.do(func(r *replica.Replica) { r.Stood(r.Question(), true) })
 	s.settle()
-	if served {
-		t.Error("the read was served")
-	}
+	return served
 }
 
 // withSilentNominee leaves A waiting for the log to count C, which it no longer hears.
