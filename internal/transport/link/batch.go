@@ -37,7 +37,7 @@ func (b *batch) add(typ frameType, tag uint8, id uint64, header []byte, body buf
 	case inside:
 		b.plain = append(b.plain, body.B...)
 	case sealed:
-		key := seal.NewBodyKey()
+		var key seal.BodyKey // encoder fills it in, with no lock held
 		if u != nil {
 			key = u.key
 		}
@@ -53,14 +53,22 @@ func (b *batch) add(typ frameType, tag uint8, id uint64, header []byte, body buf
 	return size
 }
 
+// growAtFront makes room for n more bytes before all the frames.
+func (b *batch) growAtFront(n int) {
+	b.plain = slices.Insert(b.plain, 0, zeros[:n]...)
+	for i := range b.bodies {
+		b.bodies[i].at += n
+	}
+}
+
 // encode puts the batch into a socket, which sends each burst that fills. Each batch may be encoded only once.
 func (b *batch) encode(secured io.Writer, sock *socket) error {
 	from := 0
 	for _, out := range b.bodies {
+		appendSegment := out.encoder(b.plain)
 		if err := encrypt(b.plain[from:out.at], secured, sock); err != nil {
 			return err
 		}
-		appendSegment := out.encoder(b.plain)
 		for at := 0; at < len(out.body.B); at += segmentSize {
 			segment := out.body.B[at:min(at+segmentSize, len(out.body.B))]
 			if err := sock.makeRoom(len(segment)); err != nil {
@@ -73,7 +81,7 @@ func (b *batch) encode(secured io.Writer, sock *socket) error {
 	return encrypt(b.plain[from:], secured, sock)
 }
 
-// encoder returns the function that appends the body's segments as they go on the wire.
+// encoder returns the function that appends the body's segments as they go on the wire. If they need a key, it puts one in plain.
 func (out outside) encoder(plain []byte) func(dst []byte, number int, segment []byte) []byte {
 	switch u := unopenedNote(out.body); {
 	case out.placing == bare:
@@ -81,7 +89,9 @@ func (out outside) encoder(plain []byte) func(dst []byte, number int, segment []
 	case u != nil:
 		return u.appendSegment
 	}
-	return (*seal.BodyKey)(plain[out.at-len(seal.BodyKey{}):]).Cipher().Seal
+	key := seal.NewBodyKey(out.body.B)
+	copy(plain[out.at-len(key):], key[:])
+	return key.Cipher().Seal
 }
 
 func encrypt(plain []byte, secured io.Writer, sock *socket) error {

@@ -19,7 +19,7 @@ import (
 // It sees them before it can act on, or through, a peer that remembers:
 //
 //   - A hello, a welcome and an echo each show one. So no call is sent on a new connection or detour.
-//   - Every write to a connection starts with one, unless it has only bare pings. So no call is served, and no reply believed, on an old one.
+//   - Every write to a connection starts with all that are new there, unless it has only bare pings. So no call is served, and no reply believed, on an old one.
 //   - A call that it sends on an old connection is not started. If the forgotten history wrote there too, then
 //     this write does not follow the last that arrived. If it moved to another connection, this one's turn is over.
 
@@ -46,17 +46,21 @@ func newBatch() *batch {
 	return b
 }
 
-// signCounts completes a batch that is about to be written.
+// signCounts completes a batch that is about to be written. Each count to show has a frame of its own, which every release reads.
 func (c *conn) signCounts(b *batch) {
 	if !b.matters {
 		b.plain = slices.Delete(b.plain, 0, countsFrameSize)
 		return
 	}
-	ours, theirs := c.contact.Next()
-	frame := prefix{typ: frameCounts, id: c.lastSigned, header: 2 * seal.CountSize}.appendTo(b.plain[:0])
-	copy(b.plain[len(frame):], ours[:])
-	copy(b.plain[len(frame)+len(ours):], theirs[:])
-	c.lastSigned = ours.Brief()
+	var space [4]seal.Count
+	ours, toShow := c.contact.Next(&c.shown, space[:])
+	b.growAtFront((len(toShow) - 1) * countsFrameSize)
+	frames := b.plain[:0]
+	for _, theirs := range toShow {
+		frames = prefix{typ: frameCounts, id: c.lastSigned, header: 2 * seal.CountSize}.appendTo(frames)
+		frames = append(append(frames, ours[:]...), theirs[:]...)
+		c.lastSigned = ours.Brief()
+	}
 }
 
 func (c *conn) readCounts(f prefix) error {
@@ -71,7 +75,7 @@ func (c *conn) readCounts(f prefix) error {
 	if !c.contact.Check(ours) {
 		return ErrPutBack
 	}
-	c.contact.Keep(theirs)
+	c.contact.Keep(theirs, c.lastKept)
 	c.lastKept = theirs.Brief()
 	return nil
 }

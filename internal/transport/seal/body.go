@@ -13,10 +13,18 @@ import (
 // cannot be tried against many bodies at once.
 type BodyKey [keySize + 8]byte
 
-// NewBodyKey draws a key.
-func NewBodyKey() (k BodyKey) {
-	draw(k[:])
-	return k
+// NewBodyKey returns a key for this body, and no other.
+func NewBodyKey(body []byte) BodyKey {
+	var drawn BodyKey
+	draw(drawn[:])
+	return drawn.boundTo(body)
+}
+
+// boundTo gives different bodies different keys, even if a process that was put back draws the same again.
+// The body's GMAC under the drawn key stands for the body. Nobody sees either.
+func (k *BodyKey) boundTo(body []byte) BodyKey {
+	drawn := k.Cipher()
+	return BodyKey(derive(k[:], "body", drawn.aead.Seal(nil, drawn.nonce[:], nil, body)))
 }
 
 // Body is the cipher of one body.

@@ -1,12 +1,15 @@
 package seal
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,12 +24,18 @@ import (
 // A process that was put back goes on sending, into dead connections, and so issues the forgotten numbers again.
 // Two rules keep that from hiding anything. Each count has a salt, which differs between the histories.
 // And no number is issued more than countWindow beyond the last that was shown back.
+//
+// It may also reach the peer with a higher number, on a connection that the forgotten history left alone. That must not replace
+// the proof. So a count replaces only the one that it follows on its connection, which the sender has shown that it
+// remembers. The peer keeps up to countWindow others, and shows each on every connection, before any higher one.
 
 const (
 	// CountSize is the length of a Count.
-	CountSize    = countedSize + 12
-	countedSize  = 8 + 4
-	countWindow  = 64
+	CountSize   = countedSize + 12
+	countedSize = 8 + 4
+	countWindow = 64
+	// keptSalts is two windows, since a greeting shows only the highest count, and so opens the next window before the others are shown.
+	keptSalts    = 2 * countWindow
 	maxProcesses = 1024 // of one name, since workstations may share a credential
 )
 
@@ -51,7 +60,7 @@ type counter struct {
 	mu sync.Mutex
 	// shown <= issued <= shown+countWindow, so salts has the salt of every count that was not shown back.
 	issued, shown uint64
-	salts         [countWindow]uint32
+	salts         [keptSalts]uint32
 	block         [aes.BlockSize]byte // scratch space
 	contacts      map[string]*Contact // by process
 	uses          uint64
@@ -60,8 +69,26 @@ type counter struct {
 // Contact is this process's dealings with one other process.
 type Contact struct {
 	*counter
-	theirs  Count  // the highest that it has sent
-	lastUse uint64 // in counter.uses
+	theirs  []keptCount // lowest first
+	lastUse uint64      // in counter.uses
+	// numbered is set if one of the two processes is of level 6, and so takes a record's number for its nonce.
+	numbered atomic.Bool
+}
+
+type keptCount struct {
+	Count
+	came Mark
+}
+
+// Mark is a moment in a Contact's dealings. The zero Mark is before them all.
+type Mark uint64
+
+// highest needs c.mu.
+func (c *Contact) highest() Count {
+	if len(c.theirs) == 0 {
+		return Count{}
+	}
+	return c.theirs[len(c.theirs)-1].Count
 }
 
 // Contact returns the dealings with a process of an authenticated peer.
@@ -85,7 +112,7 @@ func (k *Keyring) Recall(peer string) Count {
 	defer c.mu.Unlock()
 	for _, contact := range c.contacts {
 		if contact.lastUse == c.uses {
-			return contact.theirs
+			return contact.highest()
 		}
 	}
 	return Count{}
@@ -130,31 +157,45 @@ func (c *counter) sign(number uint64, salt uint32) (signed Count) {
 	return signed
 }
 
-// Next returns the two counts that go in front of the next bytes for the other process.
-func (c *Contact) Next() (ours, theirs Count) {
+// Next returns the counts that go in front of a connection's next bytes: this process's own, and the other's to show back, in
+// their order. Those are the highest, and all that have come since the connection's mark. It moves the mark, and reuses space.
+func (c *Contact) Next(shown *Mark, space []Count) (ours Count, theirs []Count) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.issued < c.shown+countWindow {
 		c.issued++
-		c.salts[c.issued%countWindow] = rand.Uint32() ^ uint32(time.Since(c.born)) // the generator is put back too
+		c.salts[c.issued%keptSalts] = rand.Uint32() ^ uint32(time.Since(c.born)) // the generator is put back too
 	}
-	return c.sign(c.issued, c.salts[c.issued%countWindow]), c.theirs
+	theirs = space[:0]
+	for _, kept := range c.theirs[:max(len(c.theirs)-1, 0)] {
+		if kept.came > *shown {
+			theirs = append(theirs, kept.Count)
+		}
+	}
+	*shown = Mark(c.uses)
+	return c.sign(c.issued, c.salts[c.issued%keptSalts]), append(theirs, c.highest())
 }
 
-// Theirs returns the count to show to the other process.
+// Theirs returns the count to show to the other process where there is room for only one.
 func (c *Contact) Theirs() Count {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.theirs
+	return c.highest()
 }
 
-// Keep takes a count of the other process's own.
-func (c *Contact) Keep(theirs Count) {
+// Keep takes a count of the other process's own, and the Brief of the one before it on its connection, or zero.
+func (c *Contact) Keep(theirs Count, follows uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.use()
-	if theirs.number() > c.theirs.number() {
-		c.theirs = theirs
+	c.theirs = slices.DeleteFunc(c.theirs, func(kept keptCount) bool {
+		tooOldToTell := kept.number()+keptSalts <= theirs.number()
+		return tooOldToTell || kept.Brief() == follows || kept.Count == theirs
+	})
+	at, _ := slices.BinarySearchFunc(c.theirs, theirs.number(), func(kept keptCount, n uint64) int { return cmp.Compare(kept.number(), n) })
+	c.theirs = slices.Insert(c.theirs, at, keptCount{theirs, Mark(c.uses)})
+	if len(c.theirs) > countWindow {
+		c.theirs = slices.Delete(c.theirs, 0, 1)
 	}
 }
 
@@ -173,8 +214,8 @@ func (c *counter) forgot(ours Count) bool {
 	defer c.mu.Unlock()
 	number := ours.number()
 	ahead := number > c.issued
-	tooOldToTell := !ahead && (number == 0 || c.issued-number >= countWindow)
-	if tooOldToTell || !ahead && c.salts[number%countWindow] == ours.salt() {
+	tooOldToTell := !ahead && (number == 0 || c.issued-number >= keptSalts)
+	if tooOldToTell || !ahead && c.salts[number%keptSalts] == ours.salt() {
 		c.shown = max(c.shown, number)
 		return false
 	}

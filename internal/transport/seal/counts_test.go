@@ -4,16 +4,18 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
 // exchange has each process write to the other once, and reports whether both went on.
 func exchange(a, b *Keyring) bool { return tell(a, b) && tell(b, a) }
 
+// tell makes one write, on a connection of its own.
 func tell(from, to *Keyring) bool {
-	ours, theirs := contact(from, to).Next()
-	contact(to, from).Keep(ours)
-	return contact(to, from).Check(theirs)
+	ours, theirs := contact(from, to).Next(new(Mark), nil)
+	contact(to, from).Keep(ours, 0)
+	return !slices.ContainsFunc(theirs, func(shown Count) bool { return !contact(to, from).Check(shown) })
 }
 
 func contact(k, other *Keyring) *Contact { return k.Contact(other.self, string(other.process[:])) }
@@ -37,12 +39,56 @@ func TestNoAmountOfSendingHidesASnapshot(t *testing.T) {
 					exchange(s, g)
 				}
 				for range unheard {
-					contact(snapshot, g).Next()
+					contact(snapshot, g).Next(new(Mark), nil)
 				}
 				if tell(g, snapshot) || witness != "g1" {
 					t.Errorf("it went on after %d exchanges, %d forgotten ones, and %d writes that nobody heard", before, forgotten, unheard)
 				}
 			}
+		}
+	}
+}
+
+func TestNoHigherCountReplacesTheProofOfASnapshot(t *testing.T) {
+	sizes := []int{1, 2, countWindow - 1, countWindow, countWindow + 1, 5 * countWindow}
+	for _, forgotten := range sizes {
+		for _, heard := range sizes {
+			s, g := healthy(t, "s1"), healthy(t, "g1")
+			exchange(s, g)
+			snapshot := s.Fork(func(string) {})
+			for range forgotten {
+				exchange(s, g)
+			}
+			for range heard {
+				tell(snapshot, g)
+			}
+			greeted := contact(snapshot, g).Check(contact(g, snapshot).Theirs())
+			for range heard {
+				contact(snapshot, g).Next(new(Mark), nil)
+			}
+			if greeted && tell(g, snapshot) {
+				t.Errorf("it went on after %d forgotten exchanges, and %d writes that were heard", forgotten, heard)
+			}
+			if kept := len(contact(g, s).theirs); kept > countWindow {
+				t.Errorf("%d counts are kept", kept)
+			}
+		}
+	}
+}
+
+func TestAConnectionShowsEachOtherConnectionsLastCountOnce(t *testing.T) {
+	s, g := healthy(t, "s1"), healthy(t, "g1")
+	var last [2]uint64
+	for i := range 10 {
+		ours, _ := contact(s, g).Next(new(Mark), nil)
+		contact(g, s).Keep(ours, last[i%2])
+		last[i%2] = ours.Brief()
+	}
+	var shown Mark
+	for _, want := range []int{2, 1} {
+		_, theirs := contact(g, s).Next(&shown, nil)
+		if len(theirs) != want || theirs[0].Brief() != last[2-want] {
+			t.Errorf("it showed %x, want the last %d of %x", theirs, want, last)
 		}
 	}
 }
@@ -56,15 +102,15 @@ func TestNoPeerCanStopAHealthyProcess(t *testing.T) {
 		if step%100 != 0 {
 			process = "0"
 		}
-		ours, _ := s.Contact(peer, process).Next()
-		stale, _ := earlier.Contact(peer, "0").Next()
+		ours, _ := s.Contact(peer, process).Next(new(Mark), nil)
+		stale, _ := earlier.Contact(peer, "0").Next(new(Mark), nil)
 		earlier.Contact(peer, "0").Check(stale)
 		issued = append(issued, ours, stale)
 		shown := issued[len(issued)-1-random.IntN(min(len(issued), 1<<random.IntN(12)))]
 		if random.IntN(2) == 0 {
 			shown[random.IntN(CountSize)] ^= 1 << random.IntN(8)
 		}
-		s.Contact(peer, process).Keep(shown)
+		s.Contact(peer, process).Keep(shown, 0)
 		if !s.Contact(peer, process).Check(shown) {
 			t.FailNow()
 		}
@@ -104,10 +150,13 @@ func TestAStreamThatIsOpenedInBothHistoriesHasOtherKeys(t *testing.T) {
 func BenchmarkCounts(b *testing.B) {
 	s, g := NewKeyring("s1", nil), NewKeyring("g1", nil)
 	from, to := contact(s, g), contact(g, s)
-	for b.Loop() {
-		ours, theirs := from.Next()
-		to.Check(theirs)
-		to.Keep(ours)
-		from, to = to, from
+	var shown [2]Mark
+	var last [2]uint64
+	var space [1]Count
+	for end := 0; b.Loop(); end = 1 - end {
+		ours, theirs := from.Next(&shown[end], space[:])
+		to.Check(theirs[0])
+		to.Keep(ours, last[end])
+		from, to, last[end] = to, from, ours.Brief()
 	}
 }

@@ -25,23 +25,25 @@
 // a restart or a second process of the opener's name, also makes every earlier ticket useless.
 //
 // It cannot replay, drop, swap or reflect within a stream. Each direction has its own key, a record's
-// number is its nonce, and the first record that does not open ends the stream.
+// tag covers its number, and the first record that does not open ends the stream.
 //
 // No nonce is used twice under one key. An opener never repeats a serial number, an acceptor
 // never takes one twice under one salt, and a body's key seals one body. A process that is put back with
 // its memory does repeat serial numbers and forget marks, so each sender also draws a salt for its own records.
+// It also repeats the record numbers of its open connections, and perhaps what it draws. So a record's nonce and a body's key
+// depend on the text too (digest.go). Whoever has recorded both histories learns only which records are the same in both.
 //
 // # Limits
 //
 // A body's key is only as secret as the cipher around it. A body that is passed on unopened keeps
 // its key, so it is as private as the least private connection that the key crosses.
 //
-// A connection that was open when a snapshot of memory was taken goes on from its old record number, in TLS
-// as in a sealed stream. Whoever has recorded both histories sees a few nonces twice, until the process stops.
+// TLS takes a record's number for its nonce, and so does a process of level 6. There a snapshot of memory can still repeat
+// a few nonces. A link uses TLS only for its two greetings, whose secret part is the same in both histories.
 //
 // A pairing lasts until either process ends or shows a new certificate. Whoever reads a process's memory can therefore open the
-// streams that it had since it started, though not its direct links. Like a connection, a pairing
-// outlasts its certificate's expiry. Package link refuses one whose certificate is revoked.
+// streams that it had since it started, though not its direct links. Package link
+// refuses a pairing whose certificate is revoked or has expired.
 package seal
 
 import (

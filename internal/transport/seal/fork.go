@@ -1,5 +1,7 @@
 package seal
 
+import "slices"
+
 // Fork returns a copy of the keyring, as a snapshot of the process's memory has it. Only tests have a use for one.
 func (k *Keyring) Fork(putBack func(peer string)) *Keyring {
 	fork := NewKeyring(k.self, putBack)
@@ -12,7 +14,8 @@ func (k *Keyring) Fork(putBack func(peer string)) *Keyring {
 		from.mu.Lock()
 		to.issued, to.shown, to.salts, to.uses = from.issued, from.shown, from.salts, from.uses
 		for process, contact := range from.contacts {
-			to.contacts[process] = &Contact{to, contact.theirs, contact.lastUse}
+			to.contacts[process] = &Contact{counter: to, theirs: slices.Clone(contact.theirs), lastUse: contact.lastUse}
+			to.contacts[process].numbered.Store(contact.numbered.Load())
 		}
 		from.mu.Unlock()
 	}

@@ -147,7 +147,7 @@ func (p *Pairing) Open(lane uint8, path []byte) (_ Keys, ticket []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	mac, out, back := p.stream(p.keyring.self, p.peerSalt[:], serial, lane, path)
-	return Keys{send: out, receive: back}, slices.Concat(serial, mac)
+	return p.contact.keys(out, back), slices.Concat(serial, mac)
 }
 
 // Accept returns the keys of the stream that a ticket opens. It refuses a ticket that the
@@ -164,7 +164,7 @@ func (p *Pairing) Accept(lane uint8, path, ticket []byte) (_ Keys, ok bool) {
 		return Keys{}, false
 	}
 	p.marks[lane] = serial
-	return Keys{send: back, receive: out}, true
+	return p.contact.keys(back, out), true
 }
 
 // stream returns a stream's MAC, and its secrets from the opener and to it.

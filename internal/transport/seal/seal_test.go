@@ -252,10 +252,11 @@ func TestAStreamOutlastsItsFirstKey(t *testing.T) {
 }
 
 func TestASegmentOpensOnlyInItsPlace(t *testing.T) {
-	key, plain := NewBodyKey(), []byte("a frame of film")
+	plain := []byte("a frame of film")
+	key := NewBodyKey(plain)
 	sealed := key.Cipher().Seal(nil, 3, plain)
 	got := make([]byte, len(plain))
-	other := NewBodyKey()
+	other := NewBodyKey(plain)
 	if key.Cipher().Open(got, 2, sealed) == nil || other.Cipher().Open(got, 3, sealed) == nil {
 		t.Error("opened in another place, or under another key")
 	}
