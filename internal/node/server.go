@@ -18,8 +18,8 @@ func (p *process) runServer(ctx context.Context) error {
 	closePorts := sync.OnceFunc(p.startPortCloser())
 	defer closePorts()
 	s, err := server.Start(ctx, server.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers,
-		ReadAhead: p.settings.MemoryBytes / readAheadShare,
-		FS:        disk.OS(p.settings.Dir), Kind: kind, Kernel: nameKernel(), System: nameSystem(p.settings), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
+		ReadAhead: p.settings.MemoryBytes / readAheadShare, NeverPutBack: p.settings.NeverPutBack,
+		FS: disk.OS(p.settings.Dir), Kind: kind, Kernel: nameKernel(), System: nameSystem(p.settings), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
 	if err != nil {
 		return err
 	}

@@ -67,6 +67,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Finding a lone link](lone-links.md)
 - [Machines with many disks](machines.md)
 - [Managers that forget](manager-amnesia.md)
+- [The managers hear of each write before it is acknowledged](managers-as-witnesses.md)
 - [One server with every unit](many-units.md)
 - [The mechanisms at b302a5a5, with their timers](mechanisms-at-b302a5a5.md)
 - [Multipath by ALUA: a model and a plan](multipath.md)

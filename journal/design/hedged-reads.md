@@ -81,7 +81,7 @@ Eight bugs were planted in the Go code. Two slipped past: both let a read share 
 - Without most managers, reads wait as they did.
 - Reads no longer bring a failover about, since they do not wait. The first write does, or the verdict.
 - The primary's own hedge, after 250 ms, stays for partial writes and for when the managers are away.
-- It does not find out a server whose memory was [put back by under a second](../bugs/copies/primary-put-back-alone.md), if its partner is silent to the gateway too.
+- It does not find out a server whose memory was [put back by under a second](../bugs/copies/primary-put-back-alone.md), if its partner is silent to the gateway too. That was [closed later](managers-as-witnesses.md).
 
 ## Two failures in which hedges were suspected
 

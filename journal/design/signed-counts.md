@@ -48,7 +48,7 @@ A guest that is only saved writes on. A server in such a guest exited, and its n
 A process that is put back repeats its streams' serial numbers, and forgets which it has accepted. A relay would have seen two streams under one key. So each sender now starts its records with a salt of its own.
 Go's generator keeps its state in the process, so the time is mixed into those salts and into body keys.
 
-A connection that is open at the snapshot goes on from its old record number, in TLS too. Only a fresh key for each record would prevent that, and it was not built.
+A connection that is open at the snapshot goes on from its old record number, in TLS too. Only a fresh key for each record would prevent that, and it was not built. That guess was wrong: a [nonce made from the text](../bugs/links/nonces-repeated-after-a-snapshot.md) does.
 
 ## Cost
 
@@ -70,5 +70,5 @@ It now ends after 250 ms (`TestAWorkstationSoonGivesUpOnItsFormerGateways`).
 ## What remains
 
 - Until it meets a peer that remembers, the process cannot differ from one that was never put back. `TestCopiesThatArePutBackWithTheirMemoryMeetNobodyWhoRemembers` shows that.
-- A peer keeps only the highest count. If the forgotten history had under 64 writes, a higher count that arrives on a connection that still works can replace the proof before it is shown.
+- A peer keeps only the highest count. If the forgotten history had under 64 writes, a higher count that arrives on a connection that still works can replace the proof before it is shown. That was [mended later](../bugs/links/a-higher-count-hid-a-snapshot.md).
 - A guest behind a plain NBD connection has no link, and so no count.

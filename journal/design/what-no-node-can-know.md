@@ -46,6 +46,21 @@ These are three alternate runs of `bench io` in a tmpfs, on a busy Xeon. The las
 It costs 40% of the work for each core at best, and most of a frame on every write at full size. And it is not whole: writes must go on without the managers, and those can again be forgotten.
 It was [narrowed](../bugs/copies/primary-put-back-alone.md#put-back-by-a-moment) instead, so that the snapshot alone is not enough.
 
+## What remains with the managers as witnesses
+
+That price [is now paid](managers-as-witnesses.md), which closes both cases above while most managers answer and remember. This is left:
+
+1. At T most managers fall silent. A little later a server's partner and a gateway die, and the managers return.
+2. At T the server is copied, and most managers fall silent. That gateway writes B, which must be acknowledged without them. The partner and the gateway die. The server is put back, and the managers return.
+
+Only the dead have heard from the server since T, so all who are left have the same state in both, and in the first they must serve A. The same holds if the managers did hear, and then restarted:
+counts are only in their memory, and so is a floor until the log has it. Syncing those before each acknowledgement would close that variant, and not the one above. It was not built.
+
+If the partner is declared lost and not dead, it is the same pair of histories with an operator's consent (`TestOldDiskGoesOnWhileItsPartnerIsAway`). To refuse would stop a dead disk's units for good.
+
+If every copy is put back with its memory, they confirm each other's reads. Cut off from all who remember, they are as if they had been paused, and must serve (`TestCopiesThatArePutBackWithTheirMemoryMeetNobodyWhoRemembers`).
+With a manager in reach they stop at their next report, within about a second. That second is not proved necessary: every read would have to wait for the managers.
+
 ## The whole cluster is put back
 
 1. At T the power fails everywhere. Everything starts again.

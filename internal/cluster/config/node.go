@@ -57,6 +57,11 @@ type NodeFile struct {
 	Capacity string `toml:"capacity,omitempty"`
 	// Memory is about the most that a server's requests take; at least `"64MiB"`. The default is `"512MiB"`.
 	Memory string `toml:"memory,omitempty"`
+	// NeverPutBack promises that a server's machine is never put back to a snapshot, so that its writes need not wait for the managers. Off by default.
+	//
+	// It saves each write a round trip to the managers, and their work (journal/design/managers-as-witnesses.md). It is off because
+	// a server that is put back after all could then serve old data. Turn it on for bare metal whose disks have no snapshots.
+	NeverPutBack bool `toml:"never_put_back,omitempty"`
 	// Managers is a list of `{ name, address }`, the same on all of a new cluster's managers. Required.
 	Managers []Endpoint `toml:"managers"`
 	Admin    Admin      `toml:"admin,omitempty"`
@@ -216,7 +221,7 @@ func (n *Node) checkRole() {
 		role cluster.Role
 	}{
 		{"rack", cluster.Server}, {"machine", cluster.Server}, {"machine_id", cluster.Server},
-		{"capacity", cluster.Server}, {"memory", cluster.Server},
+		{"capacity", cluster.Server}, {"memory", cluster.Server}, {"never_put_back", cluster.Server},
 		{"admin", cluster.Manager}, {"nbd", cluster.Gateway}, {"iscsi", cluster.Gateway},
 	} {
 		f.require(role == only.role || !f.has(only.key), only.key, "only a %s has this setting: remove it from a %s's file", only.role, role)

@@ -52,3 +52,8 @@ func (m *Member) Stand(units []wire.UnitAt) []bool {
 	}
 	return stands
 }
+
+// QuorumGap is the least time between a server's calls of one kind to all the managers.
+func (m *Member) QuorumGap() time.Duration {
+	return timing.QuorumGapPerNode * time.Duration(len(m.View().Nodes()))
+}

@@ -48,8 +48,8 @@ func (r *Replica) InDoubt() bool {
 //
 // That includes the floor: a head that every current copy has reached. If all copies
 // are put back to an earlier state and no gateway remembers, only the log can tell.
-// Telling it before each acknowledgement would put the managers on the path of every
-// write. So the floor goes with each report, until a manager answers that the log has it.
+// The managers may have missed it before the acknowledgement, or have forgotten it.
+// So the floor goes with each report, until a manager answers that the log has it.
 func (r *Replica) Report(status *wire.Status) (listed bool) {
 	e := &r.env
 	if g := r.local.writers.Highest(); writers.Overtakable(g) { // a made-up one would hide the others

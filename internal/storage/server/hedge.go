@@ -121,8 +121,7 @@ func (s *Server) askManagers() {
 			confirmed := get(units[i], func(r *replica.Replica) int { return r.Stood(asked[i], stands) })
 			s.counts.managerConfirmed.Add(uint64(confirmed))
 		}
-		gap := timing.QuorumGapPerNode * time.Duration(len(s.member.View().Nodes()))
-		if !wait.Sleep(s.ctx, gap-time.Since(began)) {
+		if !wait.Sleep(s.ctx, s.member.QuorumGap()-time.Since(began)) {
 			return
 		}
 	}

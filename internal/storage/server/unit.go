@@ -35,6 +35,8 @@ type unit struct {
 	origin  origin
 	tail    unitTail
 	need    fair.Need // of its last writer
+
+	unwitnessed unwitnessed
 }
 
 func newUnit(s *Server, rec *replica.Record) *unit {
@@ -77,7 +79,7 @@ func (u *unit) perform(out replica.Output) {
 	s := u.s
 	switch out := out.(type) {
 	case replica.Answer:
-		s.answer(u, out.Call.(*request))
+		u.answerOnceWitnessed(out.Call.(*request))
 	case replica.Read:
 		u.read(out.Call.(*request))
 
@@ -97,7 +99,7 @@ func (u *unit) perform(out replica.Output) {
 	case *replica.OpenReply:
 		out.Call.(*link.Request).Reply(out.Code, wire.Marshal(&out.Msg), buf.Buf{})
 	case *replica.Ack:
-		s.acknowledge(out.Call.(*link.Request), out.Code)
+		u.acknowledgeOnceWitnessed(out.Call.(*link.Request), out.Code)
 	case replica.Unfollowed:
 		u.ahead = resync.Buffer{}
 

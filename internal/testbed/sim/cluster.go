@@ -42,6 +42,8 @@ type Shape struct{ Managers, Racks, Servers, Gateways, Disks int }
 type Cluster struct {
 	// Exited is what every attach finds when it asks whether a process has ended.
 	Exited atomic.Bool
+	// NeverPutBack is the setting of each server that starts.
+	NeverPutBack atomic.Bool
 
 	Net    *simnet.Network
 	shape  Shape
@@ -182,7 +184,7 @@ func (c *Cluster) run(ctx context.Context, self cluster.Address, p *Process, lin
 		return m.Err()
 	case cluster.Server:
 		s, err := server.Start(ctx, server.Config{Link: links, Self: self, Managers: c.Managers, FS: fs, Log: log,
-			ReadAhead: 32 << 20})
+			ReadAhead: 32 << 20, NeverPutBack: c.NeverPutBack.Load()})
 		if err != nil {
 			return err
 		}

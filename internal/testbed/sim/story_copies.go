@@ -268,7 +268,7 @@ func (s *Story) Record() (u placement.Unit) {
 
 func (s *Story) Floor() cluster.Head { return s.Record().Floor }
 
-// GoOnWithAnOldDisk cuts the power just after '2' was written over '1'. One copy is
+// GoOnWithAnOldDisk cuts the power just after '2' was written over '1', unheard by the managers. One copy is
 // put back to before that, and the other stays away and is declared lost.
 func (s *Story) GoOnWithAnOldDisk(old, away string) {
 	c := s.Connect("w1", "g1")
@@ -276,8 +276,12 @@ func (s *Story) GoOnWithAnOldDisk(old, away string) {
 	time.Sleep(3 * time.Second)
 	putBack, err := s.CopyDisk(old)
 	s.Must(err)
+	s.Isolate(true, s.Named("m")...)
 	s.Write(c, '2')
-	s.PowerCut(away, func() { s.Must(putBack()) })
+	s.PowerCut(away, func() {
+		s.Must(putBack())
+		s.Isolate(false, s.Named("m")...)
+	})
 	s.DiskLost(away)
 	s.ExpectIn("v", map[int64]byte{0: '1'}) // nothing that runs knows better
 }

@@ -1,6 +1,6 @@
 # The log lacked more than a server's last 2 s of writes
 
-**Open.** The fix below was [undone](../links/held-write-spent-its-deadline.md). `TestASlowLogLacksMoreThanTwoSecondsOfWrites` in `sim` finds 4.1 s, and is marked as expected to fail.
+The first fix was [undone](../links/held-write-spent-its-deadline.md), and the simulation then found 4.1 s. The lag is now [bounded again](#bounded-again).
 
 **Found by** [an earlier measurement](../../design/floors-and-receipts.md#getting-heads-to-the-log) in one process, which gave no usable figure. It was now measured on real processes.
 
@@ -52,3 +52,16 @@ Each server that writes makes one or two small calls a second to the leader, and
 
 - The first test slowed every manager's syncs. At 1.5 s the leader changed, and at 0.9 s the test passed without the fix.
 - A report's answer already says which floors are logged. But a unit that is written without a pause is never among them, so a call of its own was needed.
+
+## Bounded again
+
+Each acknowledgement now [waits for most managers](../../design/managers-as-witnesses.md), and gives them its floor. So the log's lag matters only if they lose their memory too, as in a power cut.
+Their answers say how long each has held a floor that the log lacks. While all who answer say 2 s or more, a primary holds its acknowledgements. That needs no call or numbering of its own.
+
+The first hold lasted up to 8 s, and [spent writes' deadlines](../links/held-write-spent-its-deadline.md). This one ends after 2.5 s, or once the log is 4.5 s behind, so a stuck log is waited for once.
+That is less than a failover may take from a deadline. The figure was also chosen to lie between two tests: one hangs the log for 4 s, and the other cuts a gateway off for 12 s, from 5 s after a hang.
+A write that is held, and then has no route for over 12.5 s, gets `EIO` where it could have had 15 s. Having gateways stop a held write's clock was not built: an old `attach` would not.
+
+**Tests.** `TestASlowLogLacksNoMoreThanTwoSecondsOfWrites` finds 1.99 s. `TestALogThatIsStuckIsWaitedForOnce` is new, and `TestASlowLogSpendsNoWritesDeadline` is unchanged.
+`TestNoWriteWaitsForALogThatIsBehind` asked for the opposite of the bound, in the same run. It now allows the one wait that the bound needs, which took 2.2 s.
+The lab of 396,006 units was not run again.

@@ -41,3 +41,8 @@ With the partner healthy and in the gateway's reach, a read of 512 KiB gave old 
 
 A gateway knows of no copy that is about to be counted, so such a unit's primary asked the managers directly, and the put-back alone was enough again. Now its reads wait for the followers
 (`TestTheManagersConfirmNoReadThatNeedsALearner`). The price is that a follower which pauses in just that moment holds reads up until it is let go. Naming the learner to the gateway would avoid that, and was not built.
+
+## Closed while the managers answer
+
+Every copy now [tells most managers](../../design/managers-as-witnesses.md) before it acknowledges a write, so they find out a snapshot of any age.
+`TestAPrimaryIsPutBackByAMomentWhileAllWhoKnowAreSilent` read old data before. It now gets `EIO` until the partner resumes, and then the new data. That entry has the twins, the tests and the cost.

@@ -8,6 +8,7 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A higher count replaced the proof that a process was put back](a-higher-count-hid-a-snapshot.md)
 - [A rack that flapped briefly got verdicts on single links](brief-flaps-get-link-verdicts.md)
 - [A server that had just restarted was dropped as lossy](dead-process-counted-as-lossy.md)
 - [A dead rack with an empty server was rebuilt without approval](dead-rack-with-an-empty-server.md)
@@ -22,6 +23,7 @@
 - [A rack that lost most of its packets did more harm than a dead one](lossy-rack.md)
 - [A stale copy behind a lossy link holds up its unit](lossy-stale-copy-holds-up-its-unit.md)
 - [A move to a lossy server holds up its unit](lossy-target-holds-up-its-unit.md)
+- [A process that was put back used nonces again](nonces-repeated-after-a-snapshot.md)
 - [The only working gateway was fenced](only-working-gateway-was-fenced.md)
 - [A paused gateway hung up on healthy clients](paused-gateway-drops-clients.md)
 - [A gateway's own pause used up a first write's deadline](paused-gateway-uses-up-a-deadline.md)

@@ -8,7 +8,6 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/transport/link"
@@ -102,14 +101,15 @@ func TestAPrimaryThatIsPutBackByAMomentServesNoOldData(t *testing.T) {
 }
 
 // The primary has forgotten too little to have sent the managers a report. To them and to it, the secondary is merely paused.
+// The forgotten write is heard of by just those managers that hear of a real one.
 func TestAPrimaryIsPutBackByAMomentWhileAllWhoKnowAreSilent(t *testing.T) {
 	sim.Tell(t, sharedUnit, func(s *sim.Story) {
 		witnesses := []string{s.B, "g1"}
-		viewer := forgetAWrite(s, witnesses)
+		viewer := forgetAWrite(s, slices.Concat(witnesses, managersThatHearDuringAWrite(s, s.A)))
 		for _, name := range witnesses {
 			s.Must(s.Pause(name, true))
 		}
-		known.Bug(s, known.Always, s.ByteAt(viewer, 0) == '1', "the read gave the older data")
+		expectNoOldData(s, viewer, witnesses)
 	})
 }
 

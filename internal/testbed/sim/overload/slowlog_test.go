@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
 
 // writeBesideAHungLog writes every 20 ms for 10 s. For the first 4 s the leader answers, but cannot commit.
-// It returns the longest wait for a write, and the longest time between two acknowledgements that the log lacked at once.
-func writeBesideAHungLog(s *sim.Story, c *nbdclient.Client) (slowest, unlogged time.Duration) {
+// It returns the waits of the writes that took over 50 ms, and the longest time between two acknowledgements that the log lacked at once.
+func writeBesideAHungLog(s *sim.Story, c *nbdclient.Client) (waits []time.Duration, unlogged time.Duration) {
 	s.Write(c, '1')
 	time.Sleep(3 * time.Second)
 	for _, m := range s.Managers {
@@ -25,28 +24,33 @@ func writeBesideAHungLog(s *sim.Story, c *nbdclient.Client) (slowest, unlogged t
 	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
 		began := time.Now()
 		s.Write(c, '2')
-		slowest, acked = max(slowest, time.Since(began)), append(acked, time.Now())
+		acked = append(acked, time.Now())
+		if took := time.Since(began); took > 50*time.Millisecond {
+			waits = append(waits, took)
+		}
 		if logged := int(s.Floor().Seq - base); logged < len(acked) {
 			unlogged = max(unlogged, time.Since(acked[logged]))
 		}
 	}
-	return slowest, unlogged
+	return waits, unlogged
 }
 
-// A write that waited would spend its deadline, and then fail at the first small fault.
-func TestNoWriteWaitsForALogThatIsBehind(t *testing.T) {
+// The log hangs for 2 s more than it may lack. Catching up takes a batch and a question.
+func TestOnlyTheWriteThatWouldPassTheBoundWaitsForTheLog(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		slowest, _ := writeBesideAHungLog(s, s.Connect("w1", "g1"))
-		if slowest > 50*time.Millisecond {
-			s.Errorf("a write took %v", slowest)
+		waits, _ := writeBesideAHungLog(s, s.Connect("w1", "g1"))
+		if len(waits) != 1 || waits[0] > 2400*time.Millisecond {
+			s.Errorf("writes took %v", waits)
 		}
 	})
 }
 
-func TestASlowLogLacksMoreThanTwoSecondsOfWrites(t *testing.T) {
+func TestASlowLogLacksNoMoreThanTwoSecondsOfWrites(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		_, unlogged := writeBesideAHungLog(s, s.Connect("w1", "g1"))
-		known.Bug(s, known.Always, unlogged > 2010*time.Millisecond, "the log lacked "+unlogged.String()+" of acknowledged writes")
+		if unlogged > 2010*time.Millisecond {
+			s.Errorf("the log lacked %v of acknowledged writes", unlogged)
+		}
 	})
 }
 

@@ -198,8 +198,12 @@ func putTwoBack(s *sim.Story, place int) (away string) {
 	time.Sleep(3 * time.Second)
 	away = copies[place]
 	putBack := copyDisks(s, slices.Delete(copies, place, place+1)...)
+	s.Isolate(true, s.Named("m")...) // or they would know of the write
 	s.Write(c, '2')
-	cutPowerBelowManagers(s, away, putBack)
+	cutPowerBelowManagers(s, away, func() {
+		putBack()
+		s.Isolate(false, s.Named("m")...)
+	})
 	return away
 }
 

@@ -1,0 +1,83 @@
+package manager
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/transport/link"
+)
+
+// remember is this manager's part as a witness of a server's writes (member/witnesses.go). Those wait for the answer, so it touches no disk.
+func (m *Manager) remember(r *link.Request) {
+	var q wire.Remember
+	if wire.Unmarshal(r.Header, &q) != nil {
+		r.Reply(wire.Invalid, nil, buf.Buf{})
+		return
+	}
+	var a wire.Remembered
+	var code wire.Code
+	now, led := m.now(), m.log.Status().Leader != ""
+	m.View(func(s *placement.State) {
+		var server *placement.Node
+		server, code = caller(s, r.From)
+		if code != wire.OK {
+			return
+		}
+		m.takeFloors(s, server.ID, q.Floors)
+		unlogged := func(f wire.Floor) bool { return raises(s, f) }
+		taken := slices.IndexFunc(q.Floors, func(f wire.Floor) bool { return unlogged(f) && s.Unit(f.Unit).HasCopy(server.ID) })
+		if taken >= 0 {
+			m.logLag.note(now, q.Floors[taken])
+		}
+		lag := m.logLag.measure(now, unlogged)
+		if led {
+			a.LogLag = lag
+		}
+	})
+	r.Reply(code, wire.Marshal(a), buf.Buf{})
+}
+
+const (
+	// lagGrain is how closely the log's lag is measured.
+	lagGrain = 50 * time.Millisecond
+	// maxLagSamples is reached only once the log is further behind than any server waits for.
+	maxLagSamples = 256
+)
+
+// logLag measures how far the log is behind the floors that this manager has been given.
+// They are committed in the order of their coming, so the last of each lagGrain stands for the others.
+type logLag struct {
+	mu      sync.Mutex
+	samples []lagSample // oldest first
+}
+
+type lagSample struct {
+	began time.Duration
+	last  wire.Floor
+}
+
+func (l *logLag) note(now time.Duration, f wire.Floor) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n := len(l.samples)
+	if n == maxLagSamples || n > 0 && now-l.samples[n-1].began < lagGrain {
+		l.samples[n-1].last = f
+		return
+	}
+	l.samples = append(l.samples, lagSample{now, f})
+}
+
+func (l *logLag) measure(now time.Duration, unlogged func(wire.Floor) bool) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for ; len(l.samples) > 0; l.samples = l.samples[1:] {
+		if unlogged(l.samples[0].last) {
+			return max(now-l.samples[0].began, 0)
+		}
+	}
+	return 0
+}

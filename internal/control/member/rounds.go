@@ -1,0 +1,101 @@
+package member
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/timing"
+)
+
+// rounds makes the calls of Witnesses. Each manager has one in flight at most, so a lost one
+// costs nothing more. One that answers an earlier round is then told the present one.
+type rounds struct {
+	member *Member
+	// enough is signalled when most managers have answered.
+	enough chan struct{}
+
+	mu       sync.Mutex
+	calling  map[string]func() // each cancels a call
+	number   uint64
+	question []byte
+	// lacking is how many answers the present round still needs, and logLag the least in those that it has.
+	lacking int
+	logLag  time.Duration
+}
+
+func newRounds(m *Member) *rounds {
+	return &rounds{member: m, enough: make(chan struct{}, 1), calling: map[string]func(){}}
+}
+
+func (r *rounds) gap() time.Duration { return r.member.QuorumGap() }
+
+func (r *rounds) tell(floors []wire.Floor) {
+	view := r.member.View()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	wait.Happened(r.enough) // too late for the last round
+	r.number++
+	r.question, r.lacking, r.logLag = wire.Marshal(wire.Remember{Floors: floors}), len(view.Managers)/2+1, maxLogLag+longestHold
+	for name, cancel := range r.calling {
+		if !view.hasManager(name) {
+			cancel()
+			delete(r.calling, name)
+		}
+	}
+	for _, manager := range view.Managers {
+		if r.calling[manager.Name] == nil {
+			r.call(manager.Name)
+		}
+	}
+}
+
+// call needs r.mu.
+func (r *rounds) call(manager string) {
+	number, peer := r.number, r.member.peer(manager)
+	id := peer.Call(wire.KindRemember, r.question, buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
+		var a wire.Remembered
+		if code != wire.OK || wire.Unmarshal(header, &a) != nil {
+			a = wire.Remembered{} // even a refusal shows that the count has arrived
+		}
+		r.answered(manager, number, a)
+	})
+	r.calling[manager] = func() { peer.Cancel(id) }
+}
+
+func (r *rounds) answered(manager string, number uint64, a wire.Remembered) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.calling, manager)
+	switch {
+	case !r.member.View().hasManager(manager):
+	case number != r.number:
+		r.call(manager)
+	case r.lacking > 0:
+		r.lacking, r.logLag = r.lacking-1, min(r.logLag, a.LogLag)
+		if r.lacking == 0 {
+			wait.Signal(r.enough)
+		}
+	}
+}
+
+// heard counts ticks, so that a pause of this process, as for a snapshot, is not held against the managers.
+func (r *rounds) heard(ctx context.Context, within time.Duration) (logLag time.Duration, ok bool) {
+	ticks := time.NewTicker(timing.Stall)
+	defer ticks.Stop()
+	for range within / timing.Stall {
+		select {
+		case <-r.enough:
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			return r.logLag, true
+		case <-ctx.Done():
+			return 0, false
+		case <-ticks.C:
+		}
+	}
+	return 0, false
+}

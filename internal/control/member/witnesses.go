@@ -1,0 +1,200 @@
+package member
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/timing"
+)
+
+// Why a server that is put back, by however little, serves no old data.
+//
+// Its partner and the writer's gateway know better, but may be silent, and it may then serve on the managers' word. So
+// no copy acknowledges a write until most managers have answered a call that it made after it had that write. The call leaves
+// a signed count with each (seal/counts.go). A snapshot that lacks the write also lacks those counts. A copy that is
+// to serve without a partner first calls most managers, one of whom has such a count, and that stops the process.
+//
+// A primary's call also has the unit's floor. The managers hold that against a disk that was put back (manager/floors.go).
+//
+// Clients must go on without the managers. So once most of them are late, nothing waits for them until they are prompt
+// again. What is acknowledged meanwhile has only its partners and gateways as witnesses, and the reports that get through.
+// The durations here choose only between waiting and doing without. See journal/design/managers-as-witnesses.md.
+
+const (
+	// maxLogLag bounds the writes that the log lacks, and that a power cut would take from the managers' memory. Later ones wait.
+	maxLogLag = 2 * time.Second
+	// longestHold ends that wait: a log that is further behind is stuck. A held write spends its deadline,
+	// so it is held for less than the timing.Grace that a failover may take from it.
+	longestHold = 2500 * time.Millisecond
+)
+
+// Patience is how long something waits for managers that were prompt until now.
+type Patience uint8
+
+const (
+	// Briefly, or timing.QuorumRead, is for what another copy knows too.
+	Briefly Patience = iota
+	// Patiently, or timing.Retry, is for acting without a partner. It outlasts the mending of connections that a snapshot has broken.
+	Patiently
+	patiences
+)
+
+// Witnesses holds back what a server does until most managers have heard from it. One round of calls is in flight while the next gathers.
+type Witnesses struct {
+	managers audience
+	wake     chan struct{}
+
+	mu sync.Mutex
+	// least is the least Patience that still waits.
+	least   Patience
+	waiting [patiences][]waiter
+	floors  map[cluster.UnitID]cluster.Head
+
+	// held has the writes that wait for the log, since heldAt. Only Run uses them.
+	held   []waiter
+	heldAt time.Time
+}
+
+// audience is the managers.
+type audience interface {
+	// tell begins a round, and ends the last.
+	tell(floors []wire.Floor)
+	// heard waits for most managers to answer it, and returns the least lag of the log that any of those has found.
+	heard(ctx context.Context, within time.Duration) (logLag time.Duration, ok bool)
+	// gap is the least time between two rounds.
+	gap() time.Duration
+}
+
+type waiter struct {
+	hasFloor bool
+	done     func()
+}
+
+// NewWitnesses returns those of a server, which must Run them.
+func (m *Member) NewWitnesses() *Witnesses { return newWitnesses(newRounds(m)) }
+
+func newWitnesses(managers audience) *Witnesses {
+	return &Witnesses{managers: managers, wake: make(chan struct{}, 1), floors: map[cluster.UnitID]cluster.Head{}}
+}
+
+// Defer has done called once most managers have heard from this process, and of the floor unless that is zero, or once they are late.
+// If they are late already it returns false, and the caller goes on by itself.
+func (w *Witnesses) Defer(patience Patience, floor wire.Floor, done func()) (deferred bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if patience < w.least {
+		return false
+	}
+	hasFloor := floor != wire.Floor{}
+	if hasFloor {
+		w.floors[floor.Unit] = cluster.MaxHead(w.floors[floor.Unit], floor.Head())
+	}
+	w.waiting[patience] = append(w.waiting[patience], waiter{hasFloor, done})
+	wait.Signal(w.wake)
+	return true
+}
+
+// Run returns when ctx ends. What waits then is never done, since the process may be stopping for having been put back.
+func (w *Witnesses) Run(ctx context.Context) {
+	for again := (<-chan time.Time)(nil); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.wake:
+		case <-again:
+		}
+		began := time.Now()
+		if !w.round(ctx) {
+			w.awaitPromptness(ctx)
+		}
+		again = nil
+		if len(w.held) > 0 {
+			again = time.After(timing.QuorumRead)
+		}
+		if rest := w.managers.gap() - time.Since(began); rest > 0 {
+			wait.Sleep(ctx, rest)
+		}
+	}
+}
+
+// round serves all who wait, and reports whether the managers were prompt. If not, nothing is left waiting.
+func (w *Witnesses) round(ctx context.Context) (prompt bool) {
+	waiting, floors := w.take()
+	w.managers.tell(floors)
+	logLag, prompt := w.managers.heard(ctx, timing.QuorumRead)
+	if prompt {
+		release(ctx, w.holdForLog(append(waiting[Briefly], waiting[Patiently]...), logLag))
+		return true
+	}
+	release(ctx, w.held, waiting[Briefly], w.giveUp(Briefly))
+	w.held = nil
+	w.managers.heard(ctx, timing.Retry-timing.QuorumRead)
+	release(ctx, waiting[Patiently], w.giveUp(Patiently))
+	return false
+}
+
+func (w *Witnesses) take() (waiting [patiences][]waiter, floors []wire.Floor) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	wait.Happened(w.wake) // this round answers it
+	for unit, head := range w.floors {
+		floors = append(floors, wire.Floor{Unit: unit, Epoch: head.Epoch, Seq: head.Seq})
+	}
+	clear(w.floors)
+	waiting, w.waiting = w.waiting, waiting
+	return waiting, floors
+}
+
+// giveUp returns those who wait with a patience, and lets no more of them wait.
+func (w *Witnesses) giveUp(patience Patience) (waiting []waiter) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.least = patience + 1
+	waiting, w.waiting[patience] = w.waiting[patience], nil
+	return waiting
+}
+
+// holdForLog takes those who have been witnessed, and returns all who may go on.
+func (w *Witnesses) holdForLog(witnessed []waiter, logLag time.Duration) (free []waiter) {
+	behind := logLag >= maxLogLag && logLag < maxLogLag+longestHold
+	if !behind || time.Since(w.heldAt) >= longestHold {
+		free, w.held = w.held, nil
+	}
+	if len(w.held) == 0 {
+		w.heldAt = time.Now()
+	}
+	for _, one := range witnessed {
+		if behind && one.hasFloor {
+			w.held = append(w.held, one)
+		} else {
+			free = append(free, one)
+		}
+	}
+	return free
+}
+
+// awaitPromptness asks no more often than a server reports, since the managers may be late for want of CPU.
+func (w *Witnesses) awaitPromptness(ctx context.Context) {
+	for prompt := false; !prompt && wait.Sleep(ctx, wire.ReportEvery); {
+		w.managers.tell(nil)
+		_, prompt = w.managers.heard(ctx, timing.QuorumRead)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.least = Briefly
+}
+
+func release(ctx context.Context, lists ...[]waiter) {
+	if ctx.Err() != nil {
+		return
+	}
+	for _, list := range lists {
+		for _, one := range list {
+			one.done()
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package hedging
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/sim"
+	"causeway/internal/transport/link"
+)
+
+// managersThatHearDuringAWrite makes a real write. It returns the managers that would then find out a snapshot of a server from just before it.
+func managersThatHearDuringAWrite(s *sim.Story, server string) (heard []string) {
+	c, snapshots := s.Connect("w3", "g1"), map[string]*link.Node{}
+	s.Write(c, '0')
+	time.Sleep(3 * time.Second)
+	for _, manager := range s.Named("m") {
+		snapshots[manager] = s.LinksOf(server).Fork(s.Net.Host("snapshot"))
+	}
+	s.Write(c, '0')
+	s.CutBetween(true, []string{server}, s.Named("m")) // so that nothing arrives after the acknowledgement
+	for manager, snapshot := range snapshots {
+		snapshot.Peer(manager, link.Bulk).Probe()
+	}
+	time.Sleep(4 * time.Millisecond)
+	for manager, snapshot := range snapshots {
+		if wait.Happened(snapshot.PutBack()) {
+			heard = append(heard, manager)
+		}
+		snapshot.Close()
+	}
+	s.CutBetween(false, []string{server}, s.Named("m"))
+	if len(heard) <= len(snapshots)/2 {
+		s.Errorf("only %v heard from %s before the write was acknowledged", heard, server)
+	}
+	return heard
+}
+
+// expectNoOldData reads while some nodes are paused, and again once they have resumed.
+func expectNoOldData(s *sim.Story, viewer *nbdclient.Client, paused []string) {
+	s.Helper()
+	s.ExpectUnavailable(viewer)
+	for _, name := range paused {
+		s.Must(s.Pause(name, false))
+	}
+	time.Sleep(15 * time.Second)
+	s.Expect(viewer, '2')
+}
+
+// forgetAnAnswer has a fork of a server answer its part of a write of '2' over '1', and puts the server back.
+// Only g1, the primary, and the managers that hear of a real write have heard from the fork.
+func forgetAnAnswer(s *sim.Story, server string, kind wire.Kind, answer func(question []byte) []byte) (viewer *nbdclient.Client) {
+	managers := managersThatHearDuringAWrite(s, server)
+	unaware := s.Besides("", slices.Concat(managers, []string{server, s.A, "g1"})...)
+	editor, viewer := s.Connect("w1", "g1"), s.Connect("w2", "g2")
+	s.Write(editor, '1')
+	s.Expect(viewer, '1')
+	time.Sleep(3 * time.Second)
+	s.CutBetween(true, []string{server}, unaware)
+	fork, putBack := s.SnapshotMemory(server)
+	fork.Handle(kind, func(r *link.Request) { r.Reply(wire.OK, answer(r.Header), buf.Buf{}) })
+	s.Write(editor, '2')
+	sim.BeSeenBy(fork, managers...)
+	putBack()
+	s.CutBetween(false, []string{server}, unaware)
+	return viewer
+}
+
+// It would answer a hedge, or take over.
+func TestASecondaryIsPutBackByAMomentWhileAllWhoKnowAreSilent(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		viewer := forgetAnAnswer(s, s.B, wire.KindApply, func([]byte) []byte { return new(wire.Timed).Append([]byte{0}) })
+		s.Must(s.Pause(s.A, true))
+		s.Must(s.Pause("g1", true))
+		expectNoOldData(s, viewer, []string{s.A, "g1"})
+	})
+}
+
+func TestAnOnlyCopyIsPutBackByAMomentWhileItsWritersGatewayIsSilent(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		s.CurrentCopies(s.Connect("w4", "g1"), true)
+		viewer := forgetAnAnswer(s, s.A, wire.KindIO, func(question []byte) []byte {
+			var io wire.IO
+			_ = io.Parse(question)
+			io.Seen.Head.Seq++
+			return io.Seen.Append(new(wire.Timed).Append(nil))
+		})
+		s.Must(s.Pause("g1", true))
+		s.ExpectUnavailable(viewer)
+	})
+}
+
+// No report has carried the last write's floor, and no gateway remembers.
+func TestCopiesWhoseDisksArePutBackByAMomentServeNoOldData(t *testing.T) {
+	t.Parallel()
+	sim.PairOrAlone(t, func(s *sim.Story, alone bool) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		servers := s.CurrentCopies(c, alone)
+		time.Sleep(3 * time.Second)
+		putBack := s.Snapshot(servers...)
+		s.Write(c, '2')
+		for _, name := range slices.Concat(servers, s.Named("g")) {
+			s.Must(s.Stop(name, true))
+		}
+		putBack()
+		for _, name := range s.Named("g") {
+			s.Must(s.Start(name))
+		}
+		time.Sleep(10 * time.Second)
+		s.ExpectUnavailable(s.Connect("w2", "g2"))
+	})
+}
+
+// waitsOfWrites returns how long those of 100 writes took that took over 20 ms.
+func waitsOfWrites(s *sim.Story, c *nbdclient.Client, every time.Duration) (waits []time.Duration) {
+	for range 100 {
+		began := time.Now()
+		s.Write(c, '2')
+		if took := time.Since(began); took > 20*time.Millisecond {
+			waits = append(waits, took)
+		}
+		time.Sleep(every)
+	}
+	return waits
+}
+
+var managersFaults = map[string]func(s *sim.Story, manager string){
+	"dead":    func(s *sim.Story, manager string) { s.Must(s.Stop(manager, true)) },
+	"paused":  func(s *sim.Story, manager string) { s.Must(s.Pause(manager, true)) },
+	"cut off": func(s *sim.Story, manager string) { s.Isolate(true, manager) },
+	"slow":    func(s *sim.Story, manager string) { s.Net.Delay(manager, 150*time.Millisecond) },
+}
+
+func TestNoWriteWaitsForOneManager(t *testing.T) {
+	t.Parallel()
+	for name, upset := range managersFaults {
+		t.Run(name, func(t *testing.T) {
+			sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
+				upset(s, s.Leader())
+				if waits := waitsOfWrites(s, c, 50*time.Millisecond); len(waits) > 0 {
+					s.Errorf("writes took %v", waits)
+				}
+			})
+		})
+	}
+}
+
+// The secondary waits 100 ms for them, and then the primary does.
+func TestOnlyOneWriteWaitsForMostManagers(t *testing.T) {
+	t.Parallel()
+	for name, upset := range managersFaults {
+		t.Run(name, func(t *testing.T) {
+			sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
+				upset(s, "m1")
+				upset(s, "m2")
+				waits := slices.Concat(waitsOfWrites(s, c, 20*time.Millisecond), waitsOfWrites(s, c, 1300*time.Millisecond))
+				if len(waits) != 1 || waits[0] > 220*time.Millisecond {
+					s.Errorf("writes took %v", waits)
+				}
+			})
+		})
+	}
+}
+
+func TestManagersThatReturnAreWaitedForAgain(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.WithoutManagers(func() { waitsOfWrites(s, c, 50*time.Millisecond) })
+		time.Sleep(5 * time.Second)
+		managersThatHearDuringAWrite(s, s.A)
+	})
+}
+
+func TestServersThatAreNeverPutBackWaitForNoManager(t *testing.T) {
+	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
+		s.NeverPutBack.Store(true)
+		s.Restart(s.A, s.B)
+		time.Sleep(30 * time.Second)
+		s.Write(c, '1')
+		s.Isolate(true, s.Named("m")...)
+		if waits := waitsOfWrites(s, c, 20*time.Millisecond); len(waits) > 0 {
+			s.Errorf("writes took %v", waits)
+		}
+	})
+}

@@ -1,0 +1,23 @@
+# A process that was put back used nonces again
+
+**Found by** a developer (a model), by reading, when [signed counts](../../design/signed-counts.md#keys-and-nonces) were built.
+
+**How it showed.** In a unit test, a connection and a copy of its memory each sealed a text. The two had one key stream, so whoever recorded both and knew one could read the other. With GCM, a repeated nonce also allows forgeries.
+
+**Cause.** A record's nonce was its number, which goes back with the memory. A large body's key was drawn at random and mixed with the time, and both of those can go back too.
+
+**Fix.** A record carries a nonce that is made from its number and its text (`seal/digest.go`), and its tag covers the number. A body's key depends on the body.
+Two processes use the new records if both understand level 7, whatever the cluster's level. Bodies need nothing of the other end.
+
+| option | what became of it |
+| --- | --- |
+| New keys after a jump of the clock | Not built. The clock need not jump. |
+| A random nonce or key for each record | Not built. The generator is in the snapshot. |
+| AES-GCM-SIV | Not built. The standard library lacks it, and it could not use the vector cipher. |
+| **The text's GMAC, encrypted** | Chosen. It takes one more pass of the hash. The composition is this project's own, and no cryptographer has reviewed it. |
+
+**Tests.** `TestAConnectionThatIsPutBackUsesNoKeyStreamTwice`, which also shows the fault at level 6, and `TestBodiesForWhichTheSameKeyIsDrawnShareNoKeyStream`. `TestALoadedClusterRollsFromTheLastRelease` has both kinds of record.
+
+**Cost.** 12 bytes in each record, and a second hash of all that a process seals. [The figures](../../design/managers-as-witnesses.md#cost) are with those of the other fixes for snapshots.
+
+**What remains.** Links to the last release, and TLS itself, whose nonces are fixed by RFC 8446: NBD with `tls`, the API and the page.

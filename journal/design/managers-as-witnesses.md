@@ -1,0 +1,53 @@
+# The managers hear of each write before it is acknowledged
+
+## The problem
+
+A server that was put back by under a second [could serve old data](../bugs/copies/primary-put-back-alone.md#put-back-by-a-moment) on the managers' word, since they heard from it only once a second.
+So could copies whose disks were all put back by that much, if the gateways had restarted. An experiment (`e67d4f0a`) closed the first case for a primary, and was undone for its cost.
+A wrong answer is worse than that cost, so the rule is back, and on by default.
+
+## The rule
+
+No copy acknowledges a write until most managers have answered a call that it made afterwards. The call leaves a [signed count](signed-counts.md) with them, and a primary's has the unit's floor.
+One round of calls covers all that waits on a server. `member/witnesses.go` has the argument, and `server/witness.go` says what waits.
+
+| what the experiment lacked | why it matters |
+| --- | --- |
+| Secondaries wait too. | One that was put back answers a hedge, or takes over. |
+| The call has the floors. | A count shows only a process that runs on. A disk that was put back is found out by the floor. |
+| An only copy's reads wait. | No partner confirms them, so nothing else makes it meet a manager before its next report. |
+| A request to the log waits. | Only the leader hears it, and that may be the one manager that missed the count. |
+| A read of a write that waits, waits too. | It would show what a snapshot can still take back. |
+| Late managers are waited for once. | The experiment waited 100 ms at every write while most were away. |
+| One call is in flight to each manager, and is routine. | The experiment made a new call in each round, for which links search for a detour. Every server would do so for one paused manager. |
+
+The last five were found by reading. The fourth and fifth have no test of their own.
+
+Most managers are late after 100 ms. Nothing then waits until they answer that quickly again, which is tried once a second.
+What acts without a partner gives them 1 s first: a snapshot breaks the connections to just those managers that remember, so their lateness is what such a process would meet.
+
+`never_put_back` in a server's settings waives all of it, and the [bound on the log's lag](../bugs/copies/log-fell-behind-the-writes.md#bounded-again).
+
+## Options
+
+| option | what became of it |
+| --- | --- |
+| Stop the managers confirming reads | Not built. It costs hedged reads, and a failover still gives the same wrong answer. |
+| Call while the disks sync | Not built. It would hide a round trip, but no floor is known by then. |
+| Ask with the call that confirms reads | The experiment did. Its answer waits for the manager's disk, and it has no room for floors. |
+| Make every read wait too | Not built. It would find out [all of a pair that is put back with its memory](what-no-node-can-know.md#what-remains-with-the-managers-as-witnesses) at once, and not at its next report. |
+| Put the call behind level 7 | Needless. The last release refuses it, and has kept the count by then. It takes floors only from reports. |
+
+## Tests
+
+In `sim/hedging`, three tests put back a primary, a secondary and an only copy. A fork of the links plays the forgotten write, and cannot run the server's rule.
+So each test first makes a real write, finds which managers would then know a snapshot from before it, and lets only those hear the fork.
+`TestCopiesWhoseDisksArePutBackByAMomentServeNoOldData` needs no fork. No real snapshot of a machine's memory was tried.
+
+With one manager dead, paused, cut off or slow, no write takes over 20 ms (`TestNoWriteWaitsForOneManager`). With two, one write of 200 does, and takes under 220 ms (`TestOnlyOneWriteWaitsForMostManagers`).
+
+A story of three copies failed, since it needs two old disks to serve, and they no longer did. Its write now goes unheard by the managers.
+
+## Cost
+
+Each write waits for two round trips to the managers: the secondary's, and then the primary's.
