@@ -27,6 +27,8 @@ type work struct {
 	job   *job
 	place int // of its answer in the job's parts or maps
 	whole *piece
+	// turnless is set for the rest of a read that has left without a turn.
+	turnless bool
 }
 
 // turn is a piece's leave to go.
@@ -184,7 +186,9 @@ func (a *admission) finish(p *piece, code wire.Code) {
 	a.mu.Lock()
 	now := a.now()
 	a.learn(now, p)
-	a.scheduler.Finish(now, &p.turn, code != wire.TimedOut && code != wire.Superseded)
+	if !p.turn.Of.turnless {
+		a.scheduler.Finish(now, &p.turn, code != wire.TimedOut && code != wire.Superseded)
+	}
 	a.settle(now, j, p.turn.Length)
 	if code == wire.OK {
 		a.admit(now, anyJob)
@@ -228,6 +232,24 @@ func (a *admission) release(p *piece) {
 	a.mu.Lock()
 	a.scheduler.Release(&p.turn)
 	a.admit(a.now(), noJob)
+}
+
+// releaseWithRest also sends on, in one piece, what is left in line of the read that a piece was cut from.
+// That most likely awaits the same, and would take many small turns to find it out.
+func (a *admission) releaseWithRest(p *piece) {
+	a.mu.Lock()
+	if w := p.turn.Of; w.job != nil && w.whole != p && !w.turnless && p.io.Op == wire.Read {
+		s := &w.job.e.sender
+		a.scheduler.Drop(&s.Client, uint64(p.io.Unit), func(rest fair.Work[work]) bool {
+			rest.Of.turnless = rest.Of.whole == w.whole
+			if rest.Of.turnless {
+				go a.send(&turn{Work: rest, Demand: p.turn.Demand})
+			}
+			return rest.Of.turnless
+		})
+	}
+	a.mu.Unlock()
+	a.release(p)
 }
 
 // drop returns a job for each work that it has taken out of line.

@@ -38,6 +38,8 @@ type flow struct {
 	failedAt time.Time
 	// refused is set from a piece's refusal until the next answer to any.
 	refused bool
+	// awayAt is the last review at which its unit did not serve. See noteAway.
+	awayAt time.Time
 	// copyAway is set from a refusal that awaits a copy until such a piece is answered. trying is the one that is being tried again.
 	copyAway bool
 	trying   *piece
@@ -136,7 +138,7 @@ func (d *dispatcher) leave(p *piece) {
 // It goes to the end of the list, so that all such pieces take turns.
 func (d *dispatcher) awaitCopy(p *piece) {
 	d.leave(p)
-	d.admission.release(p)
+	d.admission.releaseWithRest(p)
 	p.awaitsCopy, p.flow.copyAway = true, true
 	d.flows.count(p, 1)
 	d.pieces.remove(p)

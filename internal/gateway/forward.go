@@ -33,7 +33,7 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 			still.For = time.Since(still.since)
 			header = still.Append(nil, call.CallersLevel())
 		}
-		if (code == wire.Busy || code == wire.NoRoute) && p.awaitsCopy {
+		if (code == wire.Busy || code == wire.NoRoute) && (p.awaitsCopy || p.yielded) {
 			header = []byte(wire.AwaitsCopy)
 		}
 		if code == wire.OK && call.From.Role == cluster.Client && p.io.Op.HasReceipt() {

@@ -127,9 +127,9 @@ func (j *job) submit(i int, p *piece, began time.Time) int64 {
 	p.givenUp = &j.e.ended
 	j.left.Add(1)
 	if j.limited {
-		j.held = append(j.held, work{j, i, p})
+		j.held = append(j.held, work{job: j, place: i, whole: p})
 	} else {
-		j.e.dispatcher.admission.submit(work{j, i, p}, began)
+		j.e.dispatcher.admission.submit(work{job: j, place: i, whole: p}, began)
 	}
 	return length
 }

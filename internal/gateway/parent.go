@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -97,17 +98,42 @@ func (h heir) complete(own reply) (whole reply) {
 
 func (h heir) completeRead(own reply) reply {
 	io, overlay := &h.p.io, wire.Overlay(own.body.B)
-	below := h.readParent(io.Offset, io.Length)
-	if below.code != wire.OK {
+	if overlay.Empty(io) {
+		below := h.readParent(h.toParent(wire.Read, io.Offset, io.Length))
+		if below.code == wire.OK {
+			below.header = own.header
+		}
 		return below
 	}
-	if overlay.Empty(io) {
-		return reply{wire.OK, own.header, below.body}
-	}
 	data := buf.Get(int(io.Length))
-	copy(data.B, below.body.B)
-	below.body.Release()
+	if code := h.readRuns(overlay.Inherited(io), data.B); code != wire.OK {
+		data.Release()
+		return reply{code: code}
+	}
 	return reply{overlay.LayOn(io, data.B), own.header, data}
+}
+
+// readRuns fills some runs of a read's data from the parent. One call reads them all, with the blocks
+// between them, which the clone has overwritten. One of those may be bad, so if that call meets a bad block, each run is read alone.
+func (h heir) readRuns(runs []wire.Run, data []byte) wire.Code {
+	if len(runs) == 0 {
+		return wire.OK
+	}
+	from, to, hasGaps := runs[0].From, runs[len(runs)-1].To, len(runs) > 1
+	p := h.toParent(wire.Read, h.p.io.Offset+from, to-from)
+	p.standsAside = p.standsAside || hasGaps
+	below := h.readParent(p)
+	copy(data[from:], below.body.B)
+	below.body.Release()
+	if metBadBlock := below.code == wire.Corrupt || below.code == wire.Busy; !metBadBlock || !hasGaps {
+		return below.code
+	}
+	for run := range slices.Chunk(runs, 1) {
+		if code := h.readRuns(run, data); code != wire.OK {
+			return code
+		}
+	}
+	return wire.OK
 }
 
 func (h heir) completeMap(own reply) reply {
@@ -153,17 +179,38 @@ func skip(extents []wire.Extent, n int64) []wire.Extent {
 
 // completeWrite gives the clone the blocks that a write covers in part, and repeats the write under the same number.
 func (h heir) completeWrite() reply {
-	for _, edge := range edges(&h.p.io) {
-		if code := h.copyUp(edge-edge%cluster.BlockSize, cluster.BlockSize); code != wire.OK {
+	blocks := edges(&h.p.io)
+	for i := range blocks {
+		blocks[i] -= blocks[i] % cluster.BlockSize
+	}
+	blocks = slices.Compact(blocks)
+	for _, block := range blocks {
+		inherited, code := true, wire.OK
+		if len(blocks) > 1 { // the refusal does not say which, and the parent may be unable to read the other
+			inherited, code = h.inherits(block)
+		}
+		if inherited {
+			code = h.copyUp(block, cluster.BlockSize)
+		}
+		if code != wire.OK {
 			return reply{code: code}
 		}
 	}
 	return h.call(h.repeat())
 }
 
+// inherits asks the clone whether it leaves a block to its parent.
+func (h heir) inherits(offset int64) (bool, wire.Code) {
+	p := h.piece(wire.IO{Op: wire.Read, Unit: h.p.io.Unit, Offset: offset, Length: 1})
+	p.withoutParent = true
+	own := h.call(p)
+	defer own.body.Release()
+	return own.needsParent(&p.io), own.code
+}
+
 // copyUp fills some blocks of one chunk with the parent's data.
 func (h heir) copyUp(offset, length int64) wire.Code {
-	below := h.readParent(offset, length)
+	below := h.readParent(h.toParent(wire.Read, offset, length))
 	if below.code != wire.OK {
 		return below.code
 	}
@@ -178,9 +225,9 @@ func (h heir) fill(offset, length int64, data buf.Buf) wire.Code {
 }
 
 // readParent returns all the data, or only a code.
-func (h heir) readParent(offset, length int64) reply {
-	below := h.call(h.toParent(wire.Read, offset, length))
-	if below.code == wire.OK && int64(len(below.body.B)) != length { // it is a clone whose own parent is not known
+func (h heir) readParent(p *piece) reply {
+	below := h.call(p)
+	if below.code == wire.OK && int64(len(below.body.B)) != p.io.Length { // it is a clone whose own parent is not known
 		below.code = wire.NeedsParent
 	}
 	if below.code != wire.OK {
@@ -192,7 +239,10 @@ func (h heir) readParent(offset, length int64) reply {
 
 func (h heir) toParent(op wire.IOOp, offset, length int64) *piece {
 	unit := cluster.UnitOf(h.parent.Volume, h.p.io.Unit.Index())
-	return h.piece(wire.IO{Op: op, Unit: unit, Offset: offset, Length: length, Snapshot: h.parent.Snapshot})
+	p := h.piece(wire.IO{Op: op, Unit: unit, Offset: offset, Length: length, Snapshot: h.parent.Snapshot})
+	p.child = cmp.Or(h.p.child, h.p)
+	p.standsAside = h.p.standsAside && !h.p.io.Op.Writes() // a younger clone's read may not need these blocks
+	return p
 }
 
 // repeat returns the first piece again.
@@ -204,10 +254,22 @@ func (h heir) repeat() *piece {
 
 // piece returns one that goes in the first one's turn.
 func (h heir) piece(io wire.IO) *piece {
-	first, now := h.p, time.Now()
+	first, began := h.p, h.began()
 	io.Epoch, io.Scheduled, io.Demand, io.Waited = 0, first.io.Scheduled, first.io.Demand, first.io.Waited
-	return &piece{io: io, began: now, deadline: now.Add(first.timeout()), givenUp: first.givenUp,
+	return &piece{io: io, began: began, deadline: began.Add(first.timeout()), givenUp: first.givenUp, child: first.child,
 		forwarded: first.forwarded, insisted: first.insisted, again: first.again}
+}
+
+// began returns when a further call's deadline starts: with its request's, or when the clone's unit was last seen at work.
+// But the call has yet to try a route, so it gets grace at least. A forwarded piece's sender keeps its deadline, and a flattening has none.
+func (h heir) began() time.Time {
+	first, now := h.p, time.Now()
+	if first.forwarded || first.flow == nil {
+		return now
+	}
+	h.d.mu.Lock()
+	defer h.d.mu.Unlock()
+	return later(later(first.began, first.flow.workedAt), now.Add(min(grace-first.timeout(), 0)))
 }
 
 // call has the first piece's scheduler hear from the last server that was asked, since the data has come from there.
@@ -218,6 +280,7 @@ func (h heir) call(p *piece) reply {
 	}
 	h.d.submit(p)
 	r := <-replied
-	h.p.timed, h.p.sentAt, h.p.awaitsCopy = p.timed, sentAt, p.awaitsCopy
+	lacksParent := p.child != nil && r.code == wire.NoRoute
+	h.p.timed, h.p.sentAt, h.p.awaitsCopy = p.timed, sentAt, p.awaitsCopy || p.yielded || lacksParent
 	return r
 }

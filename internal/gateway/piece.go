@@ -27,7 +27,9 @@ type piece struct {
 	seeksRoute bool
 	// withoutParent is set if a clone's own answer is all that is wanted. See inherit.
 	withoutParent bool
-	// standsAside is set for a write that ends with Busy if it must await a copy. See numbering.standAside.
+	// child, in a call to a parent, is the first piece of the youngest clone: the one that has a turn or a sender.
+	child *piece
+	// standsAside is set for a piece that ends with Busy if it must await a copy. See numbering.standAside and heir.readRuns.
 	standsAside bool
 	// readsFirst is set for a write that will stand aside before it is sent. See sequence.stillBad and suspect.
 	readsFirst bool
@@ -46,22 +48,23 @@ type piece struct {
 	reusable *reusable
 
 	// The rest belongs to the dispatcher.
-	before, after *piece // in its pieceList
-	flow          *flow
-	to            hop // zero between attempts
-	call          link.CallID
-	lane          *link.Peer // has the call: to.peer, or another lane to its node
-	attempt       int
-	refusals      int
-	refusedAt     time.Time // the last time that it was refused, and not just sent elsewhere
-	retryAt       time.Time
-	timeouts      int  // how often it has left a gateway that was late
-	probing       bool // a read of its first byte is sent in its place, until one is answered. See feedsTheQueue.
-	awaitsCopy    bool // it has been refused with wire.AwaitsCopy
-	parked        bool // see reread.go
-	parallel      parallel
-	hedging       hedging
-	watch         watch
+	before, after  *piece // in its pieceList
+	flow           *flow
+	to             hop // zero between attempts
+	call           link.CallID
+	lane           *link.Peer // has the call: to.peer, or another lane to its node
+	attempt        int
+	refusals       int
+	refusedAt      time.Time // the last time that it was refused, and not just sent elsewhere
+	retryAt        time.Time
+	timeouts       int  // how often it has left a gateway that was late
+	probing        bool // a read of its first byte is sent in its place, until one is answered. See feedsTheQueue.
+	awaitsCopy     bool // it has been refused with wire.AwaitsCopy
+	parked, reread bool // see reread.go
+	yielded        bool // see yield.go
+	parallel       parallel
+	hedging        hedging
+	watch          watch
 
 	// When the piece took its epoch, and when and in which epoch a primary last said Busy.
 	stampedAt, busyAt time.Time

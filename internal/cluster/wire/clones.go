@@ -77,3 +77,25 @@ func (o Overlay) LayOn(read *IO, data []byte) Code {
 	}
 	return OK
 }
+
+// Run is where some bytes begin and end in a request's data.
+type Run struct{ From, To int64 }
+
+// Inherited returns the runs that are the parent's. It returns none if the overlay is too short.
+func (o Overlay) Inherited(read *IO) (runs []Run) {
+	if len(o) < read.blockCount() {
+		return nil
+	}
+	block := 0
+	for from, to := range read.blocks() {
+		switch last := len(runs) - 1; {
+		case o[block] == 1:
+		case last >= 0 && runs[last].To == from:
+			runs[last].To = to
+		default:
+			runs = append(runs, Run{from, to})
+		}
+		block++
+	}
+	return runs
+}

@@ -7,7 +7,6 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -21,9 +20,8 @@ func TestReadsOfABadBlockThroughAttachHoldUpNoSoundRead(t *testing.T) {
 			outcomes = append(outcomes, s.BeginRead(c, 0, sim.MiB))
 		}
 		time.Sleep(100 * time.Millisecond)
-		got, began := make([]byte, 4096), time.Now()
-		s.Must(c.Read(got, 0))
-		known.Bug(s, known.Always, time.Since(began) > time.Second, "a read of a sound block waited behind those of a bad one")
+		got := make([]byte, 4096)
+		s.Within(time.Second, "a read of a sound block", func() { s.Must(c.Read(got, 0)) })
 		if !bytes.Equal(got, sim.BlockOf('2')) {
 			s.Error("the sound block does not hold what was written")
 		}

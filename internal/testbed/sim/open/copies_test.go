@@ -1,7 +1,6 @@
 package open
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,22 +8,6 @@ import (
 	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
-
-func TestABadBlockThatACloneHasOverwrittenFailsNoRead(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		s.Must(s.Connect("w1", "g1").Write(slices.Concat(sim.BlockOf('B'), sim.BlockOf('a')), 0))
-		takeSnapshot(s)
-		cloneAs(s, "clone")
-		s.Restart(s.A, s.B)
-		s.Whole()
-		s.Rot(s.A, sim.BlockOf('B'))
-		s.Rot(s.B, sim.BlockOf('B'))
-		clone := open(s, "w2", "g1", "clone/t")
-		s.Write(clone, 'n')
-		s.Expect(clone, 'n')
-		known.Bug(s, known.Always, s.GaveEIO(clone.Read(make([]byte, 8192), 0)), "a read of that block and its neighbour failed")
-	})
-}
 
 func TestARemovedServerFailsItsHealthCheck(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {

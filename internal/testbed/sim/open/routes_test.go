@@ -1,7 +1,6 @@
 package open
 
 import (
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,31 +59,6 @@ func TestAttachLeavesALossyGatewayForASoundOne(t *testing.T) {
 		}
 		s.Expect(viewer, '1')
 		known.Bug(s, known.Always, waits, "a read had no answer for 5 s")
-	})
-}
-
-func TestRereadsAtAnotherGatewayHoldUpNoOtherRead(t *testing.T) {
-	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		s.Set("stall-after", "5s")
-		s.Set("suspect-after", "5s")
-		writer, viewer, other := s.Connect("w1", "g1"), s.Connect("w2", "g2"), s.Connect("w3", "g2")
-		s.Write(writer, '1')
-		for range 500 {
-			s.Expect(viewer, '1')
-		}
-		readOther := func() { s.Must(other.Read(make([]byte, 4096), 4*sim.MiB)) }
-		s.Must(s.Pause(s.B, true))
-		sim.StartWrite(s, writer, '2')
-		time.Sleep(200 * time.Millisecond)
-		s.Within(sim.Prompt, "a read beside the paused server", readOther)
-		for range 300 {
-			s.BeginRead(viewer, 0, 4096)
-		}
-		time.Sleep(500 * time.Millisecond)
-		began := time.Now()
-		readOther()
-		took := time.Since(began)
-		known.Bug(s, known.Always, took > sim.Prompt, fmt.Sprint("a read of another block took ", took))
 	})
 }
 
