@@ -115,13 +115,19 @@ func (c *Conn) await(w watcher, n Need, g *Grant, reach func() <-chan bool) (err
 }
 
 func (c *Conn) queue(w watcher, cost int64, reach func() <-chan bool) (Charge, error) {
-	if cost > ModestCost && reach != nil {
+	if cost <= ModestCost || reach == nil {
+		return c.memory.queue(w.ctx, cost)
+	}
+	for {
 		reached, err := receive(w, reach())
 		if !reached {
 			return Charge{}, cmp.Or(err, ErrNoRoute)
 		}
+		taken, err := c.memory.queueOrBypass(w.ctx, cost)
+		if taken.requests > 0 || err != nil {
+			return taken, err
+		}
 	}
-	return c.memory.queue(w.ctx, cost)
 }
 
 // watcher ends the waits of a request that is no longer wanted.

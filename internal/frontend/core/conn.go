@@ -152,6 +152,21 @@ func (c *Conn) Reply(charge Charge, add func(*stream.Batch)) {
 	c.finished = c.finished.plus(charge)
 }
 
+// Lighten gives back the memory of a finished write whose reply must wait, and returns what is left of its
+// charge. Its client may read nothing until it has sent the rest.
+func (c *Conn) Lighten(charge Charge) Charge {
+	if c.sending.since.Load() == 0 {
+		return charge
+	}
+	left := Charge{requests: charge.requests}
+	data := charge.minus(left)
+	c.memory.served(data)
+	c.memory.give(data)
+	c.hold(Charge{}.minus(data))
+	wait.Signal(c.freed)
+	return left
+}
+
 // Free gives back the charge of a request that gets no reply.
 func (c *Conn) Free(charge Charge) { c.Reply(charge, func(*stream.Batch) {}) }
 

@@ -23,3 +23,12 @@ func (c *Client) HeldUp() time.Duration {
 	}
 	return longest
 }
+
+// Awaited returns how long the next request has now waited for room.
+func (c *Conn) Awaited() time.Duration {
+	since := c.awaiting.Load()
+	if since == 0 {
+		return 0
+	}
+	return time.Duration(c.memory.now() - since)
+}

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -69,6 +70,8 @@ type Budget struct {
 	reserve, shared, lone, staging *semaphore.Weighted
 	log                            *slog.Logger
 	start                          time.Time
+	// enteredLast is when a request last entered the last pool, and unserved is how much of that pool waits for devices. See bypass.go.
+	enteredLast, unserved atomic.Int64
 
 	mu      sync.Mutex
 	conns   map[*Conn]struct{}
@@ -141,19 +144,34 @@ func (m *account) try(held Charge, cost int64, allowed bool) Charge {
 		return Charge{requests: 1, reserve: cost}
 	case m.shared.TryAcquire(cost):
 		return Charge{requests: 1, shared: cost}
-	case held.requests == 0 && cost <= reserveShare && m.share.TryAcquire(cost):
-		if m.lone.TryAcquire(cost) {
-			return Charge{requests: 1, lone: cost}
-		}
-		m.share.Release(cost)
+	case held.requests == 0 && cost <= reserveShare:
+		return m.tryLast(cost)
 	}
 	return Charge{}
+}
+
+func (m *account) tryLast(cost int64) Charge {
+	if !m.share.TryAcquire(cost) {
+		return Charge{}
+	}
+	if !m.lone.TryAcquire(cost) {
+		m.share.Release(cost)
+		return Charge{}
+	}
+	return m.enterLast(cost)
+}
+
+func (m *Budget) enterLast(cost int64) Charge {
+	m.enteredLast.Store(m.now())
+	m.unserved.Add(cost)
+	return Charge{requests: 1, lone: cost}
 }
 
 // served takes a request out of its device's share. It keeps its memory until give.
 func (m *account) served(c Charge) {
 	if c.lone > 0 {
 		m.share.Release(c.lone)
+		m.unserved.Add(-c.lone)
 	}
 }
 
@@ -186,7 +204,7 @@ func (m *account) queue(ctx context.Context, cost int64) (Charge, error) {
 		m.share.Release(cost)
 		return Charge{}, err
 	}
-	return Charge{requests: 1, lone: cost}, nil
+	return m.enterLast(cost), nil
 }
 
 func (m *Budget) countQueued(more int) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -20,12 +21,16 @@ type conn struct {
 	structured bool
 	horizon    horizon
 	contexts   contexts
+	budget     *core.Budget
+	log        *slog.Logger
 
 	// parting is set once the client's stream is known to have a goodbye in it, and goodbyeAhead once that stream has ended too. Only the reader uses them.
 	parting, goodbyeAhead bool
 	// writtenTo is where the last write ended, and upcoming is for a look at the next header. Only the reader uses them.
 	writtenTo int64
 	upcoming  [proto.HeaderSize]byte
+	// spilled is the memory that the reader has set aside to look ahead. See spill.go.
+	spilled int64
 
 	// idle is set while the reader waits for the next request, and over once it has read its last.
 	idle, over atomic.Bool
@@ -40,7 +45,7 @@ type conn struct {
 
 // transmit serves the export that a handshake has chosen.
 func transmit(ctx context.Context, h *handshake) error {
-	c := &conn{export: h.export, info: h.export.Info(), structured: h.structured}
+	c := &conn{export: h.export, info: h.export.Info(), structured: h.structured, budget: h.server.Budget, log: h.server.Log}
 	if h.contexts.export == h.name {
 		c.contexts = h.contexts
 	}
@@ -54,6 +59,7 @@ func transmit(ctx context.Context, h *handshake) error {
 	err := c.receive(ctx)
 	c.over.Store(true)
 	c.In.Release()
+	c.unspill()
 	c.export.Close(err == nil || c.goodbyeAhead) // a client that has closed takes no replies, so the reader may never get that far
 	if err == nil || errors.Is(err, io.EOF) {
 		c.Linger(ctx)

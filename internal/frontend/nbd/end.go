@@ -43,7 +43,7 @@ func (c *conn) checkEnd(payload int64) error {
 // lookForGoodbye finds one that has arrived on a stream that has not ended. That only shortens the wait
 // of the requests before it. Whether they may start is still for checkEnd to say.
 func (c *conn) lookForGoodbye(payload int64) {
-	if !c.parting && hasGoodbye(c.In.Peek(), payload) {
+	if !c.parting && hasGoodbye(c.peek(), payload) {
 		c.part()
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/nbdtest"
 )
@@ -37,6 +36,9 @@ func (r *rig) waitBehind(volumes int, lostFirst bool) time.Duration {
 		r.t.Errorf("a read of 4 MiB took %v", took)
 	}
 	took := r.timeReads(1, 8<<20)
+	if later := r.timeReads(4, nbd.MaxPayload); later != 0 {
+		r.t.Errorf("later reads of 32 MiB took %v", later)
+	}
 	for range clients {
 		if err := <-results; err != nbd.EIO {
 			r.t.Errorf("a read with no route gave %v", err)
@@ -65,7 +67,8 @@ func TestSeveralVolumesWithNoRouteDoNotDelayAnother(t *testing.T) {
 
 func TestVolumesThatLoseTheirRouteMidRequestDoNotDelayAnother(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
-		took := r.waitBehind(2, false)
-		known.Bug(t, known.Always, took > 0, fmt.Sprintf("a read of 8 MiB from a healthy volume waited %v", took))
+		if took := r.waitBehind(2, false); took > time.Second { // which it takes to see that the last pool stands still
+			t.Errorf("a read of 8 MiB from a healthy volume waited %v", took)
+		}
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/frontend/nbd/proto"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/nbdtest"
 )
@@ -115,9 +114,13 @@ func TestAGoodbyeIsFoundFarIntoATLSConnectionThatStaysOpen(t *testing.T) {
 	d := newStuckDisk()
 	socket, options := dialTLS(t, d.Disk)
 	c := d.fill(t, socket, options)
-	must(t, c.Start(&nbdclient.Request{Command: proto.CmdWrite, Data: make([]byte, 132<<10), Done: func(error) {}}))
-	go c.Disconnect(t.Context())
-	known.Bug(t, known.Sometimes, !d.partsWithin(3*time.Second), "a goodbye behind 132 KiB of unread requests was not found through TLS")
+	go func() {
+		_ = c.Start(&nbdclient.Request{Command: proto.CmdWrite, Data: make([]byte, 2<<20), Done: func(error) {}}) // no goodbye would follow a failure
+		c.Disconnect(t.Context())
+	}()
+	if !d.partsWithin(time.Minute) {
+		t.Error("a goodbye behind 2 MiB of unread requests was not found")
+	}
 }
 
 // halting sends half of a write, and the rest much later, when it is told to.
@@ -149,7 +152,7 @@ func TestLookingForAGoodbyeThroughTLSSpoilsNoWrite(t *testing.T) {
 		must(t, c.Start(&nbdclient.Request{Command: proto.CmdRead, Data: make([]byte, nbd.MaxPayload), Done: func(error) {}}))
 	}
 	time.Sleep(100 * time.Millisecond)
-	want, got := make([]byte, 300<<10), make([]byte, 300<<10)
+	want, got := make([]byte, nbd.MaxPayload), make([]byte, nbd.MaxPayload)
 	_, _ = rand.Read(want)
 	socket.next.Store(true)
 	must(t, c.Write(want, 0))

@@ -28,6 +28,9 @@ import (
 const (
 	// catchUpWait bounds the wait for a busy client to be read to its end, or to read.
 	catchUpWait = 250 * time.Millisecond
+	// A write's proof waits for the client to read, and a client may not read until it has sent more than there is room for.
+	// deadlockAfter is how long both may last. It is the usual deadline.
+	deadlockAfter = 15 * time.Second
 
 	replyStartSize     = 6
 	bytesForOthers     = replyStartSize - 1
@@ -96,6 +99,11 @@ func (c *conn) ask(ctx context.Context, bytes int) frontend.Life {
 			return frontend.Ended
 		case d.Acknowledged > sent:
 			return frontend.Alive
+		case bytes > bytesForOthers && c.noRoom.Load() && min(time.Since(began), c.Awaited()) >= deadlockAfter:
+			c.log.Warn("hanging up on a client that reads no replies, and has sent more than can wait for its first write: have it read as it sends",
+				"client", c.Socket.RemoteAddr())
+			c.HangUp()
+			return frontend.Ended
 		case c.noRoom.Load(): // its sender has TCP send keepalives
 			if bytes <= bytesForOthers && time.Since(began) >= catchUpWait && heard() { // a write can wait for the client to read
 				return frontend.Stalled

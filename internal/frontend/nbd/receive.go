@@ -21,6 +21,7 @@ const maxStretches = core.ModestCost / core.MinCost
 func (c *conn) receive(ctx context.Context) error {
 	var raw [proto.HeaderSize]byte
 	for {
+		c.unspill()
 		c.idle.Store(true)
 		_, err := io.ReadFull(c.In, raw[:])
 		if c.idle.Store(false); err != nil {

@@ -135,6 +135,9 @@ func (r *request) appendChunkWith(b []byte, flags, kind uint16, length int) []by
 func (r *request) finish(head []byte, body []buf.Buf) {
 	c := r.conn
 	r.grant.Forgo()
+	if r.Op == frontend.OpWrite && r.Length > frontend.BlockSize { // shorter ones meet the limit on requests as soon
+		r.grant.Charge = c.Lighten(r.grant.Charge)
+	}
 	c.Reply(r.grant.Charge, func(out *stream.Batch) {
 		if c.early.Load() > 0 && len(head) > 0 {
 			head = r.resume(head)

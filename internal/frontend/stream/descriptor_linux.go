@@ -29,7 +29,7 @@ func (r *Reader) useDescriptor() {
 func (r *Reader) trySocket(fd uintptr) (done bool) {
 	into := r.direct
 	if into == nil {
-		r.mem = buf.Get(socketBuffer)
+		r.mem = buf.Get(SocketBuffer)
 		into = r.mem.B
 	}
 	n, err := rawio.Receive(fd, into)

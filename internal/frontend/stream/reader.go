@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// socketBuffer is borrowed only while it holds bytes, so it can be large.
-	socketBuffer = 128 << 10
+	// SocketBuffer is borrowed only while it holds bytes, so it can be large.
+	SocketBuffer = 128 << 10
 	// streamBuffer is held while waiting, on connections that are not plain sockets.
 	streamBuffer = 8 << 10
 	// directRead is the length from which a read bypasses the buffer.
@@ -94,10 +94,10 @@ func (r *Reader) ReadAhead() []byte {
 	return rest
 }
 
-// Peek returns a copy of what has arrived, and leaves it to be read. Through TLS it sees only as far as socketBuffer.
-func (r *Reader) Peek() []byte {
-	if _, ok := r.conn.(*tls.Conn); ok {
-		r.decryptAhead()
+// Peek returns a copy of what has arrived, and leaves it to be read. Through TLS it sees only as much as it has room to decrypt.
+func (r *Reader) Peek(room int) []byte {
+	if r.Encrypted() {
+		r.decryptAhead(room)
 	}
 	ahead := slices.Clone(r.unread)
 	if simulated, ok := r.conn.(interface{ Peek() []byte }); ok {
@@ -105,6 +105,12 @@ func (r *Reader) Peek() []byte {
 	}
 	queued := make([]byte, r.queued(nil))
 	return append(ahead, queued[:min(r.queued(queued), len(queued))]...)
+}
+
+// Encrypted reports whether it reads through TLS.
+func (r *Reader) Encrypted() bool {
+	_, yes := r.conn.(*tls.Conn)
+	return yes
 }
 
 // Plain reports whether it reads a socket itself, and so can see what that holds.
@@ -117,14 +123,14 @@ func (r *Reader) Arrived(head []byte) int {
 	return len(r.unread) + r.queued(head[buffered:])
 }
 
-// decryptAhead buffers as much as a plain socket's reader may. A read that times out leaves TLS as it was, even within a record.
-func (r *Reader) decryptAhead() {
-	if r.err != nil || len(r.unread) >= socketBuffer || r.conn.SetReadDeadline(time.Now().Add(decryptWait)) != nil {
+// decryptAhead buffers up to so many bytes. A read that times out leaves TLS as it was, even within a record.
+func (r *Reader) decryptAhead(room int) {
+	if r.err != nil || len(r.unread) >= room || r.conn.SetReadDeadline(time.Now().Add(decryptWait)) != nil {
 		return
 	}
-	mem := buf.Get(socketBuffer)
+	mem := buf.Get(room)
 	filled := copy(mem.B, r.unread)
-	for filled < socketBuffer && r.err == nil {
+	for filled < room && r.err == nil {
 		var n int
 		n, r.err = r.conn.Read(mem.B[filled:])
 		filled += n
