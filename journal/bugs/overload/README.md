@@ -9,8 +9,11 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A clone's error came at twice the deadline](a-clone-had-two-deadlines.md)
+- [A clone's own blocks waited for its parent](a-clone-waited-for-its-parent.md)
 - [A deep queue cost QEMU its iSCSI session](a-closed-window-cost-the-session.md)
 - [Overload through attach fed itself](attach-overload.md)
+- [Through attach, reads of a bad block held up sound ones](bad-reads-kept-attachs-room.md)
 - [A coarse window stalled reads](coarse-window-stalled-reads.md)
 - [The scheduler cut requests for a busy processor](cutting-for-a-busy-processor.md)
 - [An owner that hung and then lost power was refused on its return](dead-owner-with-a-full-window.md)
@@ -51,6 +54,8 @@
 - [A paused primary put off errors](paused-primary-put-off-errors.md)
 - [Pieces with no route held up a workstation's healthy ones](pieces-with-no-route-fill-a-gateway.md)
 - [Requests got EIO behind a queue at a relay](queue-at-a-relay.md)
+- [Reads wait behind 64 MiB of their connection's stalled writes](reads-behind-stalled-writes.md)
+- [Reads of another gateway's stalled write held up the unit's other reads](rereads-at-another-gateway.md)
 - [A server that returned behind a narrow port was never examined](returning-narrow-port-was-never-examined.md)
 - [A write behind a crawling link got EIO as the resync ended](sealed-writes-crowded-out-their-backlog.md)
 - [Many gateways take a server past its memory](server-memory-under-many-gateways.md)
@@ -61,6 +66,7 @@
 - [On starved cores, a slow port was first called a failing link](starved-witnesses-name-no-slow-port.md)
 - [Hundreds of connections of one identity swamped the gateways](swamped-by-one-identity.md)
 - [A write waited for the takeover of all of a server's units](takeover-of-many-units.md)
+- [Large requests that lost their route held up other volumes'](the-last-pool-stood-still.md)
 - [Trimming an incomplete unit flooded its primary](trim-floods-its-primary.md)
 - [Long trims outgrew a connection's memory](trims-outgrow-memory.md)
 - [Reads that waited for an absent copy held up sound reads](waiting-reads-filled-their-flow.md)

@@ -12,6 +12,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 ## Entries
 
 <!-- generated: titles -->
+- [A client that sent over 64 MiB before it read waited for ever](a-deaf-sender-waited-for-ever.md)
 - [A write that was given up landed on a fenced connection's](a-fenced-sibling-was-still-served.md)
 - [An iSCSI session's first write landed after the next login](a-first-write-outlived-the-next-login.md)
 - [A client with no tag, or a system's initiator, could return with its cache](a-goodbye-cleared-a-client-with-one-name.md)
@@ -19,6 +20,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A goodbye failed a write on a slow disk](a-goodbye-failed-a-write-on-a-slow-disk.md)
 - [A goodbye failed a write that waited behind other volumes](a-goodbye-failed-a-write-that-waited-behind-other-volumes.md)
 - [A goodbye failed requests that were being served](a-goodbye-failed-requests-that-were-being-served.md)
+- [A goodbye far into a TLS connection was not heard](a-goodbye-far-into-tls.md)
 - [The listing after the upgrade took an outdated process's tag for current](a-late-listing-cleared-an-outdated-process.md)
 - [A look made the log forget a tag's open connection](a-look-cleared-the-mark-of-an-open-connection.md)
 - [A volume that took a new name forgot who was outdated](a-new-name-forgot-who-was-outdated.md)

@@ -16,7 +16,7 @@ If a proof and the next request have both waited 15 s, and the client's window i
 
 ## Tests
 
-`TestFinishedWritesKeepNoMemoryWhileTheirRepliesAreUnread`, and `TestAClientThatCanNeitherProveNorSendIsHungUpOn` on real sockets. Both hang without the fix.
+`TestFinishedWritesKeepNoMemoryWhileTheirRepliesAreUnread`, and `TestAClientThatCanNeitherProveNorSendIsHungUpOn` on real sockets. Both hang without the fix. So did both cases on real processes, where the first is now served and the second hung up on.
 The second at first failed with the fix too: a window of the default size keeps a last grain, which gave a proof every 5 s.
 
 ## Cost
