@@ -57,7 +57,7 @@ func (a *app) printExplanation(e admin.Explanation) {
 		units = append(units, c.Unit)
 	}
 	a.printf("\nIt changed %s, to:\n", words.Count(len(e.Changes), "unit"))
-	a.printUnits(units, true)
+	a.printUnits(units, len(units), true)
 	if len(units) < len(e.Changes) {
 		a.printf("and %d more, which --json lists.\n", len(e.Changes)-len(units))
 	}

@@ -20,7 +20,7 @@ func init() {
 				if err != nil {
 					return err
 				}
-				return a.emit(units, func() { a.printUnits(units, all) })
+				return a.emit(units, func() { a.printUnits(units, len(units), all) })
 			})
 		cmd.Flags().StringVar(&volume, "volume", "", "show only the units of the volume of this `name`")
 		cmd.Flags().BoolVar(&all, "all", false, "list healthy units too, however many there are")
@@ -28,14 +28,27 @@ func init() {
 	})
 }
 
-// printUnits lists units. Unless all is set, a long list leaves out the healthy ones.
-func (a *app) printUnits(units []admin.Unit, all bool) {
-	const long = 500
-	hidden := 0
+// longUnitList is the length past which a list leaves out the healthy units.
+const longUnitList = 500
+
+// unitsToShow spares the managers the units that would not be printed.
+func (a *app) unitsToShow(ctx context.Context, c *admin.Client, v admin.Volume) ([]admin.Unit, error) {
+	if !a.json && v.Units.Total > longUnitList {
+		units, err := c.NotableUnits(ctx, v.Name)
+		if !admin.IsUnknownOperation(err) {
+			return units, err
+		}
+	}
+	return c.Placement(ctx, v.Name)
+}
+
+// printUnits lists some of so many units. The rest are healthy.
+func (a *app) printUnits(units []admin.Unit, total int, all bool) {
+	hidden := total - len(units)
 	a.table("VOLUME\tUNIT\tEPOCH\tPRIMARY\tSECONDARY\tSTATE", func(row func(...any)) {
 		for _, u := range units {
 			state := unitState(u)
-			if state == "ok" && len(units) > long && !all {
+			if state == "ok" && total > longUnitList && !all {
 				hidden++
 				continue
 			}

@@ -112,7 +112,7 @@ func (a *app) volumeShow() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			units, err := c.Placement(ctx, v.Name)
+			units, err := a.unitsToShow(ctx, c, v)
 			if err != nil {
 				return err
 			}
@@ -149,7 +149,7 @@ func (a *app) volumeShow() *cobra.Command {
 				a.printOwnership(v)
 				a.printUnfenced(unfenced)
 				a.printf("\n")
-				a.printUnits(units, false)
+				a.printUnits(units, max(v.Units.Total, len(units)), false)
 			})
 		})
 }

@@ -56,7 +56,7 @@ type Writer struct {
 }
 
 // Is reports whether two records are of one client, whatever its incarnation, generation and gateway.
-func (w *Writer) Is(o Writer) bool { return w.Identity == o.Identity && w.Token == o.Token }
+func (w *Writer) Is(o Writer) bool { return w.Token == o.Token && w.Identity == o.Identity }
 
 // Same reports whether two records are of one incarnation of a client, which alone numbers its writes.
 func (w *Writer) Same(o Writer) bool { return w.Is(o) && w.Incarnation == o.Incarnation }

@@ -14,6 +14,7 @@ import (
 // reconnect-delay. Each try is an entry in the log. So a client that keeps getting that answer waits for the next.
 const (
 	paceWindow, paceAfter = 10 * time.Second, 32
+	openingAtOnce         = 32
 	pacePause             = 250 * time.Millisecond
 )
 
@@ -22,6 +23,8 @@ type pacer struct {
 	mu     sync.Mutex
 	since  time.Time
 	counts map[pacedClient]int
+	// opening has each volume's handshakes take turns. One that runs out of time there has cost the log nothing.
+	opening wait.Lines[cluster.VolumeID]
 }
 
 type pacedClient struct {

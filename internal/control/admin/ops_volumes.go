@@ -5,6 +5,7 @@ import (
 )
 
 var (
+	opNotableUnits = op[named, []Unit]{"notable-units", question}
 	opPlacement    = op[named, []Unit]{"placement", question}
 	opVolumes      = op[none, []Volume]{"volumes", question}
 	opVolume       = op[named, Volume]{"volume", question}
@@ -33,6 +34,11 @@ func (c *Client) SetCopies(ctx context.Context, name string, copies int) (Volume
 // Placement returns a volume's units, or with no name every volume's.
 func (c *Client) Placement(ctx context.Context, volume string) ([]Unit, error) {
 	return do(ctx, c, opPlacement, named{volume})
+}
+
+// NotableUnits is Placement without the units that are available, on all their copies and not moving.
+func (c *Client) NotableUnits(ctx context.Context, volume string) ([]Unit, error) {
+	return do(ctx, c, opNotableUnits, named{volume})
 }
 
 // Volumes returns every volume, sorted by name.

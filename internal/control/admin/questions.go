@@ -23,11 +23,12 @@ func (s *Service) handleQuestions() {
 	handle(s, opSilent, s.silentServers)
 	inspect(s, opMatrix, describeMatrix)
 	inspect(s, opNodes, func(e evidence, _ none) ([]Node, error) { return describeNodes(e), nil })
-	inspect(s, opVolumes, listVolumes)
-	inspect(s, opVolume, showVolume)
-	handle(s, opUsage, s.usage)
+	handleLarge(s, opVolumes, inspecting(s, listVolumes))
+	handleLarge(s, opVolume, inspecting(s, showVolume))
+	handleLarge(s, opUsage, s.usage)
 	handle(s, opUnfencedUnits, s.unfencedUnits)
-	inspect(s, opPlacement, listUnits)
+	handleLarge(s, opPlacement, inspecting(s, listUnits))
+	handleLarge(s, opNotableUnits, inspecting(s, listNotableUnits))
 	view(s, opDecisions, listDecisions)
 	view(s, opExplain, explain)
 	view(s, opSettings, listSettings)
@@ -62,10 +63,14 @@ type evidence struct {
 
 // inspect is view for a question that also needs the nodes' reports.
 func inspect[Args, Result any](s *Service, o op[Args, Result], f func(evidence, Args) (Result, error)) {
-	handle(s, o, func(_ context.Context, c Call, args Args) (result Result, err error) {
+	handle(s, o, inspecting(s, f))
+}
+
+func inspecting[Args, Result any](s *Service, f func(evidence, Args) (Result, error)) func(context.Context, Call, Args) (Result, error) {
+	return func(_ context.Context, c Call, args Args) (result Result, err error) {
 		s.manager.Inspect(func(e manager.Evidence) { result, err = f(evidence{e, c.stale}, args) })
 		return result, err
-	})
+	}
 }
 
 func findVolume(state *placement.State, name string) (cluster.Volume, error) {
@@ -120,22 +125,30 @@ func describeVolume(state *placement.State, v cluster.Volume, service policy.Ser
 		Readers: list(v.GivenLists().Readers), Writers: list(v.GivenLists().Writers), Units: counts, Ownership: describeOwnership(state, v.ID, service)}
 }
 
-func listUnits(e evidence, n named) ([]Unit, error) {
+func listUnits(e evidence, n named) ([]Unit, error)        { return describeUnits(e, n, true) }
+func listNotableUnits(e evidence, n named) ([]Unit, error) { return describeUnits(e, n, false) }
+
+func describeUnits(e evidence, n named, all bool) ([]Unit, error) {
 	state, service := e.State, e.serviceByUnit()
-	volumes, total := state.Volumes(), state.Counts().Units
+	volumes := state.Volumes()
 	if n.Name != "" {
 		v, err := findVolume(state, n.Name)
 		if err != nil {
 			return nil, err
 		}
-		volumes, total = []cluster.Volume{v}, v.Units()
+		volumes = []cluster.Volume{v}
 	}
-	units := make([]Unit, 0, total)
+	units := []Unit{}
 	for _, v := range volumes {
 		for _, u := range state.UnitsOf(v.ID) {
+			degraded := u.CurrentCount() < v.CopyCount()
+			unavailable, unknown := service.Of(u)
+			notable := degraded || unavailable && !unknown || u.Lost || u.Target != 0
+			if !all && !notable {
+				continue
+			}
 			unit := describeUnit(state, &u.Unit)
-			unit.Degraded = u.CurrentCount() < v.CopyCount()
-			unit.Unavailable, unit.Unknown = service.Of(u)
+			unit.Degraded, unit.Unavailable, unit.Unknown = degraded, unavailable, unknown
 			units = append(units, unit)
 		}
 	}

@@ -31,6 +31,7 @@ type Service struct {
 	handlers map[string]handler
 	running  singleflight.Group  // commands, by ID
 	checking *semaphore.Weighted // see commitChecked
+	large    largeAnswers
 
 	admitted   admitted
 	turnedAway turnedAway
@@ -217,7 +218,9 @@ func (s *Service) answer(ctx context.Context, c Call, h handler) Reply {
 	}
 	reply := Reply{Manager: s.name, Stale: c.stale}
 	result, err := h.run(ctx, c)
-	if err == nil || IsPending(err) {
+	if encoded, isEncoded := result.(json.RawMessage); isEncoded {
+		reply.Result = encoded
+	} else if err == nil || IsPending(err) {
 		var unencodable error
 		reply.Result, unencodable = json.Marshal(result)
 		err = cmp.Or(unencodable, err)

@@ -66,6 +66,8 @@ type Evidence struct {
 
 // Inspect is like View, but also holds back reports and decisions while f runs.
 func (m *Manager) Inspect(f func(Evidence)) {
+	m.inspectMu.Lock()
+	defer m.inspectMu.Unlock()
 	m.withEvidence(func(s *placement.State) {
 		e := Evidence{State: s, Matrix: m.matrix, Now: m.now()}
 		if l := m.leader.Load(); l != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 func (l *leader) register(ctx context.Context, from cluster.Identity, q wire.Register) (wire.Registered, error) {
-	result, err := l.forWriter(ctx, from, &placement.Command{Register: &q}, &q.Writer)
+	result, err := l.inTurn(ctx, writerLine{q.Volume, wire.KindRegister}, from, &placement.Command{Register: &q}, &q.Writer)
 	if a := &result.Registered; err == nil && a.Generation != 0 {
 		var writes cluster.Generation
 		if q.Shared { // otherwise it has yet to become the owner
@@ -60,11 +60,30 @@ func (l *leader) pass(id cluster.VolumeID, w cluster.Writer, writes cluster.Gene
 
 func (l *leader) leave(ctx context.Context, from cluster.Identity, q wire.Leave) (struct{}, error) {
 	owned := l.hasOwner(q.Volume)
-	result, err := l.forWriter(ctx, from, &placement.Command{Leave: &q})
+	result, err := l.inTurn(ctx, writerLine{q.Volume, wire.KindLeave}, from, &placement.Command{Leave: &q})
 	if err == nil && owned && !l.hasOwner(q.Volume) {
 		l.awaitOwnersSaved(ctx, []cluster.VolumeID{q.Volume}, result.Epoch)
 	}
 	return struct{}{}, err
+}
+
+// writersAtOnce is how many of one volume's registrations, and of its goodbyes, may be on their way through the log.
+// Each takes time for all that volume's clients, so thousands of them would hold up every other entry.
+const writersAtOnce = 16
+
+type writerLine struct {
+	volume cluster.VolumeID
+	call   wire.Kind
+}
+
+// inTurn is forWriter for the calls that come in crowds.
+func (l *leader) inTurn(ctx context.Context, line writerLine, from cluster.Identity, c *placement.Command, writers ...*cluster.Writer) (placement.Result, error) {
+	leave, err := l.writerLines.Enter(ctx, line, writersAtOnce)
+	if err != nil {
+		return placement.Result{}, wire.Busy
+	}
+	defer leave()
+	return l.forWriter(ctx, from, c, writers...)
 }
 
 // forWriter commits a gateway's command about writers, and first enters that gateway in their records.

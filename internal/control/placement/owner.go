@@ -273,6 +273,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 		a.Refusal = wire.Untagged
 	case t.shutsOut(&v.Volume, w):
 		a.Refusal = wire.ShutOut
+	case at >= 0 && o.Writers[at] == w: // as for most sharers, which must not each copy thousands of writers
 	case at >= 0 && o.Writers[at].Generation == w.Generation:
 		o.Writers = slices.Clone(o.Writers)
 		o.Writers[at] = w

@@ -24,8 +24,9 @@ const (
 	// that the client is told why an export did not open.
 	HandshakeTimeout = 30 * time.Second
 	acceptBackoff    = 100 * time.Millisecond
-	// maxHandshakes bounds the clients that have yet to open an export.
-	maxHandshakes = 2048
+	// maxHandshakes bounds the clients that have yet to ask for an export, and maxOpening those that have yet to get one.
+	// The second allows for all the clients of another gateway, since the oldest, which is closed, is the next to be served.
+	maxHandshakes, maxOpening = 2048, 16_384
 
 	// answersWithin is three of the keepalives that Go has every socket send.
 	answersWithin = 45 * time.Second
@@ -59,11 +60,13 @@ func (a Acceptor) Serve(ctx context.Context, l net.Listener) error {
 		_ = l.Close()
 	})
 	handshakes, perClient := connlimit.New(maxHandshakes), &quotas{open: map[string]int{}}
+	opening := connlimit.NewLarge(maxOpening)
 	for {
+		handshakes.AwaitRoom()
 		socket, err := l.Accept()
 		switch {
 		case err == nil:
-			client := &Client{Socket: socket, serving: serving, negotiated: handshakes.Add(socket), quotas: perClient}
+			client := &Client{Socket: socket, serving: serving, negotiated: handshakes.Add(socket), opening: opening, quotas: perClient}
 			conns.Go(func() { a.serve(ctx, client) })
 		case ctx.Err() != nil:
 			return nil
@@ -78,7 +81,7 @@ func (a Acceptor) Serve(ctx context.Context, l net.Listener) error {
 }
 
 func (a Acceptor) serve(ctx context.Context, c *Client) {
-	defer c.negotiated()
+	defer func() { c.negotiated() }()
 	defer c.uncount()
 	c.ctx, c.hangUp = context.WithCancel(ctx)
 	defer c.hangUp()
@@ -106,6 +109,7 @@ type Client struct {
 	serving, ctx context.Context // the second ends with the connection
 	hangUp       func()
 	negotiated   func() // takes it out of the count of handshakes
+	opening      *connlimit.Set
 	quotas       *quotas
 	holder       *string                   // whom Count has charged
 	transmitting atomic.Pointer[Conn]      // nil during the handshake

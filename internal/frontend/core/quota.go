@@ -48,6 +48,8 @@ func (c *Client) Count() error {
 	err := c.quotas.take(holder)
 	if err == nil {
 		c.holder = &holder
+		c.negotiated()
+		c.negotiated = c.opening.Add(c.Socket)
 	}
 	return err
 }

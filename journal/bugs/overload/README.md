@@ -53,10 +53,12 @@
 - [Padded probes filled a gateway's narrow port](padded-probes-filled-a-narrow-port.md)
 - [A paused primary put off errors](paused-primary-put-off-errors.md)
 - [Pieces with no route held up a workstation's healthy ones](pieces-with-no-route-fill-a-gateway.md)
+- [Questions about a large volume held up the log](questions-held-up-the-log.md)
 - [Requests got EIO behind a queue at a relay](queue-at-a-relay.md)
 - [Reads wait behind 64 MiB of their connection's stalled writes](reads-behind-stalled-writes.md)
 - [Reads of another gateway's stalled write held up the unit's other reads](rereads-at-another-gateway.md)
 - [A server that returned behind a narrow port was never examined](returning-narrow-port-was-never-examined.md)
+- [Returning writers jammed the managers](returning-writers-jammed-the-managers.md)
 - [A write behind a crawling link got EIO as the resync ended](sealed-writes-crowded-out-their-backlog.md)
 - [Many gateways take a server past its memory](server-memory-under-many-gateways.md)
 - [A client that slept with replies unread was dropped](sleeping-with-a-full-window.md)
