@@ -74,6 +74,12 @@ func TestMaintenanceWaitsWhileTheManagersAreReachedOnlyThroughTheServer(t *testi
 		s.CutBetween(true, s.Named("m"), slices.Concat(s.Besides("s", s.A), s.Named("g")))
 		time.Sleep(20 * time.Second)
 		expectLeaving(s, s.B+" is cut off from most managers")
+		s.Must(s.Kill("g2"))
+		s.Must(s.Start("g2"))
+		for range 200 { // its first reports come before it has tried any manager
+			time.Sleep(50 * time.Millisecond)
+			expectLeaving(s, "do not stop it yet")
+		}
 	})
 }
 

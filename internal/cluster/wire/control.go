@@ -90,6 +90,8 @@ type Report struct {
 	NoRoute []cluster.NodeID
 	// CutManagers lists the managers to which the direct link is cut. No verdict rests on it.
 	CutManagers []string `cbor:",omitempty"`
+	// UntriedManagers lists those whose link it has yet to judge.
+	UntriedManagers []string `cbor:",omitempty"`
 	// Late lists nodes whose machines answer while their processes do not. It counts against
 	// one only if it has also stopped reporting, since it shows nothing about a link.
 	Late   []cluster.NodeID `cbor:",omitempty"`

@@ -39,7 +39,11 @@ func (r remainder) reachManagers(members []consensus.Member) map[cluster.NodeID]
 	counts, most := map[cluster.NodeID]int{}, map[cluster.NodeID]bool{}
 	for _, m := range voters {
 		direct := func(n *placement.Node) bool {
-			return r.Matrix.Fresh(n.ID) && !slices.Contains(r.Matrix.Node(n.ID).Report.CutManagers, m.Name)
+			if !r.Matrix.Fresh(n.ID) {
+				return false
+			}
+			report := r.Matrix.Node(n.ID).Report
+			return !slices.Contains(report.CutManagers, m.Name) && !slices.Contains(report.UntriedManagers, m.Name)
 		}
 		for id := range r.joinedTo(direct) {
 			counts[id]++

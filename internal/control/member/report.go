@@ -104,16 +104,19 @@ func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool
 			troubled = true
 		}
 	}
-	report.Losses, report.CutManagers = r.losses(), m.cutManagers()
+	report.Losses, report.CutManagers = r.losses(), m.managersWhoseLinkIs(cluster.Cut)
+	if v.Level >= 7 {
+		report.UntriedManagers = m.managersWhoseLinkIs(cluster.Unknown)
+	}
 	m.cutFrom.Store(new(m.mostlyCutFrom(r)))
 	return report, troubled
 }
 
-func (m *Member) cutManagers() []string {
+func (m *Member) managersWhoseLinkIs(cell cluster.Cell) []string {
 	m.mu.Lock()
 	names := slices.Sorted(maps.Keys(m.managers))
 	m.mu.Unlock()
-	return slices.DeleteFunc(names, func(name string) bool { return m.peer(name).Cell() != cluster.Cut })
+	return slices.DeleteFunc(names, func(name string) bool { return m.peer(name).Cell() != cell })
 }
 
 // maxLosses keeps a report small. The other ends tell of the rest.

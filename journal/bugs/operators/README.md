@@ -11,6 +11,7 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A gateway's restart ended the wait of `maintenance on`](a-restart-ended-maintenances-wait.md)
 - [A second accepted loss, on a disk that was put back, took whole snapshots](a-second-loss-on-an-old-disk-took-snapshots.md)
 - [Adding a lock to a schedule destroyed a snapshot](added-lock-destroyed-a-snapshot.md)
 - [Alert timers restarted with the leader](alert-timers-restarted.md)
