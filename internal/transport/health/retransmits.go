@@ -13,6 +13,11 @@ const (
 	lossyRarity = 50
 )
 
+// OftenLost reports whether so many losses among so many segments make a connection lossy.
+func OftenLost(segments uint32, lost int32) bool {
+	return lost >= lossyAfter && segments <= lossyRarity*uint32(lost)
+}
+
 // Counters is a reading of TCP's counts for both directions.
 type Counters struct {
 	Segments   uint32
@@ -43,7 +48,7 @@ func (r *retransmits) note(now Counters, at time.Duration) bool {
 	}
 	r.reading = now
 	losses := now.Lost - r.clean.Lost + r.holes
-	if losses >= lossyAfter && now.Segments-r.clean.Segments <= lossyRarity*uint32(losses) {
+	if OftenLost(now.Segments-r.clean.Segments, losses) {
 		r.clean, r.cleanAt, r.holes = now, at, 0
 		return true
 	}

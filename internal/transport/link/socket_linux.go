@@ -39,7 +39,22 @@ func (s *socket) readOnce(fd uintptr) bool {
 }
 
 func (s *socket) writeOnce(fd uintptr) bool {
-	if n, errno := rawio.Send(fd, s.unsent); errno == 0 {
+	if s.sendsSmall() {
+		s.writeSmall(fd)
+	} else if n, errno := rawio.Send(fd, s.unsent); errno == 0 {
+		s.unsent = s.unsent[n:]
+	}
+	return true
+}
+
+// writeSmall returns false if it must wait for room. It leaves the rest unsent at any other error.
+// MSG_EOR keeps TCP from joining later bytes to a packet, also when it sends that again.
+func (s *socket) writeSmall(fd uintptr) bool {
+	for len(s.unsent) > 0 {
+		n, err := unix.SendmsgN(int(fd), s.unsent[:min(len(s.unsent), smallPacket)], nil, nil, unix.MSG_EOR|unix.MSG_NOSIGNAL)
+		if err != nil {
+			return !errors.Is(err, unix.EAGAIN)
+		}
 		s.unsent = s.unsent[n:]
 	}
 	return true

@@ -30,3 +30,5 @@ func (*socket) abandoned() bool            { return false }
 func deferPort(syscall.RawConn) error    { return nil }
 func getTCPOption(_, _ int) (int, error) { return 0, errors.ErrUnsupported }
 func setTCPOption(_, _, _ int) error     { return errors.ErrUnsupported }
+
+func (s *socket) writeSmall(uintptr) bool { return true }

@@ -158,8 +158,8 @@ func (s *steering) keepsSound() bool {
 	return s.soundRoute.settled && s.soundRoute.uses(p.carrier) && !p.health.Sound(p.node.now())
 }
 
-// isSound reports whether the direct link is. It takes the lock.
-func (p *Peer) isSound() bool {
+// Sound reports whether the direct link works, and has not lately lost packets. It takes the lock.
+func (p *Peer) Sound() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.health.Sound(p.node.now())

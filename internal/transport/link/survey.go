@@ -16,6 +16,10 @@ import (
 type nameList struct {
 	Names []string
 	Sound bool // as in route.Query
+	// At is on the clock of the process Asker: when the query left, and in an answer that time and its sender's QueueAllowance.
+	// A node that is searching may ping none of its neighbours, and so get no pongs.
+	At    time.Duration `cbor:",omitempty"`
+	Asker uint64        `cbor:",omitempty"`
 }
 
 // runSurvey sends the router's queries.
@@ -40,9 +44,9 @@ func (n *Node) runSurvey() {
 		n.outbox.cork()
 		for _, q := range queries {
 			if q.To == n.self.Name {
-				n.learnLinks(q.To, nil, n.listLinks(nameList{q.Missing, q.Sound}))
+				n.learnLinks(q.To, nil, n.listLinks(nameList{Names: q.Missing, Sound: q.Sound}))
 			} else {
-				n.sendQuery(q.To, q.Path, encodeNames(nameList{n.fewDown(q.Missing), q.Sound}))
+				n.sendQuery(q.To, q.Path, encodeNames(nameList{Names: n.fewDown(q.Missing), Sound: q.Sound, At: n.now(), Asker: n.clockID}))
 			}
 		}
 		n.outbox.uncork()
@@ -91,7 +95,11 @@ func (n *Node) queried(_ string, body []byte) (answer []byte) {
 
 // surveyed takes an answer to our own.
 func (n *Node) surveyed(from string, relays []string, answer []byte) {
-	n.learnLinks(from, relays, decodeNames(answer))
+	links, now := decodeNames(answer), n.now()
+	if links.Asker == n.clockID { // and not an earlier process of this name
+		n.allowance.extend(now, links.At-now)
+	}
+	n.learnLinks(from, relays, links)
 }
 
 func (n *Node) learnLinks(from string, path route.Path, links nameList) {
@@ -123,9 +131,9 @@ func (n *Node) testLinks(asked nameList) {
 
 // listLinks starts the tests that a query asks for, and returns the links that work as far as is known.
 func (n *Node) listLinks(asked nameList) nameList {
-	links := nameList{Sound: asked.Sound}
+	links := nameList{Sound: asked.Sound, At: asked.At + n.QueueAllowance(), Asker: asked.Asker}
 	for _, p := range n.peersWhere(func(string) bool { return true }) {
-		if p.lane == Main && p.standing() != nil && p.Cell() != cluster.Cut && (!asked.Sound || p.isSound()) {
+		if p.lane == Main && p.standing() != nil && (p.Cell() != cluster.Cut || p.answersInbound()) && (!asked.Sound || p.Sound()) {
 			links.Names = append(links.Names, p.name)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -57,7 +56,7 @@ func TestRequestsBehindANarrowRelayOnlyWait(t *testing.T) {
 	})
 }
 
-// Until a detour has answered, only its neighbours' pongs tell the gateway that its probes may be in a queue.
+// Until a detour has answered, only its neighbours can tell the gateway that its probes may be in a queue.
 func TestRequestsWaitForTheFirstRouteThroughANarrowRelay(t *testing.T) {
 	sim.Tell(t, sixUnits, func(s *sim.Story) {
 		c := s.Connect("g1", "g1")
@@ -66,6 +65,8 @@ func TestRequestsWaitForTheFirstRouteThroughANarrowRelay(t *testing.T) {
 		took, errs := writeThroughNarrowRelay(s, c, sim.MiB/8)
 		s.Log("the writes took", took)
 		failed := s.CountEIO(errs)
-		known.Bug(s, known.Sometimes, failed > 0, "writes got EIO while the search for their route was in the relay's queue")
+		if failed > 0 {
+			s.Errorf("%d writes got EIO while the search for their route was in the relay's queue", failed)
+		}
 	})
 }
