@@ -22,7 +22,7 @@ const (
 	// flattenFor is how long one step starts new work, and flattenAtOnce on how many units.
 	flattenFor    = 2 * time.Second
 	flattenAtOnce = 2
-	// A unit is offered to flattenTries gateways, and each has flattenWait to answer.
+	// A unit is offered to every gateway, and at least flattenTries times. Each has flattenWait to answer.
 	flattenTries = 3
 	flattenWait  = 3 * time.Second
 	flattenPause = 200 * time.Millisecond
@@ -36,8 +36,16 @@ type flattener struct {
 
 // flattening has, for each unit, the range that may still be inherited.
 type flattening struct {
-	since cluster.Epoch
-	left  []wire.Flatten
+	since    cluster.Epoch
+	left     []inheritance
+	gateways rota
+}
+
+// inheritance is one unit's range.
+type inheritance struct {
+	wire.Flatten
+	// failed has the gateway of each try since the range last shrank.
+	failed []string
 }
 
 // Flatten works on a clone for a few seconds, and returns the bytes that it has yet to look at. With none left, it returns the log's command too.
@@ -70,7 +78,7 @@ func (l *leader) flatteningOf(id cluster.VolumeID) *flattening {
 	l.View(func(s *placement.State) {
 		f.since = s.Epoch()
 		for _, u := range s.UnitsOf(id) {
-			f.left = append(f.left, wire.Flatten{Unit: u.ID, To: u.Inherited})
+			f.left = append(f.left, inheritance{Flatten: wire.Flatten{Unit: u.ID, To: u.Inherited}})
 		}
 	})
 	l.flattener.progress.Store(id, f)
@@ -85,34 +93,53 @@ func (l *leader) flattenSome(ctx context.Context, f *flattening) error {
 		q := &f.left[i]
 		units.Go(func() (err error) {
 			for q.From < q.To && l.now() < end && err == nil {
-				err = l.flattenPrefix(ctx, q)
+				err = l.flattenPrefix(ctx, &f.gateways, q)
 			}
 			return err
 		})
 	}
 	err := units.Wait()
-	f.left = slices.DeleteFunc(f.left, func(q wire.Flatten) bool { return q.From >= q.To })
+	f.left = slices.DeleteFunc(f.left, func(q inheritance) bool { return q.From >= q.To })
+	if err != nil { // the command has ended, and the next deserves all its tries
+		for i := range f.left {
+			f.left[i].failed = nil
+		}
+	}
 	return err
 }
 
-func (l *leader) flattenPrefix(ctx context.Context, q *wire.Flatten) error {
-	gateways := l.workingGateways()
-	for try := 0; try < flattenTries && len(gateways) > 0 && wait.Sleep(ctx, time.Duration(try)*flattenPause); try++ {
-		next, err := l.flattenBy(ctx, gateways[try%len(gateways)], *q)
-		switch {
-		case err == nil && next > q.From:
-			q.From = next
-			return nil
-		case errors.Is(err, wire.NoSpace):
-			return fmt.Errorf("the volume is still a clone, because its unit %d has no room: free some, or add servers, "+
-				"and run the command again", q.Unit.Index())
-		case errors.Is(err, wire.Corrupt), errors.Is(err, wire.NotFound), errors.Is(err, wire.NeedsParent):
-			return fmt.Errorf("the volume is still a clone, because part of its parent's unit %d cannot be read: see `causeway status`",
-				q.Unit.Index())
-		}
+// flattenPrefix makes one try. It returns an error only if more would be in vain.
+func (l *leader) flattenPrefix(ctx context.Context, gateways *rota, q *inheritance) error {
+	working := l.workingGateways()
+	choices := slices.DeleteFunc(slices.Clone(working), func(name string) bool { return slices.Contains(q.failed, name) })
+	if len(choices) == 0 && len(q.failed) < flattenTries {
+		choices = working
 	}
-	return fmt.Errorf("the volume is still a clone, because no gateway could copy its unit %d in time: "+
-		"see `causeway status`, and run the command again to go on", q.Unit.Index())
+	if len(choices) == 0 {
+		return fmt.Errorf("the volume is still a clone, because no gateway could copy its unit %d in time: "+
+			"see `causeway status`, and run the command again to go on", q.Unit.Index())
+	}
+	if !wait.Sleep(ctx, time.Duration(min(len(q.failed), flattenTries-1))*flattenPause) {
+		return ctx.Err()
+	}
+	gateway := gateways.choose(choices)
+	next, err := l.flattenBy(ctx, gateway, q.Flatten)
+	switch {
+	case err == nil && next > q.From:
+		q.From, q.failed = next, nil
+		gateways.succeeded(gateway)
+		return nil
+	case errors.Is(err, wire.NoSpace):
+		return fmt.Errorf("the volume is still a clone, because its unit %d has no room: free some, or add servers, "+
+			"and run the command again", q.Unit.Index())
+	case errors.Is(err, wire.Corrupt), errors.Is(err, wire.NotFound), errors.Is(err, wire.NeedsParent):
+		return fmt.Errorf("the volume is still a clone, because part of its parent's unit %d cannot be read: see `causeway status`",
+			q.Unit.Index())
+	default:
+		q.failed = append(q.failed, gateway)
+		gateways.failed(gateway)
+	}
+	return ctx.Err()
 }
 
 // flattenBy has a gateway copy a prefix of a range. Since the parent may then be deleted, the unit's primary says how far that got.
@@ -138,8 +165,9 @@ func (l *leader) flattenBy(ctx context.Context, gateway string, q wire.Flatten) 
 	return ask(primary, wire.KindInherits)
 }
 
-// workingGateways returns their names in a random order.
-func (l *leader) workingGateways() (names []string) {
+// workingGateways returns their names: first those whose links to this manager are sound, and otherwise in a random order.
+func (l *leader) workingGateways() []string {
+	var names, sound, others []string
 	l.View(func(s *placement.State) {
 		for _, n := range s.Nodes() {
 			if n.Role == cluster.Gateway && !n.Removed && !n.Down {
@@ -147,6 +175,12 @@ func (l *leader) workingGateways() (names []string) {
 			}
 		}
 	})
-	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	return names
+	for _, i := range rand.Perm(len(names)) {
+		if l.cfg.Link.Peer(names[i], link.Main).Sound() {
+			sound = append(sound, names[i])
+		} else {
+			others = append(others, names[i])
+		}
+	}
+	return append(sound, others...)
 }
