@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 // are longer by the link's allowance for the longest queue anywhere, as TCP's time-outs follow its round trips.
 //
 // But one request can hang on a disk that works. So a piece ends timing.LongestWait after its first deadline,
-// unless others are still being answered after long waits.
+// unless others that were sent within timing.LongestWait of it are still being answered after long waits. There are only so many of those.
 
 // A peer that holds a piece for provingStalls times stallAfter is serving, since one that had stopped would have refused it.
 const provingStalls = cluster.StallsAtMost + 1
@@ -26,32 +27,33 @@ const provingStalls = cluster.StallsAtMost + 1
 type deadlines struct {
 	// stallAfter is the cluster's setting: how long a copy may stand still before its primary refuses requests.
 	stallAfter time.Duration
-	allowances allowances
-	// longWaitAt is when a piece was last answered after twice the usual deadline.
-	longWaitAt time.Time
+	// allowances has the link's allowance for queues at each review.
+	allowances peaks
+	// longWaits has the age of each piece that was answered after twice the usual deadline.
+	longWaits peaks
 }
 
-// allowances is the link's allowance for queues at each review, unless a later one's was as great. So they decrease.
-type allowances []allowance
+// peaks has the durations that were noted, unless a later one was as great. So they decrease.
+type peaks []peak
 
-type allowance struct {
-	at    time.Time
-	extra time.Duration
+type peak struct {
+	at     time.Time
+	length time.Duration
 }
 
-func (as *allowances) note(now time.Time, extra time.Duration) {
-	extra = extra.Truncate(timing.Queue) // which bounds their number
-	greater := sort.Search(len(*as), func(i int) bool { return (*as)[i].extra <= extra })
-	*as = append((*as)[:greater], allowance{now, extra})
+func (ps *peaks) note(now time.Time, length time.Duration) {
+	length = length.Truncate(timing.Queue) // which bounds their number
+	greater := sort.Search(len(*ps), func(i int) bool { return (*ps)[i].length <= length })
+	*ps = append((*ps)[:greater], peak{now, length})
 }
 
 // since returns the greatest since a time.
-func (as allowances) since(t time.Time) time.Duration {
-	i := sort.Search(len(as), func(i int) bool { return !as[i].at.Before(t) })
-	if i == len(as) {
+func (ps peaks) since(t time.Time) time.Duration {
+	i := sort.Search(len(ps), func(i int) bool { return !ps[i].at.Before(t) })
+	if i == len(ps) {
 		return 0
 	}
-	return as[i].extra
+	return ps[i].length
 }
 
 // watch is what the reviews have seen of a piece that is under way. One that is answered before a review reads no clock.
@@ -81,8 +83,8 @@ func (ds *deadlines) answered(p *piece) {
 		f.movingSince = p.watch.heldSince
 	}
 	f.movedAt = time.Now()
-	if f.movedAt.Sub(p.watch.since) >= 2*usualDeadline {
-		ds.longWaitAt = f.movedAt
+	if waited := f.movedAt.Sub(p.watch.since); waited >= 2*usualDeadline {
+		ds.longWaits.note(f.movedAt, waited)
 	}
 	ds.served(p, f.movingSince, f.movedAt)
 }
@@ -91,8 +93,12 @@ func (ds *deadlines) answered(p *piece) {
 // So the first provingStalls count for nothing, and the rest puts the deadline off by no more than its own length.
 func (ds *deadlines) served(p *piece, since, now time.Time) {
 	proven := now.Sub(since) - provingStalls*ds.stallAfter
+	deadline := min(p.timeout(), usualDeadline)
+	if p.forwarded { // its own is only a turn, and the flow's count is for this gateway's clients
+		deadline = usualDeadline
+	}
 	if proven > 0 {
-		unearned := max(min(p.timeout(), usualDeadline)-proven, 0)
+		unearned := max(deadline-proven, 0)
 		p.flow.workedAt = later(p.flow.workedAt, now.Add(-unearned))
 	}
 }
@@ -100,16 +106,14 @@ func (ds *deadlines) served(p *piece, since, now time.Time) {
 var usualDeadline = cluster.DefaultSettings().Deadline
 
 // refused takes the header of a refusal. One standstill may be the start of an outage, but a second in a row says whether
-// the first ended in work. Nor does such a refusal by the primary keep the next attempt from counting as queued.
-func (ds *deadlines) refused(p *piece, byPrimary bool, header []byte, now time.Time) {
+// the first ended in work. Nor does such a refusal keep the next attempt from counting as queued: the standstill may
+// end during a gateway's turn, and an attach hears of that only with the next refusal.
+func (ds *deadlines) refused(p *piece, header []byte, now time.Time) {
 	f := p.flow
 	p.watch.heldSince = time.Time{}
 	told, slow := wire.ParseStandstill(header)
-	if !slow || !byPrimary {
-		p.refusedAt = now
-	}
 	if !slow {
-		f.still, p.watch.still = standstill{}, standstill{}
+		p.refusedAt, f.still, p.watch.still = now, standstill{}, standstill{}
 		return
 	}
 	still := standstill{told, now.Add(-told.For)}
@@ -147,8 +151,14 @@ func (ds *deadlines) overdue(p *piece, now time.Time) bool {
 }
 
 func (ds *deadlines) leftBehind(p *piece, now time.Time) bool {
-	othersWaitToo := now.Sub(ds.longWaitAt) <= usualDeadline+ds.allowances.since(p.began)
-	return now.Sub(p.watch.since) > p.timeout()+timing.LongestWait && !othersWaitToo
+	if now.Sub(p.watch.since) <= p.timeout()+timing.LongestWait {
+		return false
+	}
+	lately := now.Add(-usualDeadline - ds.allowances.since(p.began))
+	return !slices.ContainsFunc(ds.longWaits, func(answer peak) bool {
+		sent := answer.at.Add(-answer.length)
+		return !answer.at.Before(lately) && sent.Sub(p.watch.since) <= timing.LongestWait
+	})
 }
 
 // waitsItsTurn reports whether a piece is to outlive some deadline. A forwarded one's sender keeps the count for its unit.

@@ -19,6 +19,7 @@ func TestWhenAPieceFails(t *testing.T) {
 		// From some time the refusals say that the copies are in step, unless every is zero. They finish something so often, until some time.
 		from, every, until time.Duration
 		alter              func(*wire.Standstill)
+		afterWork          bool
 		// Other pieces of its flow are answered one after another for a time, each after took.
 		servedFrom, servedUntil, took time.Duration
 		waited                        time.Duration // each of those, since it left
@@ -47,7 +48,9 @@ func TestWhenAPieceFails(t *testing.T) {
 		"slow disks that never come to it":       {heldUntil: s, every: 10 * s, until: time.Hour, fails: deadline + timing.LongestWait},
 		"slow disks below level 7":               {heldUntil: s, every: 10 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Primary = 0 }, fails: 60*s + deadline},
 		"a primary that keeps being paused":      {heldUntil: s, every: 8 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Ended = 0 }, fails: deadline},
-		"slow disks whose primary changes":       {heldUntil: s, every: 10 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Primary, t.Ended = t.Primary+cluster.NodeID(t.Ended), 0 }, fails: 60*s + deadline},
+		"slow disks whose primary changes":       {heldUntil: s, every: 10 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Primary, t.Ended = t.Primary+cluster.NodeID(t.Ended), 0 }, afterWork: true, fails: 60*s + deadline},
+		"one stuck primary after another":        {heldUntil: s, every: 8 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Primary += cluster.NodeID(t.Ended) }, fails: deadline},
+		"held while newer ones pass slowly":      {heldUntil: time.Hour, servedUntil: 10 * time.Minute, took: s, waited: 35 * s, fails: timing.LongestWait + 36*s},
 		"a queue that has gone":                  {heldUntil: 10 * ms, allowed: 7 * s, allowedUntil: s, fails: deadline + 7*s},
 		"a queue that stays":                     {heldUntil: 10 * ms, allowed: 7 * s, allowedUntil: time.Hour, fails: deadline + 7*s},
 		"steady service, and a queue":            {heldUntil: 10 * ms, servedUntil: 60 * s, took: 10 * ms, allowed: 7 * s, allowedUntil: s, fails: 67*s + deadline},
@@ -67,11 +70,11 @@ func TestWhenAPieceFails(t *testing.T) {
 				}
 				if age >= max(c.heldUntil, c.from) && c.every > 0 {
 					worked := min(age.Truncate(c.every), c.until)
-					told := wire.Standstill{For: age - worked, Primary: 1, Ended: uint32(worked / c.every)}
+					told := wire.Standstill{For: age - worked, Primary: 1, Ended: uint32(worked / c.every), AfterWork: c.afterWork}
 					if c.alter != nil {
 						c.alter(&told)
 					}
-					ds.refused(p, true, told.Append(nil, cluster.NewestLevel), time.Now())
+					ds.refused(p, told.Append(nil, cluster.NewestLevel), time.Now())
 				}
 				if c.servedFrom < age && age <= c.servedUntil && age%c.took == 0 {
 					other := &piece{began: began, deadline: p.deadline, flow: p.flow}
@@ -87,5 +90,15 @@ func TestWhenAPieceFails(t *testing.T) {
 				t.Errorf("%s: the piece failed after %v, want %v", name, age, c.fails)
 			}
 		})
+	}
+}
+
+func TestAForwardedPiecesWaitEarnsOthersNoMoreThanItsLength(t *testing.T) {
+	ds, began := newDispatcher(nowhere{}).deadlines, time.Now()
+	p := &piece{began: began, deadline: began.Add(turnOf(ds.stallAfter)), flow: new(flow), forwarded: true}
+	const held = 6 * time.Second
+	ds.served(p, began, began.Add(held))
+	if ds.works(p.flow, began.Add(2*held), usualDeadline) {
+		t.Errorf("a wait of %v has put the deadline off by more", held)
 	}
 }

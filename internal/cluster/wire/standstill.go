@@ -15,9 +15,11 @@ type Standstill struct {
 	// Primary has seen Ended earlier standstills of the unit end in finished work. Both are zero below level 7.
 	Primary cluster.NodeID
 	Ended   uint32
+	// AfterWork is set if the primary's disk, having stood still too, finished something as this one began. It needs level 7.
+	AfterWork bool
 }
 
-const standstillSize, countedStandstillSize = 8, 16
+const standstillSize, countedStandstillSize = 8, 17
 
 // Append makes the header, in the form that a level allows.
 func (s Standstill) Append(b []byte, level cluster.Level) []byte {
@@ -26,7 +28,11 @@ func (s Standstill) Append(b []byte, level cluster.Level) []byte {
 		return b
 	}
 	b = binary.LittleEndian.AppendUint32(b, uint32(s.Primary))
-	return binary.LittleEndian.AppendUint32(b, s.Ended)
+	b = binary.LittleEndian.AppendUint32(b, s.Ended)
+	if s.AfterWork {
+		return append(b, 1)
+	}
+	return append(b, 0)
 }
 
 // ParseStandstill takes the header of any Busy, and reports whether it is of that kind.
@@ -35,6 +41,7 @@ func ParseStandstill(header []byte) (s Standstill, ok bool) {
 	case countedStandstillSize:
 		s.Primary = cluster.NodeID(binary.LittleEndian.Uint32(header[8:]))
 		s.Ended = binary.LittleEndian.Uint32(header[12:])
+		s.AfterWork = header[16] != 0
 	case standstillSize:
 	default:
 		return s, false
@@ -45,8 +52,11 @@ func ParseStandstill(header []byte) (s Standstill, ok bool) {
 
 // MayFollow reports whether an earlier standstill can have ended in work before this one.
 // Their durations cannot show that: a pause of the primary shortens one, and so does a late delivery.
-// Another primary's count says nothing, but to lead at all it had to bring its copies into step.
+// Another primary's count says nothing, so it must vouch for the work itself.
 func (s Standstill) MayFollow(earlier Standstill) bool {
 	uncounted := s.Primary == 0
-	return uncounted || s.Primary != earlier.Primary || s.Ended > earlier.Ended
+	if s.Primary != earlier.Primary {
+		return uncounted || s.AfterWork
+	}
+	return uncounted || s.Ended > earlier.Ended
 }

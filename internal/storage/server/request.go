@@ -95,7 +95,7 @@ func (s *Server) answer(u *unit, q *request) {
 	case q.Code == wire.Busy && q.awaits:
 		header = append(header, wire.AwaitsCopy...)
 	case q.Code == wire.Busy && u.replica.Standstill().For > 0:
-		header = u.replica.Standstill().Append(header, s.member.View().Level)
+		header = u.standstill().Append(header, s.member.View().Level)
 	case q.Code != wire.OK:
 	case q.IO.Op == wire.Map:
 		header = append(header, wire.Marshal(q.Extents)...)

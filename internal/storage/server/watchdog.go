@@ -25,6 +25,8 @@ type watchdog struct {
 	// moved counts all the bytes that the disk has read or written, as of the last tick.
 	moved       atomic.Int64
 	diskStalled atomic.Bool
+	// resumedAt is when the disk last ended a stall by finishing something.
+	resumedAt atomic.Pointer[time.Time]
 	// Lately, this process has been woken so late, its disk has paused so long, and its followers have.
 	late, diskPauses, followerPauses pauses
 	// ownWaits are the times for which its disk has stood still, even if it still does, or has left a write behind.
@@ -149,14 +151,28 @@ func (s *Server) watch() {
 		w.ownWaits.note(max(overtaken, w.syncs.waited))
 		w.followerPauses.note(overtaken) // what is usual here is no fault in another copy
 		limit := min(s.patience(false), cluster.StallsAtMost*s.settings().StallAfter)
+		w.syncs.steps.Store(s.store.UpkeepSyncs())
 		syncsStopped := w.syncs.tick(&w.diskPauses, limit)
 		readsStopped := w.reads.tick(&w.diskPauses, limit)
 		if w.reads.waited >= limit/2 {
 			s.doubtReads()
 		}
-		w.diskStalled.Store(syncsStopped || readsStopped || s.store.Usage().Failed)
+		w.noteStalled(syncsStopped || readsStopped || s.store.Usage().Failed)
 		w.tickUnits()
 	}
+}
+
+func (w *watchdog) noteStalled(stalled bool) {
+	if was := w.diskStalled.Swap(stalled); was && !stalled {
+		w.resumedAt.Store(new(time.Now()))
+	}
+}
+
+// standstill is the replica's, with what this disk did before it.
+func (u *unit) standstill() wire.Standstill {
+	still, resumedAt := u.replica.Standstill(), u.s.watchdog.resumedAt.Load()
+	still.AfterWork = resumedAt != nil && time.Since(*resumedAt) <= still.For+u.s.settings().StallAfter
+	return still
 }
 
 // weighDisk gives the lag a tick, and has a disk that is far behind compared with its partners'.
@@ -211,22 +227,26 @@ func (s *Server) patience(heard bool) time.Duration {
 }
 
 // work returns this server's wire.FlagsWork.
-func (w *watchdog) work() byte { return wire.WorkFlags(w.syncs.finished.Load()) }
+func (w *watchdog) work() byte { return wire.WorkFlags(w.syncs.progress()) }
 
 // meter tells a slow disk, which finishes something now and then, from one that has stopped.
 type meter struct {
 	started, finished atomic.Uint64
-	seen              uint64
-	waited            time.Duration
+	// steps counts the other things that it has finished, behind which that work may wait.
+	steps  atomic.Uint64
+	seen   uint64
+	waited time.Duration
 }
+
+func (m *meter) progress() uint64 { return m.finished.Load() + m.steps.Load() }
 
 func (m *meter) busy() bool { return m.finished.Load() < m.started.Load() }
 
 // tick counts how long the disk has had work and finished none, and reports whether it has stopped.
 func (m *meter) tick(ended *pauses, limit time.Duration) (stopped bool) {
-	if finished := m.finished.Load(); finished != m.seen || !m.busy() {
+	if progress := m.progress(); progress != m.seen || !m.busy() {
 		ended.note(m.waited)
-		m.seen, m.waited = finished, 0
+		m.seen, m.waited = progress, 0
 		return false
 	}
 	m.waited += replica.TickEvery

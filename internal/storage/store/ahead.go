@@ -27,7 +27,7 @@ func (c *committer) fillAhead() {
 	from, done := f.filled, make(chan error, 1)
 	to := from + min(max(from, minJournalStep), aheadStep)
 	c.filling = filling{f, to, done}
-	go func() { done <- f.writeFiller(from, to) }()
+	go func() { done <- c.blocks.upkeep.count(f.writeFiller(from, to)) }()
 }
 
 // filled takes the end of a step.
@@ -56,7 +56,10 @@ func (c *committer) fill(end int64) error {
 	if err := c.failure(); err != nil {
 		return err
 	}
-	return c.journal.fill(end)
+	if j := c.journal; end <= max(j.current().filled, j.next.off) {
+		return nil
+	}
+	return c.blocks.upkeep.count(c.journal.fill(end))
 }
 
 // readierFile reports whether the journal should turn early, because only the free file has filled room up to end.
