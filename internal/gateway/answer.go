@@ -84,7 +84,7 @@ func (g *Gateway) partFromFormer(ctx context.Context, from cluster.Caller, q *wi
 func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attached, *cluster.Volume, error) {
 	joined, view := g.member.Joined(), g.member.View()
 	a := wire.Attached{Cluster: joined.Cluster, Joined: joined.Epoch, Restored: view.Restored, Deadline: view.Settings.Deadline, StallAfter: view.Settings.StallAfter}
-	a.Slow = g.outdone()
+	a.Slow, a.Lossy, a.Sound = g.outdone(), g.lossy(), g.sound()
 	g.mu.RLock()
 	v := g.named[q.Volume]
 	a.Epoch = cluster.Epoch(g.applied.Load())

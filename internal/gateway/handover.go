@@ -47,6 +47,7 @@ type handover struct {
 	keepers keepers
 	// When it last tried a gateway, and when it must next ping the spares.
 	triedAt, pingAt time.Time
+	rescuesFrom     time.Time // see rescuePause
 }
 
 // candidate is a gateway that a handover has a link to, or wants one.
@@ -139,6 +140,9 @@ func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {
 	}
 	if !retriable(code) || len(h.near) == 0 {
 		return false
+	}
+	if p.rescued {
+		p.rescued, h.rescuesFrom = false, time.Now().Add(rescuePause)
 	}
 	h.keepers.gaveBack(p, code == wire.Busy)
 	for _, c := range h.near {

@@ -58,6 +58,7 @@ type piece struct {
 	refusedAt      time.Time // the last time that it was refused, and not just sent elsewhere
 	retryAt        time.Time
 	timeouts       int  // how often it has left a gateway that was late
+	rescued        bool // see rescue.go
 	probing        bool // a read of its first byte is sent in its place, until one is answered. See feedsTheQueue.
 	awaitsCopy     bool // it has been refused with wire.AwaitsCopy
 	parked, reread bool // see reread.go

@@ -107,6 +107,9 @@ type Attached struct {
 	HearsLeader bool `cbor:",omitempty"`
 	// Slow is set while the gateway has that verdict, and some other is in good standing.
 	Slow bool `cbor:",omitempty"`
+	// Lossy is set while most of its links to the servers lose packets. Sound is set while few do, and it is in good standing.
+	Lossy bool `cbor:",omitempty"`
+	Sound bool `cbor:",omitempty"`
 	// Revoked is nil unless the gateway knows of more than the attach does.
 	Revoked *cluster.Revocations `cbor:",omitempty"`
 	// Deadline and StallAfter are the cluster's settings.

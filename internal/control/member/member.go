@@ -64,6 +64,8 @@ type Member struct {
 	ledAt atomic.Pointer[time.Time]
 	// granted is the leader's last wire.Reported.CopyRate.
 	granted atomic.Int64
+	// unsound is as of the last report. See UnsoundShare.
+	unsound atomic.Pointer[float64]
 	// cutFrom and smallOnly are explained in small.go.
 	cutFrom   atomic.Pointer[[]string]
 	smallOnly atomic.Bool

@@ -109,6 +109,7 @@ func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool
 		report.UntriedManagers = m.managersWhoseLinkIs(cluster.Unknown)
 	}
 	m.cutFrom.Store(new(m.mostlyCutFrom(r)))
+	m.noteUnsound(r)
 	return report, troubled
 }
 

@@ -119,6 +119,7 @@ func Start(ctx context.Context, cfg Config) (*Attachment, error) {
 	a.remote.Go(func() { a.beat(running) })
 	a.remote.Go(func() { a.askSpares(running) })
 	a.remote.Go(func() { a.reportStuck(running) })
+	a.remote.Go(func() { a.leaveLossyGateways(running) })
 	a.remote.Go(func() { a.watchExits(running) })
 	a.remote.Go(func() { a.remote.ReportServed(a.reportServed) })
 	return a, nil
