@@ -84,10 +84,29 @@ func (t *txn) rollBack(c *RollBack) error {
 // spareRollback runs as a server's copy is accepted. One that is set aside comes back as it is. No rollback goes ahead beside such
 // a copy, so if it has missed one, nobody knew of it then, and nobody agreed to destroy what only it has.
 func (t *txn) spareRollback(u *Unit, server cluster.NodeID, h wire.Holding) {
-	missed := h.RolledBack < u.Rollback.Epoch
-	if missed && u.AsideOn(server) != nil && !t.before(7) {
+	if u.returnsAfterRollback(server, h) && !t.before(7) {
 		u.SparedRollback, u.Rollback = u.Rollback.Epoch, cluster.Rollback{}
 	}
+}
+
+// CheckErasesNoCopy refuses an acceptance that needs spareRollback, which level 6 lacks.
+func (s *State) CheckErasesNoCopy(a *Accept) error {
+	n := s.named[a.Server]
+	if n == nil || s.Level() >= 7 {
+		return nil
+	}
+	for _, h := range a.Copies {
+		u := s.Unit(h.Unit)
+		if u != nil && !h.Empty && u.returnsAfterRollback(n.ID, h) {
+			return fmt.Errorf("%s's copy has missed a rollback of %s, which would now erase its later writes: "+
+				"run `causeway upgrade finish` first, and it comes back as it is", n.Name, s.volumes[u.ID.Volume()].Name)
+		}
+	}
+	return nil
+}
+
+func (u *Unit) returnsAfterRollback(server cluster.NodeID, h wire.Holding) bool {
+	return h.RolledBack < u.Rollback.Epoch && u.AsideOn(server) != nil
 }
 
 // catchUpRollback takes a rollback that an earlier restore missed, unless it could destroy what has been written since.

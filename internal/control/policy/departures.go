@@ -88,6 +88,13 @@ func lostTwo(u *placement.Unit, server cluster.NodeID) bool {
 	return u.Degraded && u.CopyCount() > cluster.MinCopies && u.Stale(server)
 }
 
+// stillDeclared reports whether some unit is as the declaration of a server's lost disk left it. A start ends the declaration, however brief.
+func (b *Planner) stillDeclared(n *placement.Node) bool {
+	return n.Declared != 0 && slices.ContainsFunc(b.state.Held(n.ID), func(u *placement.Unit) bool {
+		return u.Epoch <= n.Declared && u.Stale(n.ID)
+	})
+}
+
 // departures applies the brakes, and returns the servers that should give up units, most urgent first.
 func (b *Planner) departures() []*departure {
 	settings, switches := b.state.Settings(), b.state.Switches()
@@ -121,6 +128,9 @@ func (b *Planner) departures() []*departure {
 				wait = settings.RebuildAfter
 			}
 			d.why = fmt.Sprintf("nobody has reached it for %s", wait)
+			if b.stillDeclared(n) {
+				wait, d.why = 0, "its disk was declared lost, and it has gone again"
+			}
 		case n.Slow && (!n.Held || approved(n)):
 			d.cause, key.Kind = placement.MoveSlow, cluster.VerdictSlow
 			d.why = fmt.Sprintf("it has been far slower than its partners for %s", wait)

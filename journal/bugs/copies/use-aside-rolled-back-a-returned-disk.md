@@ -11,3 +11,5 @@ An independent tester (a model) found it on real processes, by following the run
 **Test.** `TestACopyThatTurnsUpAfterARollbackComesBackAsItWas` fails without the fix. The tester's script passes in both its forms.
 
 **Cost.** It holds from level 7. The volume's other units stay rolled back. By the code, a later restore from a backup that lacks the note closes the volume as partly rolled back, and destroys nothing.
+
+**At level 6** the loss remained, as another independent tester (a model) pointed out. The leader now refuses such an acceptance there, and names `upgrade finish` (`TestNoCopyIsBroughtBackIntoARollbackAtLevel6`).
