@@ -86,10 +86,11 @@ func writtenByAttach(o placement.Ownership) bool {
 }
 
 // savedByOneRack are the commands that end an outage. A restore that has lost one keeps more copies, or refuses more clients,
-// or would have undone it anyway.
+// or would have undone it anyway. A backup in an outage needs snapshots, which are as safe as the copies that have them.
 var savedByOneRack = []string{
 	opDiskLost.name, opAcceptLoss.name, opUseAside.name, opDiscardAside.name, opGiveUp.name,
 	opReadmit.name, opApproveRack.name, opAddManager.name, opRemoveManager.name,
+	opCreateSnapshot.name, opDeleteSnapshot.name,
 }
 
 // saved holds a command's reply back until a restore would keep its outcome. A refusal stands either way: it has changed nothing.

@@ -113,7 +113,7 @@ func TestACopyThatIsBroughtBackDeletesNoSnapshot(t *testing.T) {
 			s.Must(s.Kill(server))
 		}
 		s.Await("the drop", func() bool { return s.Unit().Degraded })
-		s.ExpectPending(f.tryDelete(snapshot)) // only one rack has it
+		s.Must(f.tryDelete(snapshot))
 		time.Sleep(5 * time.Second)
 		s.CrashAndRestore(backup, s.A)
 		s.AcceptLoss(s.B)
