@@ -85,11 +85,12 @@ func writtenByAttach(o placement.Ownership) bool {
 	return o.Owner != nil && o.Owner.Attach || slices.ContainsFunc(o.Writers, func(w cluster.Writer) bool { return w.Attach })
 }
 
-// savedByOneRack are the commands that end an outage. A restore that has lost one keeps more copies, or refuses more clients,
-// or would have undone it anyway. A backup in an outage needs snapshots, which are as safe as the copies that have them.
+// savedByOneRack are the commands that an outage calls for. A restore that has lost one lets no client in, and deletes no copy.
+// A snapshot is as safe as the copies that have it.
 var savedByOneRack = []string{
 	opDiskLost.name, opAcceptLoss.name, opUseAside.name, opDiscardAside.name, opGiveUp.name,
 	opReadmit.name, opApproveRack.name, opAddManager.name, opRemoveManager.name,
+	opDrain.name, opDrainServers.name, opMaintenance.name, opMaintainServers.name, opPauseMoves.name, opSet.name,
 	opCreateSnapshot.name, opDeleteSnapshot.name,
 }
 

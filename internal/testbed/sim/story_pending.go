@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/control/placement"
 )
 
 // Repeatable returns a function that makes one call, with the same key each time.
@@ -25,9 +24,4 @@ func (s *Story) ExpectPending(err error) {
 	if !admin.IsPending(err) {
 		s.Fatalf("got %v, want the command to be pending", err)
 	}
-}
-
-// SetInOutage changes a setting while too few racks are in reach to save that.
-func (s *Story) SetInOutage(name, value string) {
-	s.Command(placement.Command{Set: map[string]string{name: value}})
 }

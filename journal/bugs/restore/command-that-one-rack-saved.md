@@ -14,8 +14,10 @@
 | Two racks in every cluster | In a cluster of two, every command would fail while a rack reboots. Not built. |
 | **Two racks, unless only two have disks** | There every unit has a copy in the lost rack, so the restore serves nothing until an operator has accepted that loss. |
 
-The first form held every command back, and so `accept-loss` failed in just the outage that it is for. One rack is still enough for the commands about lost copies, taking and deleting snapshots, `readmit`, `approve-rack` and the managers' membership.
+The first form held every command back, and so `accept-loss` failed in just the outage that it is for. The check from outside then found that a last copy could not be drained within its rack.
+So one rack is still enough for the commands about lost copies, servers, settings and managers, for taking and deleting snapshots, and for `readmit`.
+A restore without that rack can still forget a setting, a drain or a switch (`TestARestoreKeepsASettingThatOnlyOneRackSaved`, expected to fail).
 
-**Tests.** `TestACommandThatOnlyOneRackSavedIsPending` fails without the fix. `TestARestoreWithoutOneOfTwoRacksServesNothingUnasked` checks the exception. Four older tests expected a command to succeed with one rack, and were changed.
+**Tests.** `TestACommandThatOnlyOneRackSavedIsPending` fails without the fix. `TestARestoreWithoutOneOfTwoRacksServesNothingUnasked` checks the exception. Two older tests expected a command to succeed with one rack, and were changed.
 
 **Cost.** With one of three or more racks in reach, other commands exit 1 after their time-out. Two servers are asked, so a restore that gives up both can still lose a command of the last moment.

@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -80,5 +81,21 @@ func TestARestoreWithoutOneOfTwoRacksServesNothingUnasked(t *testing.T) {
 		if !s.Record().Lost {
 			s.Errorf("the unit is %+v", s.Unit())
 		}
+	})
+}
+
+func TestARestoreKeepsASettingThatOnlyOneRackSaved(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		backup := s.BackUpManagers()
+		away := slices.Concat(s.SameRack(s.A), s.SameRack(s.B))
+		for _, name := range away {
+			s.Must(s.Kill(name))
+		}
+		time.Sleep(10 * time.Second)
+		s.Set("rebuild-after", "1h")
+		s.CrashAndRestore(backup, s.Besides("s", away...)...)
+		var after time.Duration
+		s.View(func(state *placement.State) { after = state.Settings().RebuildAfter })
+		known.Bug(s, known.Always, after != time.Hour, "the setting is as it was before")
 	})
 }
