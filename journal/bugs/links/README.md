@@ -9,12 +9,14 @@
 
 <!-- generated: titles -->
 - [A higher count replaced the proof that a process was put back](a-higher-count-hid-a-snapshot.md)
+- [`attach` stayed at a lossy gateway](attach-stayed-at-a-lossy-gateway.md)
 - [A rack that flapped briefly got verdicts on single links](brief-flaps-get-link-verdicts.md)
 - [A server that had just restarted was dropped as lossy](dead-process-counted-as-lossy.md)
 - [A dead rack with an empty server was rebuilt without approval](dead-rack-with-an-empty-server.md)
 - [`status` said that a dead server had just been heard from](dead-server-just-heard-from.md)
 - [A server that was cut off for good was "reached again"](dead-server-reached-again.md)
 - [A detour's secret outlasted its certificate](detours-secret-outlasted-its-certificate.md)
+- [`flatten` gave up beside sound gateways](flatten-gave-up-beside-sound-gateways.md)
 - [A full connection held up the detour that would have emptied it](full-connection-blocks-its-detour.md)
 - [A write that was held for the log spent its deadline](held-write-spent-its-deadline.md)
 - [The last gateway was fenced beside a drained one](last-gateway-was-fenced-beside-a-drained-one.md)
@@ -23,7 +25,9 @@
 - [A rack that lost most of its packets did more harm than a dead one](lossy-rack.md)
 - [A stale copy behind a lossy link holds up its unit](lossy-stale-copy-holds-up-its-unit.md)
 - [A move to a lossy server holds up its unit](lossy-target-holds-up-its-unit.md)
+- [A relay's new address stranded a gateway](moved-relay-stranded-a-gateway.md)
 - [A process that was put back used nonces again](nonces-repeated-after-a-snapshot.md)
+- [Requests hung where only huge packets were dropped](only-huge-packets-dropped.md)
 - [The only working gateway was fenced](only-working-gateway-was-fenced.md)
 - [A paused gateway hung up on healthy clients](paused-gateway-drops-clients.md)
 - [A gateway's own pause used up a first write's deadline](paused-gateway-uses-up-a-deadline.md)

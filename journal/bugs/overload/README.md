@@ -46,6 +46,7 @@
 - [A port that has just narrowed passes for a dead machine](narrowed-port-passes-for-dead.md)
 - [TCP's back-off holds up a plain NBD client](nbd-back-off.md)
 - [A change of primary failed writes that only waited](new-primary-failed-waiting-writes.md)
+- [Newer requests could keep one waiting for ever](newer-requests-kept-one-waiting.md)
 - [One client could use up a gateway's descriptors, or a manager's memory](one-client-used-up-descriptors.md)
 - [A limited program held up its neighbour on attach's socket](one-line-for-two-programs.md)
 - [One of two servers returns behind a narrow port](one-of-two-servers-returns-behind-a-narrow-port.md)
@@ -62,6 +63,7 @@
 - [A write behind a crawling link got EIO as the resync ended](sealed-writes-crowded-out-their-backlog.md)
 - [Many gateways take a server past its memory](server-memory-under-many-gateways.md)
 - [A client that slept with replies unread was dropped](sleeping-with-a-full-window.md)
+- [Slow flushes passed for a stopped disk](slow-flushes-passed-for-a-stopped-disk.md)
 - [A slow server got no verdict, or a wrong one](slow-servers-not-named.md)
 - [A fleet that is short of CPU does not recover from a power cut](starved-fleet.md)
 - [A starved lab missed its 30 s for recovery](starved-lab-missed-its-recovery.md)

@@ -6,8 +6,10 @@
 
 **Cause.** We had guessed that a new primary's first standstill shows no work. But slow disks get a copy dropped, and the work between the old primary's standstill and the new one's then counted for nothing.
 
-**Fix.** A change of primary counts as work again (`Standstill.MayFollow`).
+**What failed.** We first counted every change of primary as work again. Each could then put off the error of a request with no route, and the script still failed 1 run of 4, for [an older cause](slow-flushes-passed-for-a-stopped-disk.md).
 
-**Test.** The row "slow disks whose primary changes" of `TestWhenAPieceFails`. It replaces one that required the wrong guess.
+**Fix.** From level 7 a refusal says whether the primary's own disk ended a stall as this standstill began (`Standstill.AfterWork`). Only then does a new primary put the deadline off.
 
-**Cost, and what remains.** Each change of primary can put an error off by one standstill. The script still failed 1 run of 4, as it did with the count ignored altogether. That older cause has not been traced.
+**Tests.** The rows "slow disks whose primary changes" and "one stuck primary after another" of `TestWhenAPieceFails`.
+
+**Cost.** One byte in a refusal.

@@ -13,7 +13,7 @@ But the primary counts ticks, which a pause stops, and a refusal can be late. Ei
 
 ## Fix
 
-From level 7 the refusal also names the primary, and counts the standstills that it has seen end in finished work (`wire.Standstill`). Only a rise of that count, or [a new primary](new-primary-failed-waiting-writes.md), puts a deadline off.
+From level 7 the refusal also names the primary, and counts the standstills that it has seen end in finished work (`wire.Standstill`). Only a rise of that count, or [a new primary's word of work](new-primary-failed-waiting-writes.md), puts a deadline off.
 A gateway passes both on, unless the `attach` is of the last release, which takes only the short header.
 
 The tester's script now gives 15.0 s, and 16.2 s with one pause of 11 s.

@@ -57,3 +57,17 @@ func TestANodeWithANewAddressJoinsOnceItReachesAManager(t *testing.T) {
 		s.Expect(c, '1')
 	})
 }
+
+func TestServersCarryAFencedGatewaysReportsToTheManagers(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.CutBetween(true, []string{"g1"}, s.Named("s"))
+		s.Await("the fence", func() bool { return s.Decided("fence") > 0 })
+		s.CutBetween(true, []string{"g1"}, append(s.Named("m"), s.Besides("g", "g1")...))
+		time.Sleep(10 * time.Second)
+		s.CutBetween(false, []string{"g1"}, s.Named("s"))
+		time.Sleep(sim.Recovery)
+		s.Within(sim.Prompt, "a write", func() { s.Write(c, '2') })
+	})
+}

@@ -1,0 +1,26 @@
+# Slow flushes passed for a stopped disk
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** Both disks took 3 s for each flush. Writes that only waited got `EIO`, in 8 runs of 8 through `attach`.
+
+## Causes
+
+We logged every refusal, in a lab and in the simulation.
+
+1. A server counted only whole batches as work. A batch can wait for the journal to grow and for a checkpoint's syncs, and each sync is several flushes. So a disk that finished something every 3 s "stood still" for 12 to 15 s.
+2. When a standstill ends, the primary takes the request, and says nothing until the next one. A gateway counts that wait as a queue. An `attach` did not, once it had been refused, and so gave up just before the news came.
+
+## Fix
+
+The syncs of checkpoints and of the journal's growth count as the disk's progress, at a primary and in a follower's word (`Store.UpkeepSyncs`). They run out if no batch ends, so a journal that hangs is still found.
+An `attach` treats a refusal for a standstill as a gateway does.
+
+**Test.** `TestWritesOutwaitFlushesOfSeconds` failed in five of its six cases before. The tester's script, with half of its clients on `attach`, passed 5 runs of 5 with the first change alone.
+
+**Cost.** If both disks hang, `EIO` through `attach` can come one gateway's turn, 2 s, later.
+
+## What failed
+
+- With syncs of 3 and 5 s the simulation passed unmended: its sync is one wait, and not several flushes.
+- Counting checkpoints, but not the journal's growth inside a batch, still failed 1 lab of 4.
