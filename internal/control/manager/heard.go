@@ -39,8 +39,15 @@ func (l *leader) noteHeard() error {
 		for _, g := range s.Gateways() {
 			all = min(all, l.planner.Applied(g))
 		}
-		if all >= contest {
-			h.Gateways = all
+		if all < contest {
+			return
+		}
+		h.Gateways = all
+		if s.Level() >= 7 {
+			h.Lapsed = l.lapses.lapsed(s, all)
+			if !s.EndsAContest(&h) {
+				h.Gateways, h.Lapsed = 0, 0
+			}
 		}
 	})
 	if len(h.Servers) == 0 && len(h.Informed) == 0 && h.Gateways == 0 {

@@ -60,6 +60,8 @@ type Member struct {
 	newLeader wait.Broadcast
 
 	secondOpinions Share
+	// managersLate is set if gateways were the last to grant a lease.
+	managersLate atomic.Bool
 	// ledAt is when the leader last answered.
 	ledAt atomic.Pointer[time.Time]
 	// granted is the leader's last wire.Reported.CopyRate.

@@ -36,6 +36,8 @@ type primary struct {
 	complete bool
 	// alone is set while the primary uses its approval to acknowledge writes by itself.
 	alone bool
+	// quorum stands in for a partner meanwhile. See lease.go.
+	quorum quorum
 	// reserveUntil is the latest that it then waits for its reserve.
 	reserveUntil time.Time
 	reserveLeft  time.Duration

@@ -40,7 +40,8 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 	if wasStalled && worked && p.longestWait() < waited {
 		r.standstillsEnded++
 	}
-	if len(c.parked) > 0 || p.isPrimary() && !p.inStep() && c.writeIsUnanswered() { // a follower with no session may still work for other units
+	lacksConsent := p.isPrimary() && (!p.inStep() || p.lapsed()) // a follower with no session may still work for other units
+	if len(c.parked) > 0 || lacksConsent && c.writeIsUnanswered() {
 		c.parkedFor += TickEvery
 	} else {
 		c.parkedFor = 0

@@ -28,6 +28,7 @@ import (
 //	wait DURATION                lets time pass
 //	cut X Y..., heal [X Y]       X and Y are servers, gateway or log
 //	leaderless, leader           whether servers know that no leader answers
+//	lease held|lapsed            puts only copies under one; the log stands for their quorum
 //	crash S, start S             a crash loses what is not durable
 //	lose S                       its messages that are on their way never arrive
 //	save S, restore S            puts a disk back while its server is down
@@ -118,6 +119,8 @@ func (s *script) do(words []string, verbose bool) {
 		}
 	case "leaderless", "leader":
 		s.leaderless = words[0] == "leaderless"
+	case "lease":
+		s.lease = map[string]replica.Lease{"held": replica.LeaseHeld, "lapsed": replica.LeaseLapsed}[words[1]]
 	case "crash":
 		server().crash()
 	case "start":

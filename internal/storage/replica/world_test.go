@@ -29,6 +29,8 @@ var (
 type world struct {
 	// leaderless is whether the servers know that no leader answers. A cut from the log alone leaves them believing in one.
 	leaderless bool
+	// lease is every server's.
+	lease replica.Lease
 
 	now      time.Time
 	settings cluster.Settings

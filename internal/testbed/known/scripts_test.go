@@ -27,7 +27,7 @@ func TestScripts(t *testing.T) {
 		fixed  bool // it must not show its bug
 		alone  bool // it takes many cores, or gigabytes
 	}{
-		{name: "cloned-machine-with-gateway-diverges", chance: Sometimes},
+		{name: "cloned-machine-with-gateway-diverges", fixed: true},
 		{name: "eio-behind-very-narrow-gateway-ports", fixed: true},
 		{name: "eio-behind-one-narrow-gateway-port", fixed: true},
 	} {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/sim"
 )
@@ -36,13 +37,15 @@ func TestCopiesThatWerePutBackOutwaitASilentGateway(t *testing.T) {
 		putBack := s.Snapshot(servers...)
 		var rightDisks func()
 		s.WithoutManagers(func() {
-			s.Isolate(true, "g2", "g3") // an only copy would tell them
+			s.Isolate(true, "g2") // an only copy would tell it
 			s.Write(c, '2')
+			s.Must(s.Stop("g3", true)) // an only copy has had to tell this one
 			rightDisks = s.Snapshot(servers...)
 			s.Isolate(true, "g1")
 			putBack()
-			s.Isolate(false, "g2", "g3")
+			s.Isolate(false, "g2")
 			s.Isolate(true, "g1")
+			s.Must(s.Start("g3"))
 		})
 		time.Sleep(10 * time.Minute)
 		s.ExpectUnavailable(other)
@@ -74,11 +77,14 @@ func TestTheWaitForAGatewayEnds(t *testing.T) {
 				expectGatewayWait(s, "g3")
 				release(s)
 				began := time.Now()
+				var lease time.Duration // that of an only copy's earlier process must run out
 				if s.Record().Accepted != 0 {
 					c = s.Remount(c)
+				} else if alone {
+					lease = wire.LeaseWait
 				}
 				s.Expect(c, '1')
-				if took := time.Since(began); took > 3*time.Second {
+				if took := time.Since(began); took > lease+3*time.Second {
 					s.Errorf("the unit was served after %v", took)
 				}
 			})

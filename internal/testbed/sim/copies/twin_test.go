@@ -38,12 +38,22 @@ func TestTwinServesNothingWhileTheOriginalMay(t *testing.T) {
 				}
 				s.Write(inside, '1')
 				side := append([]string{"g1"}, current...)
-				s.Isolate(true, side...)
+				withQuorum := append([]string{"g3"}, side...) // an only copy needs most gateways
+				s.Isolate(true, withQuorum...)
 				for _, name := range current {
-					cutFromTwin(s, true, name, side...)
+					cutFromTwin(s, true, name, withQuorum...)
 					defer s.Twin(name, s.Disk(name).Crash())()
 				}
 				s.Write(inside, '2')
+
+				// g3 forgets that write and changes sides, so that only g1 knows.
+				s.Must(s.Stop("g3", true))
+				s.Isolate(false, "g3")
+				s.Isolate(true, side...)
+				for _, name := range current {
+					cutFromTwin(s, false, name, "g3")
+				}
+				s.Must(s.Start("g3"))
 				s.ExpectUnavailable(outside)
 				expectGatewayWait(s, "g1")
 

@@ -24,6 +24,9 @@ func TestClonesServeNothingWhileTheOriginalsMay(t *testing.T) {
 					s.Write(inside, '1')
 					time.Sleep(3 * time.Second)
 					side := slices.Concat([]string{"g1"}, copies[:current])
+					if current == 1 {
+						side = append(side, "g3") // an only copy needs most gateways
+					}
 					s.Isolate(true, side...)
 					for _, name := range copies[current-clones : current] {
 						for _, other := range side {

@@ -1,0 +1,176 @@
+package copies
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/admin"
+	"causeway/internal/gateway"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/sim"
+)
+
+// tellOfAnOnlyCopy has A alone with a block of '1', and a client at each of g1 and g2.
+func tellOfAnOnlyCopy(t *testing.T, script func(s *sim.Story, first, second *nbdclient.Client)) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		first, second := s.Connect("w1", "g1"), s.Connect("w2", "g2")
+		s.Must(s.Stop(s.B, true))
+		s.Write(second, '1')
+		s.Write(first, '1')
+		time.Sleep(3 * time.Second)
+		script(s, first, second)
+	})
+}
+
+// cloneIsland cuts g1 and some servers off, and boots clones of them all outside.
+func cloneIsland(s *sim.Story, servers ...string) (stop func()) {
+	island := append([]string{"g1"}, servers...)
+	s.Isolate(true, island...)
+	for _, name := range island {
+		cutFromTwin(s, true, name, island...)
+	}
+	stops := []func(){twinGateway(s, "g1")}
+	for _, name := range servers {
+		stops = append(stops, s.Twin(name, s.Disk(name).Crash()))
+	}
+	return func() {
+		for _, stop := range stops {
+			stop()
+		}
+	}
+}
+
+func twinGateway(s *sim.Story, name string) (stop func()) {
+	self, host, log := s.Address(name), s.Net.Host("twin-"+name), slog.New(slog.DiscardHandler)
+	self.Addr = "twin-" + self.Addr
+	links := s.Link(self.Identity, host, log)
+	links.Serve(host.Listen(self.Addr))
+	twin, err := gateway.Start(s.Context(), gateway.Config{Link: links, Self: self, Managers: s.Managers, Log: log})
+	s.Must(err)
+	return func() {
+		links.Close()
+		twin.Close()
+	}
+}
+
+func TestAnOnlyCopyStopsBeforeItsCloneServesThoughAGatewayIsClonedToo(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(s *sim.Story){
+		"under one leader": func(*sim.Story) {},
+		"as the leader dies": func(s *sim.Story) {
+			time.Sleep(time.Second)
+			leader := s.Leader()
+			s.Must(s.Kill(leader))
+			s.Must(s.Start(leader))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfAnOnlyCopy(t, func(s *sim.Story, inside, outside *nbdclient.Client) {
+				defer cloneIsland(s, s.A)()
+				meanwhile(s)
+				s.Write(outside, '2')
+				s.ExpectUnavailable(inside)
+			})
+		})
+	}
+}
+
+// The clone's disk is copied at the cut, when the original's lease has seconds left.
+func TestAnOnlyCopyAcknowledgesAndShowsNoWriteThatItsCloneLacks(t *testing.T) {
+	tellOfAnOnlyCopy(t, func(s *sim.Story, inside, outside *nbdclient.Client) {
+		reader := s.Connect("w3", "g1")
+		defer cloneIsland(s, s.A)()
+		outcome := s.BeginWrite(inside, 0, 4096, '2')
+		time.Sleep(100 * time.Millisecond)
+		s.ExpectUnavailable(reader)
+		if outcome() == nil {
+			s.Error("the original acknowledged a write")
+		}
+		s.Expect(outside, '1')
+	})
+}
+
+// Only the managers hear of the write, and their word is all that stops the clone.
+func TestACloneFromJustBeforeAWriteServesNothing(t *testing.T) {
+	tellOfAnOnlyCopy(t, func(s *sim.Story, inside, _ *nbdclient.Client) {
+		s.Must(s.Kill("g2"))
+		s.Must(s.Kill("g3"))
+		disk := s.Disk(s.A).Crash()
+		s.Write(inside, '2')
+		s.Isolate(true, s.A, "g1")
+		cutFromTwin(s, true, s.A, s.A, "g1")
+		cutFromTwin(s, true, "g1", s.A, "g1")
+		defer twinGateway(s, "g1")()
+		defer s.Twin(s.A, disk)()
+		s.Must(s.Start("g2"))
+		s.Must(s.Start("g3"))
+		time.Sleep(10 * time.Second)
+		s.ExpectUnavailable(s.Connect("w3", "g2"))
+	})
+}
+
+// The island gets the same messages as it would if every other node had lost power, and then it must serve.
+func TestBothCopiesAreClonedWithAGateway(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		inside, outside := s.Connect("w1", "g1"), s.Connect("w2", "g2")
+		s.Write(inside, '1')
+		defer cloneIsland(s, s.A, s.B)()
+		s.Write(outside, '2')
+		known.Bug(s, known.Always, readsAs(s, inside, '1', '2'), "both copies and a gateway serve old data beside their clones")
+	})
+}
+
+func TestAnOnlyCopyServesWithEitherQuorum(t *testing.T) {
+	t.Parallel()
+	for name, lost := range map[string][]string{
+		"most gateways": {"m1", "m2", "m3", "g3"},
+		"most managers": {"g2", "g3", "m3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfAnOnlyCopy(t, func(s *sim.Story, c, _ *nbdclient.Client) {
+				for _, name := range lost {
+					s.Must(s.Stop(name, true))
+				}
+				s.Within(time.Second, "the first write", func() { s.Write(c, '2') })
+				for range 100 {
+					s.Within(50*time.Millisecond, "a write and a read", func() {
+						s.Write(c, '3')
+						s.Expect(c, '3')
+					})
+					time.Sleep(4 * wire.LeaseTerm / 100)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOnlyCopyWithNoQuorumGivesErrorsUntilItHasOne(t *testing.T) {
+	tellOfAnOnlyCopy(t, func(s *sim.Story, c, _ *nbdclient.Client) {
+		s.Isolate(true, s.A, "g1")
+		s.Within(sim.Deadline+time.Second, "the error", func() {
+			if !s.GaveEIO(c.Write(sim.BlockOf('2'), 0)) {
+				s.Error("the write was acknowledged")
+			}
+		})
+		s.ExpectUnavailable(c)
+		s.Isolate(false, s.A, "g1")
+		s.Write(c, '3')
+		s.Expect(c, '3')
+	})
+}
+
+func TestAnOnlyCopyMendsUnaidedAfterAPowerCut(t *testing.T) {
+	tellOfAnOnlyCopy(t, func(s *sim.Story, _, _ *nbdclient.Client) {
+		s.Within(sim.Recovery, "the recovery", func() {
+			s.Restart(s.Besides("", s.B)...)
+			if waits := s.Status().Waits; len(waits) != 1 || !strings.Contains(waits[0].Reason, "ends by itself") {
+				s.Errorf("the waits are %+v, want one that ends by itself", waits)
+			}
+			s.Expect(s.Connect("w3", "g2"), '1')
+		})
+	})
+}
