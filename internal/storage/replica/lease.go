@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
@@ -35,8 +37,25 @@ type TellQuorum struct{ wire.Receipt }
 
 func (TellQuorum) output() {}
 
-// quorum has the highest heads that one was told of, and is known to keep.
-type quorum struct{ told, keeps cluster.Head }
+// quorum is what an only copy knows of one.
+type quorum struct {
+	// told and keeps are the highest heads that it was told of, and is known to keep.
+	told, keeps cluster.Head
+	// waited is how long it has owed an answer and given none.
+	waited time.Duration
+}
+
+// tickQuorum reports whether requests have waited too long for a quorum. A gateway takes a
+// primary that holds one for any longer to be at work, and would put off its deadline.
+func (c *clients) tickQuorum() (silent bool) {
+	q := &c.primary.quorum
+	if q.told.Compare(q.keeps) <= 0 || c.writes.Len() == 0 || !c.rec.Alone() {
+		q.waited = 0
+		return false
+	}
+	q.waited += TickEvery
+	return q.waited >= cluster.StallsAtMost*c.Host.Settings().StallAfter
+}
 
 func (p *primary) lease() Lease {
 	if !p.rec.Alone() || !p.isPrimary() {
@@ -66,6 +85,6 @@ func (c *clients) tellQuorum(committed opNumber) {
 // QuorumKeeps ends a TellQuorum.
 func (r *Replica) QuorumKeeps(head cluster.Head) {
 	q := &r.primary.quorum
-	q.keeps = cluster.MaxHead(q.keeps, head)
+	q.keeps, q.waited = cluster.MaxHead(q.keeps, head), 0
 	r.advance()
 }

@@ -52,7 +52,8 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 	c.limitThrottle()
 	c.tellAwaited()
 	r.Step(now)
-	if p.stalled || c.parkedFor >= e.Host.Settings().StallAfter {
+	quorumIsSilent := c.tickQuorum()
+	if p.stalled || quorumIsSilent || c.parkedFor >= e.Host.Settings().StallAfter {
 		c.shed(p.reading())
 	}
 	if waiting || p.stalled {
