@@ -6,6 +6,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 
 <!-- generated: titles -->
 - [A catalog of edits](a-catalog-of-edits.md)
+- [A lease for pairs, built and undone](a-lease-for-pairs.md)
 - [A rack at full size](a-rack-at-full-size.md)
 - [A tag names one cache](a-tag-names-one-cache.md)
 - [Accepting a loss, and restoring the managers](accepted-losses.md)

@@ -47,7 +47,7 @@ With 5 cores, a moment's stolen CPU kept the lab full for over 3 s. In each 200 
 | In a large fleet some server is always late, so the brake never saw three askers in a row | A rack passes it with three times the late machines of any other. |
 
 **The costs.** After such a crowd, a fault is found later for about a second: a cut by up to 250 ms. While the leader screens, a dead machine waits 5 ms more.
-An idle unit goes on alone up to 2 s later in a large fleet, and if its survivor restarts in that time, it waits for its partner.
+An idle unit went on alone up to 2 s later in a large fleet, and if its survivor restarted in that time, it waited for its partner. That delay has [since gone](../bugs/copies/idle-units-went-alone-late.md).
 
 ## Wrong guesses
 

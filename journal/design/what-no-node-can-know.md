@@ -77,6 +77,7 @@ A gateway and all of a unit's current copies reach each other, and nothing else.
 2. The others run, and have given the unit a new epoch, or released its volume by force. The client writes.
 
 No message has crossed the cut, so the write is acknowledged in both. Only a lease, which rests on clocks, or an end to service without a leader would separate them.
+An only copy has such a lease. One [for pairs](a-lease-for-pairs.md) was built and undone, since it also stops the first history for good.
 `TestACutOffUnitHasNotHeardOfAForcedRelease` shows it, and an independent tester (a model) showed it on real processes.
 
 Nothing was found to narrow. The write is on every current copy, and no copy outside the cut can become current without them or an accepted loss, so an old epoch alone loses nothing. The exception is [clones of all of them](../bugs/operators/gateway-was-cloned-with-its-server.md).

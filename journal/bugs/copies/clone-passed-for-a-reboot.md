@@ -23,4 +23,4 @@ The contest gives the unit a new epoch, and an only copy moves its head into tha
 the right disk no longer serves by itself: an operator must accept it.
 
 **What remains.** A machine that is cloned or [put back with its memory](put-back-with-its-memory.md) does not start again, so nothing here applies to it.
-A server that is [cloned together with a gateway](../operators/gateway-was-cloned-with-its-server.md) still serves beside its original.
+A server that is [cloned together with a gateway](../operators/gateway-was-cloned-with-its-server.md) still served beside its original, until only copies were given a lease.

@@ -30,3 +30,14 @@ The right disk of a server that has since been removed stopped nothing, which wa
 
 **Tests.** `TestARightDiskThatReturnsAfterEveryCopyWasPutBackStopsItsUnit` has six ways to return, for both copies, and all twelve failed before.
 `TestASnapshotWithAnUnansweredWriteStopsNothing` fails if `Unbroken` is ignored. On real processes the unit also stopped when the disks had been put back under b302a5a5, and the right one returned after the upgrade.
+
+**An attempt at the needless stop, not kept.** A restarted copy that met its trusted primary at an equal head, in the term of its own last write, counted as having taken that write itself.
+No write can be acknowledged without it from then on, so its next term was `Unbroken`. With those three lines the test no longer showed the bug, and all twelve ways for a right disk to return still stopped their unit.
+
+It was dropped for these two histories, which were reasoned and not staged:
+
+1. The secondary restarts and meets the primary. The primary stores a write, and dies before anybody else has it. A snapshot of that disk returns later.
+2. That write is acknowledged. The primary is put back with its memory and the secondary without, and the witnesses forget. The secondary restarts and meets the primary, which dies. Its right disk returns later.
+
+The returning disk is the same in both, since none records which of its writes were answered, and so is every other node. Today both stop. With the attempt neither does, and in the second the only copy of an acknowledged write is overwritten.
+A mark on the disk would tell them apart only if it were synced before each acknowledgement, which is a second sync in a row for every write.

@@ -17,6 +17,7 @@
 - [A server that was cut off for good was "reached again"](dead-server-reached-again.md)
 - [A detour's secret outlasted its certificate](detours-secret-outlasted-its-certificate.md)
 - [`flatten` gave up beside sound gateways](flatten-gave-up-beside-sound-gateways.md)
+- [A forwarded request earned its neighbours a whole deadline](forwarded-request-earned-a-whole-deadline.md)
 - [A full connection held up the detour that would have emptied it](full-connection-blocks-its-detour.md)
 - [A write that was held for the log spent its deadline](held-write-spent-its-deadline.md)
 - [The last gateway was fenced beside a drained one](last-gateway-was-fenced-beside-a-drained-one.md)

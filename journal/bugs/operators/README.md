@@ -45,7 +45,7 @@
 - [An empty list let everybody in](empty-lists-let-everybody-in.md)
 - [`--volume ""` meant every volume](empty-volume-flag.md)
 - [A failed `managers add` held up the next restart](failed-manager-add.md)
-- [A server that is cloned together with a gateway serves beside its original](gateway-was-cloned-with-its-server.md)
+- [A server that was cloned together with a gateway served beside its original](gateway-was-cloned-with-its-server.md)
 - [A gateway that restarted was no witness for a volume in the trash](gateway-was-no-witness-for-the-trash.md)
 - [Locks guessed what a copy holds](guards-guessed-what-a-copy-holds.md)
 - [A crash left `kept-*.tmp` for good](half-written-kept-files.md)

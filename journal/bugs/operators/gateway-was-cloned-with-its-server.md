@@ -1,30 +1,50 @@
-# A server that is cloned together with a gateway serves beside its original
+# A server that was cloned together with a gateway served beside its original
 
-**Open.** `known/testdata/cloned-machine-with-gateway-diverges.py` shows it, and is marked as expected to fail.
+**Found by** an independent tester (a model), on real processes. b302a5a5 and c42e6f0d have it.
 
-**Found by** an independent tester (a model), on real processes. The last release has it too.
-
-**How it shows.** A server with an only copy and a gateway are cut off together and run on. Clones of both are booted, as when a hypervisor restarts an isolated machine elsewhere.
+**How it showed.** A server with an only copy and a gateway are cut off together and run on. Clones of both are booted, as when a hypervisor restarts an isolated machine elsewhere.
 The clone acknowledges a write, and a later read through the original gateway gives the old data. `status` shows nothing unavailable.
 
 **Cause.** [A server's clone](../copies/clone-passed-for-a-reboot.md) waits until every gateway has heard of it. The gateway's clone answers for that gateway, though the earlier process runs on.
 
-**Why it cannot be closed.** Call the server and the gateway the island, and take two histories.
+**Why it was left open at first.** Call the server and the gateway the island, and take two histories.
 
-1. The island loses power, and starts again from its disks. Everybody else runs on. The unit must be served again with no operator, or a power cut of one machine would stop it for good.
-2. The island is cut off, and runs on. Nothing else happens. Its connected clients must go on, since an outage of the managers looks the same from there.
+1. The island loses power, and starts again from its disks. The unit must be served again with no operator.
+2. The island is cut off, and runs on. Its clients must go on, since an outage of the managers looks the same from there.
 
-Now cut the island off, and boot clones of its disks outside. The clones and all other nodes get exactly the disks and messages of the first history, so they acknowledge a write.
-The island gets exactly those of the second, so it answers a read, and no message has told it of that write. Any rule that stops one of the two does so in its plain history too, where it gives `EIO` after an ordinary fault.
+Cut the island off and boot clones outside, and each side sees one of those. The wrong guess was in the second: an outage of the managers does not look the same, since the other gateways still answer.
 
-The argument allows any protocol, clocks included. It assumes only that a clone cannot tell itself from a reboot, and [what was tried for that](../copies/clone-passed-for-a-reboot.md) failed. No code was written for these ways out:
+**Fix,** from level 7. A quorum stands in for an only copy's partner: most managers, or most gateways, that know of no later process in its name. `replica/lease.go` has the argument.
 
-| way out | the history that it stops |
+| rule | without it alone |
 | --- | --- |
-| Count a gateway's earlier process as ended only after a recorded stop, or an operator's word | The first: after a power cut nothing is served until somebody comes. |
-| Serve only under a lease from the leader | The second: clients stop without a leader. Safety also rests on clocks. |
-| Have an only copy confirm each request with most managers, or else with every gateway | The second, as soon as the cut leaves one gateway outside. It also fails if every gateway is cloned. |
+| An only copy serves only if a quorum answered a question sent in the last 5 s. | The original serves for ever. |
+| After a crash, an only copy stays contested for 6 s after every gateway has heard. | The original reads old data after the clone's first write. |
+| Its write is acknowledged, or read, only once a quorum keeps the receipt. | For the lease's last seconds, the original acknowledges writes that its clone lacks. |
 
-To avoid it, have the hypervisor power a machine off before it starts another in its place.
+The plan had only the first two. The third follows from a clone whose disk is copied at the moment of the cut.
 
-**Cost.** None, as the product is unchanged.
+| other way | why not |
+| --- | --- |
+| Ask an operator whenever a gateway's stop was not recorded | Gateways store nothing, so each power cut would need a person. |
+| A lease from the managers alone | Service would end with them. |
+| Leave out gateways that are down | The few on one side of a cut could pass for most. |
+| Let the new process time the 6 s | One that stopped in order meanwhile would hand its successor no wait. |
+| Confirm each read with a quorum too, and use no clock | With no managers, each batch of reads would ask 120 gateways. |
+| The same lease for pairs | It was [built and undone](../../design/a-lease-for-pairs.md). |
+
+Only the last was run.
+
+**Tests.** The tester's script, `cloned-machine-with-gateway-diverges`, fails on c42e6f0d, and the original now gives `EIO`. `sim/copies/lease_test.go` and the transcript `replica/testdata/lease` have the rest.
+The lease, the wait and the receipts were switched off in turn, and each time stories failed. Three older tests wrote to an only copy that reached one gateway of three, and now give it two. A fourth allows for the 6 s.
+
+**What went wrong on the way.** A write could wait 5 s for a quorum without being refused, which a gateway takes for work. And the longer wait brought out [a late error](../links/forwarded-request-earned-a-whole-deadline.md).
+
+**Cost.** An only copy serves 6 s later after its server's crash. One that reaches neither most managers nor most gateways gives `EIO`, though its gateway has a route; of two gateways, that takes both.
+Its writes take one more round trip. A server spaces those by 20 µs for each node, which is 10 ms in a fleet of 500, or 24 ms if it must ask 120 gateways. That size was not run. Pairs pay nothing.
+
+**What remains.** Each case has the two histories above, and in the second the island must be served.
+
+- Two current copies are cloned with a gateway. `TestBothCopiesAreClonedWithAGateway` shows it. Such an island has a route.
+- An only copy is cloned with most gateways, or with a gateway and most managers. Such an island is what is left of a cluster that has lost the rest.
+- Both of the original's clocks stand still while its clone starts. It can then answer reads for what is left of 5 s, but acknowledges no write.

@@ -12,6 +12,7 @@ import (
 	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
+	"causeway/internal/transport/timing"
 )
 
 // tellOfAnOnlyCopy has A alone with a block of '1', and a client at each of g1 and g2.
@@ -135,7 +136,7 @@ func TestAnOnlyCopyServesWithEitherQuorum(t *testing.T) {
 				for _, name := range lost {
 					s.Must(s.Stop(name, true))
 				}
-				s.Within(time.Second, "the first write", func() { s.Write(c, '2') })
+				s.Within(timing.Retry+2*timing.QuorumRead, "the first write", func() { s.Write(c, '2') }) // it waits once for silent managers
 				for range 100 {
 					s.Within(50*time.Millisecond, "a write and a read", func() {
 						s.Write(c, '3')
