@@ -51,3 +51,25 @@ A story of three copies failed, since it needs two old disks to serve, and they 
 ## Cost
 
 Each write waits for two round trips to the managers: the secondary's, and then the primary's.
+
+`bench io` and `bench cuts` ran as in [performance](../../docs/performance.md), on an idle virtual machine with 32 EPYC cores. Each build took turns with c42e6f0d, three times.
+`f7fb5d1d` has all the earlier fixes, the [kept counts](../bugs/links/a-higher-count-hid-a-snapshot.md) and the [new nonces](../bugs/links/nonces-repeated-after-a-snapshot.md). `0f9be790` adds only this rule and the bound on the log's lag.
+
+| | c42e6f0d | `f7fb5d1d` | c42e6f0d | `0f9be790` |
+| --- | --- | --- | --- | --- |
+| Reads of 4 KiB for each core | 24,698; 27,791; 27,347 | 26,254; 23,442; 24,974 | 22,584; 27,121; 28,191 | 26,140; 28,769; 27,176 |
+| Writes of 4 KiB for each core | 4,269; 5,357; 5,138 | 5,145; 4,917; 4,920 | 4,567; 5,254; 5,824 | 2,655; 2,816; 2,773 |
+| The same, in all | 21,800; 24,714; 22,974 | 23,585; 23,239; 22,990 | 23,562; 23,894; 26,324 | 19,121; 21,129; 19,983 |
+| Their p50, ms | 3.9; 3.4; 3.3 | 3.5; 3.6; 3.4 | 3.6; 3.5; 2.9 | 4.4; 4.0; 4.3 |
+| Writes of 1 MiB for each core | 334; 345; 360 | 337; 302; 315 | 345; 321; 368 | 266; 290; 276 |
+| Stall at a cut link, ms | 31; 15; 19 | 41; 16; 22 | 28; 16; 15 | 23; 17; 20 |
+| At a killed server | 29; 31; 34 | 28; 34; 31 | 34; 29; 31 | 32; 31; 28 |
+| At an isolated server | 58; 65; 60 | 69; 68; 73 | 60; 63; 66 | 67; 63; 65 |
+| At a paused server | 306; 317; 307 | 323; 304; 310 | 315; 312; 312 | 316; 308; 311 |
+
+So this rule takes over 40% of small writes' work for each core, and about an eighth of large ones'. The links' two fixes take at most 9% of large writes'; they were not timed apart from the earlier ones.
+
+A large fleet was not measured. A server's rounds are 20 µs apart for each node, so that a manager gets under 50,000 calls a second. By that, a write waits up to 21 ms more among 520 nodes, and 69 ms among 1,720.
+
+With six labs and a compiler on four cores, `TestLabChaosOnMachines` failed once. Its clients had not caught up after 30 s, though requests took 40 ms once sent, and its nodes had waited 18 times as long for a core as they ran.
+With three labs on those cores it passed. The earlier build was not tried as starved, so this rule's cost may have had a part in that.
