@@ -88,11 +88,11 @@ func lostTwo(u *placement.Unit, server cluster.NodeID) bool {
 	return u.Degraded && u.CopyCount() > cluster.MinCopies && u.Stale(server)
 }
 
-// stillDeclared reports whether some unit is as the declaration of a server's lost disk left it. A start ends the declaration, however brief.
+// stillDeclared reports whether the rebuild that a server's lost disk called for is unfinished. A start ends the declaration, however brief.
+// A new leader knows only of the units that are as that left them.
 func (b *Planner) stillDeclared(n *placement.Node) bool {
-	return n.Declared != 0 && slices.ContainsFunc(b.state.Held(n.ID), func(u *placement.Unit) bool {
-		return u.Epoch <= n.Declared && u.Stale(n.ID)
-	})
+	untouched := func(u *placement.Unit) bool { return u.Epoch <= n.Declared && u.Stale(n.ID) }
+	return n.Declared != 0 && (b.rebuilding[n.ID] || slices.ContainsFunc(b.state.Held(n.ID), untouched))
 }
 
 // departures applies the brakes, and returns the servers that should give up units, most urgent first.

@@ -8,6 +8,8 @@
 
 **Fix.** A server that is down gets no such wait while one of its stale copies is as the declaration left it. The log has that already, so it outlasts a leader and needs no level.
 
+That alone failed 3 runs of 20: by reading, the wait came back for the last units once no untouched one was left. So it also stays off while the leader has a rebuild of that server under way.
+
 **Test.** `TestABriefRestartStopsNoRebuildOfALostDisk` fails without it.
 
 **Cost.** Copies that it had caught up in that moment move too. The brakes apply, as for any server that is down.
