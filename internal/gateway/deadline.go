@@ -106,14 +106,16 @@ func (ds *deadlines) served(p *piece, since, now time.Time) {
 var usualDeadline = cluster.DefaultSettings().Deadline
 
 // refused takes the header of a refusal. One standstill may be the start of an outage, but a second in a row says whether
-// the first ended in work. Nor does such a refusal keep the next attempt from counting as queued: the standstill may
-// end during a gateway's turn, and an attach hears of that only with the next refusal.
-func (ds *deadlines) refused(p *piece, header []byte, now time.Time) {
+// the first ended in work. Nor does such a refusal by the primary keep the next attempt from counting as queued.
+func (ds *deadlines) refused(p *piece, byPrimary bool, header []byte, now time.Time) {
 	f := p.flow
 	p.watch.heldSince = time.Time{}
 	told, slow := wire.ParseStandstill(header)
+	if !slow || !byPrimary {
+		p.refusedAt = now
+	}
 	if !slow {
-		p.refusedAt, f.still, p.watch.still = now, standstill{}, standstill{}
+		f.still, p.watch.still = standstill{}, standstill{}
 		return
 	}
 	still := standstill{told, now.Add(-told.For)}
@@ -164,8 +166,11 @@ func (ds *deadlines) leftBehind(p *piece, now time.Time) bool {
 // waitsItsTurn reports whether a piece is to outlive some deadline. A forwarded one's sender keeps the count for its unit.
 func (ds *deadlines) waitsItsTurn(p *piece, now time.Time, deadline time.Duration) bool {
 	tooSoonToTell := now.Sub(p.watch.still.since) < (provingStalls+1)*ds.stallAfter
+	// While a standstill lasts, a gateway gives the piece back after its turn.
+	keptSinceStandstill := !p.watch.still.since.IsZero() && !p.watch.heldSince.IsZero() &&
+		now.Sub(p.watch.heldSince) > turnOf(ds.stallAfter)+2*maxBackoff
 	deadline += ds.allowances.since(p.began)
-	return now.Sub(p.began) < deadline || ds.held(p) || !p.forwarded && (tooSoonToTell || ds.works(p.flow, now, deadline))
+	return now.Sub(p.began) < deadline || ds.held(p) || !p.forwarded && (tooSoonToTell || keptSinceStandstill || ds.works(p.flow, now, deadline))
 }
 
 // works reports whether a flow's unit has been at work within a deadline, or within the time that it takes to show that.

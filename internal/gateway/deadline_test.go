@@ -74,7 +74,7 @@ func TestWhenAPieceFails(t *testing.T) {
 					if c.alter != nil {
 						c.alter(&told)
 					}
-					ds.refused(p, told.Append(nil, cluster.NewestLevel), time.Now())
+					ds.refused(p, true, told.Append(nil, cluster.NewestLevel), time.Now())
 				}
 				if c.servedFrom < age && age <= c.servedUntil && age%c.took == 0 {
 					other := &piece{began: began, deadline: p.deadline, flow: p.flow}
