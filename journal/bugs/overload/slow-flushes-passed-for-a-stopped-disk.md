@@ -14,13 +14,14 @@ We logged every refusal, in a lab and in the simulation.
 ## Fix
 
 The syncs of checkpoints and of the journal's growth count as the disk's progress, at a primary and in a follower's word (`Store.UpkeepSyncs`). They run out if no batch ends, so a journal that hangs is still found.
-An `attach` treats a refusal for a standstill as a gateway does.
+An `attach` takes a piece for queued if, after a standstill, its gateway keeps it for longer than a turn.
 
 **Test.** `TestWritesOutwaitFlushesOfSeconds` failed in five of its six cases before. The tester's script, with half of its clients on `attach`, passed 5 runs of 5 with the first change alone.
 
-**Cost.** If both disks hang, `EIO` through `attach` can come one gateway's turn, 2 s, later.
+**Cost.** A journal that hangs during a checkpoint is found later, by that checkpoint's remaining syncs. Not timed.
 
 ## What failed
 
 - With syncs of 3 and 5 s the simulation passed unmended: its sync is one wait, and not several flushes.
 - Counting checkpoints, but not the journal's growth inside a batch, still failed 1 lab of 4.
+- Counting all of an `attach`'s turns at a gateway as a queue made its errors late: `TestThousandsOfRequestsWithNoRouteFailAtTheDeadline` saw 16 s.
