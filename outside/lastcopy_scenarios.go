@@ -11,7 +11,7 @@ var lastCopyScenarios = []scenario{
 	{"old-copy-gateway-restarted", func(t *trial) { onlyCopyPutBack(t, func(*rollback) {}, "kill") }},
 	{"old-copy-gateway-paused", func(t *trial) { onlyCopyPutBack(t, func(*rollback) {}, "pause") }},
 	{"old-copy-witnesses-restarted-before", func(t *trial) {
-		onlyCopyPutBack(t, func(*rollback) { t.restart("g2", "g3", "g4"); t.sleep(time.Second) }, "kill")
+		onlyCopyPutBack(t, func(*rollback) { t.restart("g2", "g3", "g4", "g5"); t.sleep(time.Second) }, "kill")
 	}},
 	{"old-copy-witnesses-dead-before", func(t *trial) {
 		onlyCopyPutBack(t, func(r *rollback) {
@@ -30,10 +30,11 @@ var lastCopyScenarios = []scenario{
 // The log has not heard of the last writes, and the gateway that carried them cannot tell.
 // The copy waits for the silent gateways, so in the end they start again, knowing nothing.
 func onlyCopyPutBack(t *trial, before func(*rollback), silence string, dead ...string) {
-	t.up(3, 4)
+	t.up(3, 5) // with no managers, an only copy needs most gateways
 	r := rollbackIn(t, true)
 	before(r)
 	r.writeUnlogged()
+	t.restart("g5") // so that it is no witness
 	t.inflict(silence, "g1")
 	r.swapDisks()
 	t.sleep(3 * time.Second)
