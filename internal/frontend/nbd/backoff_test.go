@@ -2,7 +2,6 @@ package nbd_test
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/frontend/nbd/proto"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/nbdtest"
 )
@@ -67,28 +65,44 @@ func (p *tcpPair) await(what string, done func(*unix.TCPInfo) bool) (info *unix.
 	return nil
 }
 
-// TCP_RTO_MAX_MS, which links set, is no safe cure: see journal/bugs/overload/nbd-back-off.md.
 func TestALostReplyIsSentAgainEverySecond(t *testing.T) {
 	t.Parallel()
 	p := newTCPPair(t)
 	heal, read := p.lose(), make(chan error, 1)
 	go func() { read <- p.Read(make([]byte, 4096), 0) }()
-	info := p.await("three retransmissions", func(info *unix.TCPInfo) bool { return info.Retransmits >= 3 })
+	info := p.await("six retransmissions", func(info *unix.TCPInfo) bool { return info.Retransmits >= 6 })
 	heal()
 	must(t, <-read)
 	wait := time.Duration(info.Rto) * time.Microsecond
-	known.Bug(t, known.Always, wait > 1100*time.Millisecond, fmt.Sprintf("after %d retransmissions the next is %v away, and each loss doubles that", info.Retransmits, wait))
+	if wait > 1100*time.Millisecond {
+		t.Errorf("after %d retransmissions the next is %v away, and each loss doubles that", info.Retransmits, wait)
+	}
 }
 
 // A client that is short of memory drops what it was sent, and closes its window. Linux then
 // ends the connection after a silence of twice the longest back-off, whatever stream.Patient asks for.
 func TestAClientThatTookBackItsWindowOutlastsACut(t *testing.T) {
+	takeWindowBack(t, func(*tcpPair) {})
+}
+
+func TestAClientThatTookBackItsWindowJustAfterLossesOutlastsACut(t *testing.T) {
+	takeWindowBack(t, func(p *tcpPair) {
+		heal, read := p.lose(), make(chan error, 1)
+		go func() { read <- p.Read(make([]byte, 4096), 0) }()
+		p.await("three retransmissions", func(info *unix.TCPInfo) bool { return info.Retransmits >= 3 })
+		heal()
+		must(t, <-read)
+	})
+}
+
+func takeWindowBack(t *testing.T, first func(*tcpPair)) {
 	t.Parallel()
 	p, data := newTCPPair(t), make([]byte, 1<<20)
 	setBuffer := func(bytes int) { must(t, p.client.Conn.(*net.TCPConn).SetReadBuffer(bytes)) }
 	for range 20 { // which opens the window
 		must(t, p.Read(data, 0))
 	}
+	first(p)
 	read := make(chan error, 1)
 	func() {
 		p.client.stopped.Lock()

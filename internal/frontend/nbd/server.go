@@ -59,6 +59,7 @@ func (s *Server) serveClient(ctx context.Context, client *core.Client) error {
 		return err
 	}
 	stream.Patient(client.Socket)
+	stream.KeepResending(client.Socket)
 	stream.Widen(client.Socket)
 	return transmit(ctx, &h)
 }

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"causeway/internal/base/rawio"
 	"causeway/internal/transport/timing"
 )
 
@@ -16,8 +17,6 @@ const (
 	// tcpRTOMin is TCP_RTO_MIN_US, which kernels before 6.15 refuse.
 	tcpRTOMin = 45
 	shortRTO  = 8 * time.Millisecond
-	// tcpRTOMax is TCP_RTO_MAX_MS, which is as new. It takes nothing under a second.
-	tcpRTOMax = 44
 	// persistFor outlasts a machine's reboot, or a switch's.
 	persistFor = 15 * time.Minute
 )
@@ -64,7 +63,7 @@ func (s *socket) persist() (gap time.Duration) {
 		return simulated.CapRetransmits(timing.Retry)
 	}
 	s.inspect(func(fd int) {
-		if setTCPOption(fd, tcpRTOMax, int(timing.Retry.Milliseconds())) == nil {
+		if setTCPOption(fd, rawio.TCPRTOMax, int(timing.Retry.Milliseconds())) == nil {
 			gap = timing.Retry
 			_ = setTCPOption(fd, tcpUserTimeout, int(persistFor.Milliseconds())) // or TCP gives up after 15 tries
 		}
@@ -75,7 +74,7 @@ func (s *socket) persist() (gap time.Duration) {
 // relent undoes persist. What looked like a cut may have been a queue of seconds, which such retransmissions would keep full.
 func (s *socket) relent() {
 	const usualMax = 2 * time.Minute
-	s.inspect(func(fd int) { _ = setTCPOption(fd, tcpRTOMax, int(usualMax.Milliseconds())) }) // as in persist
+	s.inspect(func(fd int) { _ = setTCPOption(fd, rawio.TCPRTOMax, int(usualMax.Milliseconds())) }) // as in persist
 }
 
 func (h *rtoPolicy) govern(l net.Listener) {
