@@ -89,7 +89,8 @@ The product did not shrink: about 185 lines went, and 310 came.
 
 ## Passing it on in surveys
 
-`2cbb9e68` also passed the allowance on in the answers to a survey, which cured the narrow relay. About one random seed in thirty then had a request with no route that got no error in time, so it is reverted.
-One such seed failed 3 of 8 runs with it, and 0 of 32 without. The mechanism was not traced. The narrow relay again gives `EIO` in about 2 runs of 30.
+`2cbb9e68` also passed the allowance on in the answers to a survey, which cured the narrow relay. About one random seed in thirty then had a request with no route that got no error in time, so it was reverted.
+One such seed failed 3 of 8 runs with it, and 0 of 32 without. A model's review traced that: a node that had just restarted took an answer to its predecessor, whose time was on the old clock, for an allowance of up to 23 s.
+So it is back, and a query names the process whose clock it reads. That costs about 25 bytes in each query and answer.
 
 That revert did not end late errors. They had two other causes: [a paused primary](../bugs/overload/paused-primary-put-off-errors.md), and [loss that passed for a queue](../bugs/overload/loss-passed-for-a-queue.md).

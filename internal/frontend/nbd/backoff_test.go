@@ -3,6 +3,7 @@ package nbd_test
 import (
 	"context"
 	"net"
+	"os"
 	"testing"
 	"time"
 
@@ -68,6 +69,9 @@ func (p *tcpPair) await(what string, done func(*unix.TCPInfo) bool) (info *unix.
 func TestALostReplyIsSentAgainEverySecond(t *testing.T) {
 	t.Parallel()
 	p := newTCPPair(t)
+	if _, err := os.Stat("/proc/sys/net/ipv4/tcp_rto_max_ms"); err != nil {
+		t.Skip("this kernel cannot cap TCP's back-off")
+	}
 	heal, read := p.lose(), make(chan error, 1)
 	go func() { read <- p.Read(make([]byte, 4096), 0) }()
 	info := p.await("six retransmissions", func(info *unix.TCPInfo) bool { return info.Retransmits >= 6 })

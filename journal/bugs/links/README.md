@@ -24,6 +24,7 @@
 - [Lossy detours hid a clean route](lossy-detours-hide-a-clean-route.md)
 - [An only copy behind a lossy port answered nothing](lossy-only-copy-answered-nothing.md)
 - [A rack that lost most of its packets did more harm than a dead one](lossy-rack.md)
+- [A resync from a very lossy server does not end](lossy-source-ends-no-resync.md)
 - [A stale copy behind a lossy link holds up its unit](lossy-stale-copy-holds-up-its-unit.md)
 - [A move to a lossy server holds up its unit](lossy-target-holds-up-its-unit.md)
 - [A relay's new address stranded a gateway](moved-relay-stranded-a-gateway.md)

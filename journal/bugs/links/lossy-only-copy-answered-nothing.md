@@ -33,5 +33,5 @@ The last two gained nothing clear, and were not kept.
 ## Cost, and what remains
 
 While such loss lasts, the node's new connections resend sooner. Not timed.
-The port still carries only about 40 KiB a second, so in no lab did the partner's 1 MiB arrive within those 40 s. A wait can by chance still reach the deadline.
+The port still carries only about 40 KiB a second, so in no lab did [the partner's 1 MiB](lossy-source-ends-no-resync.md) arrive within those 40 s. A wait can by chance still reach the deadline.
 In the failed CI run, the partner had been dropped for a slowness that had just ended. That is safe, and is unchanged.

@@ -4,7 +4,7 @@ Both cases end by themselves when the cut heals, which the tests check.
 
 **A fenced gateway reaches every server again, but no manager and no other gateway.** Its client gets `EIO`. This is still open.
 P4 promises service by any path to a unit's current copies, and P3 says that a primary refuses every request from a fenced gateway. Here the two conflict.
-Only the log lifts a fence, and if a server had a path to the managers, the gateway would have one through it. So to serve, primaries would have to overrule a committed decision.
+Only the log lifts a fence, and if a server had a path to the managers, the gateway would have one through it. `TestServersCarryAFencedGatewaysReportsToTheManagers` shows that it then serves, so a relay for its reports would add nothing. To serve with no such path, primaries would have to overrule a committed decision.
 `TestAFencedGatewayWhoseLinksHealServesWithoutTheManagers` is expected to fail, and also checks that the write does not land.
 
 We tried that. A primary that had heard no leader for over two reports took a fenced gateway's requests, and a fenced gateway that heard none sent a request to the primary after 3 s.

@@ -44,7 +44,7 @@
 - [Requests for servers with narrow ports got EIO](narrow-server-ports.md)
 - [A stale copy behind a narrow port failed its unit's writers](narrow-stale-copy-failed-its-writers.md)
 - [A port that has just narrowed passes for a dead machine](narrowed-port-passes-for-dead.md)
-- [TCP's back-off holds up a plain NBD client](nbd-back-off.md)
+- [TCP's back-off held up a plain NBD client](nbd-back-off.md)
 - [A change of primary failed writes that only waited](new-primary-failed-waiting-writes.md)
 - [Newer requests could keep one waiting for ever](newer-requests-kept-one-waiting.md)
 - [One client could use up a gateway's descriptors, or a manager's memory](one-client-used-up-descriptors.md)

@@ -1,11 +1,11 @@
-# TCP's back-off holds up a plain NBD client
+# TCP's back-off held up a plain NBD client
 
-Still open. On 583 machines, clients waited up to 93 s and 8 connections hung. An independent tester (a model) got the same picture with 10 to 12% loss between
+On 583 machines, clients waited up to 93 s and 8 connections hung. An independent tester (a model) got the same picture with 10 to 12% loss between
 clients and a gateway, whose TCP waited 7 to 21 s to send a reply again. That this caused the fleet's hangs is likely, but one machine cannot prove it.
 
 ## Cause
 
-Each loss of a retransmission doubles the wait for the next, up to 120 s. Links cap that at a second with `TCP_RTO_MAX_MS`. NBD sockets do not.
+Each loss of a retransmission doubles the wait for the next, up to 120 s. Links cap that at a second with `TCP_RTO_MAX_MS`. NBD sockets did not.
 
 ## The fix that failed
 
@@ -14,7 +14,7 @@ A client that is short of memory drops what it was sent, and closes its window. 
 and a longer `TCP_USER_TIMEOUT` does not help. We made that state on loopback, and dropped the client's packets for 5 s, once each way.
 With the cap the client was reset, and without it the read was served. The kernel's client cannot reconnect, so that is worse than a wait.
 
-A larger cap only moves the line. Lifting the cap when the window closes would race with the kernel's 2 s, and was not built.
+A larger cap only moves the line.
 
 ## Linear time-outs do not help
 
@@ -29,8 +29,16 @@ We compared the options on plain loopback sockets, with 30 connections each for 
 
 So it was not adopted. Even the cap is no cure at the higher loss, presumably because the client's TCP backs off too, which no server can change.
 
+## The fix
+
+Four times a second, the gateway looks at each NBD socket. It sets the cap only while TCP is resending into an open window, and the client has been heard within a minute (`stream.KeepResending`).
+
 ## Tests
 
-`TestALostReplyIsSentAgainEverySecond` shows the back-off, and is expected to fail. `TestAClientThatTookBackItsWindowOutlastsACut` keeps that experiment, as a check on any later fix.
+`TestALostReplyIsSentAgainEverySecond` showed the back-off on real sockets. `TestAClientThatTookBackItsWindowOutlastsACut` keeps the experiment that undid the first fix,
+and a twin of it begins just after losses, with the cap set. We did not repeat the table's runs with this fix.
 
-**Cost.** None, as the product is unchanged.
+## Cost, and what remains
+
+A timer and a system call, four times a second for each connection. Not timed. The client's own TCP still backs off.
+The reset is still possible if four things meet: the cap is set, the client takes its window back, it then falls silent for 2 s, and the gateway is paused throughout.
