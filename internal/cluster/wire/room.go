@@ -6,6 +6,24 @@ import "causeway/internal/cluster"
 // An earlier release neither sends nor reads it, so such trims are refused as soon as its disk is full.
 const FlagTrimsFit = 4
 
+// A reply to KindApply has no FlagsWork. With FlagFull, those bits count the steps by which the follower's room
+// for merges falls short of ample. An earlier release does not read them, and leaves them zero.
+const (
+	reserveStep  = 17 * cluster.BlockSize
+	reserveSteps = 31
+	reserveShift = 3
+	// AmpleReserve is enough for any chunk's merge.
+	AmpleReserve = reserveSteps * reserveStep
+)
+
+// ReserveFlags encodes that room, rounding it down.
+func ReserveFlags(bytes int64) byte {
+	return byte(reserveSteps-min(bytes/reserveStep, reserveSteps)) << reserveShift
+}
+
+// ParseReserve is the inverse.
+func ParseReserve(flags byte) int64 { return AmpleReserve - int64(flags>>reserveShift)*reserveStep }
+
 // MapExtents is the most that a server puts in one answer to a Map. An earlier release's may have more.
 const MapExtents = 1024
 

@@ -110,6 +110,9 @@ type Space struct {
 	TrimsFit bool
 	// Recent means that its last reply, full or not, came a moment ago.
 	Recent bool
+	// Reserve is as in store.Usage. Only the replies to changes say that, and AckedRecently means that one came a moment ago.
+	Reserve       int64
+	AckedRecently bool
 }
 
 // Store is the server's store, whose methods these are. None waits for the disk.

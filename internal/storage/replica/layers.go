@@ -43,6 +43,10 @@ type layering struct {
 	// mergedAt is the last op of a merge.
 	mergedAt opNumber
 	commits  fifo.Queue[awaitedCommit]
+	// deleted has the snapshots that the last Prune named.
+	deleted []cluster.SnapshotID
+	// crowdedOut has the epoch in which each learner last refused a change for want of room.
+	crowdedOut map[cluster.NodeID]cluster.Epoch
 }
 
 type awaitedCommit struct {
@@ -122,6 +126,7 @@ func (r *Replica) Prune(ids []cluster.SnapshotID, waiter any) wire.Code {
 	if !r.clients.mayChangeLayers() {
 		return wire.Busy
 	}
+	r.clients.deleted = ids
 	table := r.local.layers
 	merging := table.Layers.Merging()
 	for _, id := range ids {
@@ -165,29 +170,6 @@ func (r *Replica) HoldToMerge(first, last int64, waiter any) *Hold {
 	h := &Hold{from: from, to: from + (last+1-first)*cluster.ChunkSize, kind: merging, waiter: waiter}
 	r.clients.ranges.acquire(h)
 	return h
-}
-
-// MayMerge is asked under HoldToMerge, before the chunk is read. So no op on that chunk is unfinished. It returns the epoch to pass to MergeChunk.
-//
-// A copy that is not current may have the last good content of a block. After a merge only a checksum
-// can show that, and the checksum may be what is bad. So a merge waits while a copy is stale. It also waits while a block is missing, unless
-// the leader has said that no former copy is left: no write may ever reach that block.
-func (r *Replica) MayMerge(noFormerCopies bool) (cluster.Epoch, bool) {
-	p := &r.primary
-	mayBeSupplied := !noFormerCopies || len(p.rec.Retained()) > 0
-	waits := len(p.rec.Stale) > 0 || p.realigns() || p.wantsFetch() && mayBeSupplied
-	return p.rec.Epoch, p.serving() && !waits
-}
-
-// MergeChunk orders the ops of a store.Merge. The caller keeps its hold until the waiter is answered.
-// That keeps back only the writes that this copy orders, so it refuses if another may have led meanwhile.
-func (r *Replica) MergeChunk(epoch cluster.Epoch, ops []store.Op, waiter any) wire.Code {
-	if !r.primary.serving() || r.env.rec.Epoch != epoch || r.primary.realigns() {
-		return wire.Busy
-	}
-	code := r.orderUpkeep(waiter, ops...)
-	r.clients.mergedAt = r.primary.lastOrdered
-	return code
 }
 
 // orderEach orders ops up to the first that is refused.

@@ -99,7 +99,7 @@ func (c confirmation) settle(state byte) {
 
 func (s *Server) handleConfirm(call *link.Request) {
 	var space [64]byte
-	reply := append(space[:0], s.flags()|s.watchdog.work())
+	reply := append(space[:0], s.flags()&^wire.FlagsWork|s.watchdog.work())
 	for rest := call.Header; len(rest) >= wire.SessionSize; rest = rest[wire.SessionSize:] {
 		reply = append(reply, s.sessionState(call.From, wire.ParseSession(rest)))
 	}

@@ -86,17 +86,12 @@ func (u *unit) mergeChunks(chunks []int64) error {
 	if len(chunks) == 0 {
 		return nil
 	}
-	var hold *replica.Hold
-	var read int
-	began := time.Now()
-	err := u.await(u.s.ctx, func(r *replica.Replica, waiter any) wire.Code {
-		hold = r.HoldToMerge(chunks[0], chunks[len(chunks)-1], waiter)
-		return wire.OK
-	})
-	if err == nil {
-		read, err = u.mergeHeld(chunks)
+	checked, err := u.checkBeforeMerge(chunks)
+	if err != nil {
+		return err
 	}
-	u.do(func(r *replica.Replica) { r.Release(hold) })
+	began := time.Now()
+	read, err := u.mergeInTurn(chunks, checked)
 	if err != nil {
 		return err
 	}
@@ -104,32 +99,142 @@ func (u *unit) mergeChunks(chunks []int64) error {
 	return u.s.ctx.Err()
 }
 
-// mergeHeld returns how many bytes it has read. It copies a bad block only if no copy can ever have it.
-// The other way leaves it in its slot, where a copy may yet read it.
-func (u *unit) mergeHeld(chunks []int64) (read int, _ error) {
-	var epoch cluster.Epoch
-	var may, retained bool
-	var lostEnd int64
-	u.do(func(r *replica.Replica) {
-		epoch, may = r.MayMerge(u.merge.noFormerCopies)
-		lostEnd, retained = r.Record().LostEnd(), len(r.Record().Retained()) > 0
+// checkBeforeMerge reads, beside a stale copy, the chunks whose blocks may move. So that copy supplies any that are
+// bad while its versions still prove them right. It fails if a copy may yet give one that stays bad.
+func (u *unit) checkBeforeMerge(chunks []int64) (checked bool, _ error) {
+	if len(u.record().Stale) == 0 {
+		return false, nil
+	}
+	if !look(u, func(r *replica.Replica) bool { return r.MayMerge(u.merge.noFormerCopies, true) }) {
+		return false, wire.Busy
+	}
+	if len(chunks) > 1 { // they copy nothing, and hide all that is below
+		return true, nil
+	}
+	below, _ := u.s.store.Layers(u.id).Layers.Around(store.LayerOf(chunks[0]))
+	for _, chunk := range []int64{chunks[0], store.InLayer(below.Top(), chunks[0])} {
+		found, err := u.checkChunk(u.s.pacer.Tend, chunk)
+		if err == nil && found.unreadable > 0 {
+			err = u.expectNoDonor(chunk)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// expectNoDonor fails unless every copy has said that it lacks a chunk's bad blocks.
+func (u *unit) expectNoDonor(chunk int64) error {
+	data, bad, err := u.readRepaired(chunk*cluster.ChunkSize, cluster.ChunkSize)
+	if err != nil {
+		return err
+	}
+	data.Release()
+	if bad.awaited && bad.Blocks != bad.Lost || !bad.Failed.Empty() {
+		return &bad.CorruptError
+	}
+	return nil
+}
+
+// mergeInTurn waits for its turn before it holds the chunks, so that no client waits for that.
+func (u *unit) mergeInTurn(chunks []int64, checked bool) (read int, _ error) {
+	endTurn, err := u.awaitRoomToMerge(chunks[0])
+	if err != nil {
+		return 0, err
+	}
+	defer endTurn()
+	var hold *replica.Hold
+	defer u.do(func(r *replica.Replica) { r.Release(hold) })
+	err = u.await(u.s.ctx, func(r *replica.Replica, waiter any) wire.Code {
+		hold = r.HoldToMerge(chunks[0], chunks[len(chunks)-1], waiter)
+		return wire.OK
 	})
+	if err != nil {
+		return 0, err
+	}
+	return u.mergeHeld(chunks, checked)
+}
+
+// awaitRoomToMerge fails if a chunk's merge copies blocks for which some copy has no room. Where a disk is full,
+// this server's units take turns, so each chunk has freed its room, or shown that none comes back, before the next takes any.
+func (u *unit) awaitRoomToMerge(chunk int64) (endTurn func(), _ error) {
+	endTurn = func() {}
+	m, err := u.s.store.PlanMerge(u.id, chunk, 0)
+	if err != nil || m.Copy.Empty() {
+		return endTurn, err
+	}
+	bytes := m.Copy.Count() * cluster.BlockSize
+	if err := u.askForRoomToMerge(bytes); err != nil || !look(u, (*replica.Replica).SomeDiskIsFull) {
+		return endTurn, err
+	}
+	if err := u.s.tight.Acquire(u.s.ctx, 1); err != nil {
+		return nil, err
+	}
+	if err := u.askForRoomToMerge(bytes); err != nil {
+		u.s.tight.Release(1)
+		return nil, err
+	}
+	return func() { u.s.tight.Release(1) }, nil
+}
+
+func (u *unit) askForRoomToMerge(bytes int) error {
+	if err := u.commit((*replica.Replica).AskForRoom); err != nil {
+		return err
+	}
+	if !look(u, func(r *replica.Replica) bool { return r.HasRoomToCopy(bytes) }) {
+		return wire.NoSpace
+	}
+	return nil
+}
+
+// mergeHeld returns how many bytes it has read. It copies a bad block only if no copy can ever have it. The other way leaves
+// it in its slot, where a copy may yet read it. If both ways have bad blocks, it gives up those that nothing shows any longer.
+func (u *unit) mergeHeld(chunks []int64, checked bool) (read int, _ error) {
+	var rec *replica.Record
+	var may bool
+	u.do(func(r *replica.Replica) { rec, may = r.Record(), r.MayMerge(u.merge.noFormerCopies, checked) })
 	if !may {
 		return 0, wire.Busy
 	}
 	if len(chunks) > 1 {
-		return 0, u.mergeWithoutCopying(epoch, chunks, lostEnd)
+		return 0, u.mergeWithoutCopying(rec.Epoch, chunks, rec.LostEnd())
 	}
-	m, err := u.s.store.PlanMerge(u.id, chunks[0], lostEnd)
+	m, err := u.s.store.PlanMerge(u.id, chunks[0], rec.LostEnd())
 	if err != nil {
 		return 0, err
 	}
-	read, err = u.mergeAsPlanned(epoch, &m)
-	if _, corrupt := errors.AsType[*store.CorruptError](err); corrupt && !retained {
+	ways := []store.Merge{m}
+	if len(rec.Retained()) == 0 {
 		m.Reverse()
-		return u.mergeAsPlanned(epoch, &m)
+		ways = append(ways, m)
 	}
-	return read, err
+	for _, givesUp := range []bool{false, true} {
+		for i := range ways {
+			read, err = u.mergeAsPlanned(rec.Epoch, &ways[i], givesUp)
+			if _, corrupt := errors.AsType[*store.CorruptError](err); !corrupt {
+				return read, err
+			}
+		}
+	}
+	return 0, err
+}
+
+// shown returns the blocks of a chunk that the volume, or a snapshot that is not deleted, reads from that chunk's layer.
+// No other block is ever read again: a new snapshot shows what the volume does, and a clone or a rollback needs a snapshot.
+func (u *unit) shown(chunk int64) (blocks store.Mask, _ error) {
+	for _, snapshot := range look(u, (*replica.Replica).Views) {
+		runs, err := u.s.store.Locate(nil, u.id, snapshot, store.InLayer(0, chunk)*cluster.ChunkSize, cluster.ChunkSize)
+		if err != nil {
+			return blocks, wire.Busy // its cut has yet to reach the store
+		}
+		for _, run := range runs {
+			if run.Offset/cluster.ChunkSize == chunk {
+				blocks = blocks.Or(store.Span(store.BlockIn(run.Offset), run.Size/cluster.BlockSize))
+			}
+		}
+	}
+	return blocks, nil
 }
 
 // mergeWithoutCopying leaves a chunk that a client has just written for a later turn.
@@ -147,7 +252,7 @@ func (u *unit) mergeWithoutCopying(epoch cluster.Epoch, chunks []int64, lostEnd 
 	return u.commit(func(r *replica.Replica, waiter any) wire.Code { return r.MergeChunk(epoch, ops, waiter) })
 }
 
-func (u *unit) mergeAsPlanned(epoch cluster.Epoch, m *store.Merge) (read int, err error) {
+func (u *unit) mergeAsPlanned(epoch cluster.Epoch, m *store.Merge, givesUp bool) (read int, err error) {
 	var data buf.Buf
 	var bad unread
 	if !m.Copy.Empty() {
@@ -156,9 +261,17 @@ func (u *unit) mergeAsPlanned(epoch cluster.Epoch, m *store.Merge) (read int, er
 		}
 		defer data.Release()
 	}
-	if !bad.Blocks.And(m.Copy).Without(bad.Lost).Empty() {
+	lost := bad.Lost
+	if givesUp {
+		shown, err := u.shown(m.Read.Offset / cluster.ChunkSize)
+		if err != nil {
+			return 0, err
+		}
+		lost = lost.Or(bad.Blocks.Without(shown))
+	}
+	if !bad.Blocks.And(m.Copy).Without(lost).Empty() {
 		return 0, &bad.CorruptError
 	}
-	ops := m.Ops(data, bad.Lost)
+	ops := m.Ops(data, lost)
 	return m.Read.Size, u.commit(func(r *replica.Replica, waiter any) wire.Code { return r.MergeChunk(epoch, ops, waiter) })
 }

@@ -124,10 +124,12 @@ func (st *stream) send(change *replica.Send) {
 		defer u.unlock()
 		switch {
 		case st.closed:
+		case code == wire.NoSpace:
+			u.replica.RefusedForRoom(time.Now(), st.session)
 		case code != wire.OK:
 			u.replica.Refused(time.Now(), st.session)
 		default:
-			st.peer.heard(reply)
+			st.peer.acked(reply)
 			if peer == st.peer.main {
 				st.noteTrip(sent, reply)
 			}

@@ -70,7 +70,11 @@ type Usage struct {
 	Spent bool
 	// TrimsFit means that enough of the margin is left for trims that take more room than they free. Those that free more always fit.
 	TrimsFit bool
-	Failed   bool
+	// Reserve is what a store that is Full or Spent can still take of ops that a primary has ordered, ballast included.
+	Reserve int64
+	// Waits means that some accepted op waits for room, or for another shortage to pass. Later ones may wait behind it.
+	Waits  bool
+	Failed bool
 }
 
 // Version is opaque and unique to the write that last changed a chunk. Zero

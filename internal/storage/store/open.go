@@ -130,13 +130,6 @@ func (c *committer) recover(o Options) (err error) {
 	if c.journal.next.seq != c.manifest.replay.seq {
 		c.noteDirt()
 	}
-	extent, err := c.blocks.extent()
-	if err != nil {
-		return err
-	}
-	if err := c.slots.rebuild(c.index, extent, uint16(mix(c.journal.next.seq))); err != nil {
-		return err
-	}
 	c.measureIndex()
 	if err := c.raise(); err != nil {
 		return err
@@ -239,6 +232,8 @@ func (c *committer) loadIndex() error {
 // whose slot was freed later: that slot may by now hold a staged chunk, which
 // the journal could not restore. For the same reason it spares the blocks that
 // a later record staged in the same slot.
+//
+// A power loss can undo the freeing of the room that those records took. So what is free is found between the passes.
 func (c *committer) replay() error {
 	var effects []effect
 	lastFreed, staged := map[slot]int{}, stagedRuns{}
@@ -263,8 +258,18 @@ func (c *committer) replay() error {
 	if err := c.prepareBlockFiles(effects); err != nil {
 		return err
 	}
+	extent, err := c.blocks.extent()
+	if err != nil {
+		return err
+	}
+	if err := c.slots.rebuild(c.index, extent, uint16(mix(c.journal.next.seq))); err != nil {
+		return err
+	}
+	if err := c.punchAgain(effects); err != nil {
+		return err
+	}
 	n := -1
-	err = each(func(r *record) error {
+	return each(func(r *record) error {
 		if n++; n == len(effects) {
 			return damaged("the journal changed while it was read")
 		}
@@ -276,10 +281,6 @@ func (c *committer) replay() error {
 			return c.withRoom(func() error { return c.blocks.apply(r, e) })
 		})
 	})
-	if err != nil {
-		return err
-	}
-	return c.punchAgain(effects)
 }
 
 // forgetWriteError lets one restart do for all files, once a disk has been mended.

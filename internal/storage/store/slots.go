@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/storage/disk"
 )
 
@@ -150,6 +151,16 @@ func (s *Store) reclaim() {
 			keep = 0
 		}
 	}
+}
+
+// reclaimSoon wakes reclaim. During recovery, when that does not run yet, it frees some slots itself, and reports whether there were any.
+func (s *Store) reclaimSoon() (freed bool, _ error) {
+	if s.running {
+		wait.Signal(s.freed)
+		return false, nil
+	}
+	slots, _ := s.slots.takeStale(0)
+	return len(slots) > 0, s.punch(slots)
 }
 
 func (s *Store) punch(slots []slot) error {

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"causeway/internal/base/wait"
 	"causeway/internal/storage/disk"
 )
 
@@ -61,6 +60,8 @@ type space struct {
 	indexSize, indexFile, spareIndex atomic.Int64
 	// starved means that a checkpoint has been put off for want of room.
 	starved atomic.Bool
+	// waiting counts the steps that wait for a shortage to pass.
+	waiting atomic.Int32
 
 	ballast     disk.File
 	ballastSize atomic.Int64
@@ -119,6 +120,15 @@ func (sp *space) admits(used, growth int64, ordered bool) bool {
 	return growth <= sp.available() || ordered && growth <= sp.utmost()-lastRoom
 }
 
+// reserve returns the most growth that admits allows an ordered op.
+func (sp *space) reserve(used int64) int64 {
+	room := max(sp.available(), sp.utmost()-lastRoom)
+	if sp.capacity > 0 {
+		room = min(room, sp.capacity-used-sp.promised.Load())
+	}
+	return max(room, 0)
+}
+
 // admitsEntries is admits for an op with no data. A primary refuses its trims well before this does, once it hears that they no
 // longer fit. So one that has been ordered is refused only if the index could then outgrow the headroom and the ballast too.
 func (sp *space) admitsEntries(c cost, copied bool) bool {
@@ -135,13 +145,20 @@ func (sp *space) usage(used int64) Usage {
 	}
 	margin := min(maxMargin, size/8)
 	spent := sp.utmost() <= 0 || sp.starved.Load() || sp.copyOnWrite.Load() && sp.available() <= margin
+	full := left <= margin || sp.starved.Load()
+	var reserve int64
+	if full || spent {
+		reserve = sp.reserve(used)
+	}
 	return Usage{
 		Used:     used,
 		Capacity: max(used, used+left+sp.promised.Load()),
-		Full:     left <= margin || sp.starved.Load(),
+		Full:     full,
 		Margin:   margin,
 		Spent:    spent,
 		TrimsFit: left > margin/mergeShare && !sp.starved.Load(),
+		Reserve:  reserve,
+		Waits:    sp.waiting.Load() > 0,
 	}
 }
 
@@ -184,7 +201,11 @@ func (s *Store) withRoom(step func() error) error {
 			return shortage
 		}
 		if errors.Is(shortage, disk.ErrFull) {
-			wait.Signal(s.freed)
+			if freed, err := s.reclaimSoon(); err != nil {
+				return err
+			} else if freed {
+				continue
+			}
 			// Whoever filled the disk may take what the step leaves, so little is given up at first.
 			was, err := s.space.resizeBallast(func(size int64) int64 { return max(size-cut, 0) })
 			if err != nil && !disk.Passing(err) {
@@ -201,6 +222,8 @@ func (s *Store) withRoom(step func() error) error {
 		if !warned {
 			s.log.Warn("accepted writes wait until a shortage has passed", "error", shortage)
 			warned = true
+			s.space.waiting.Add(1)
+			defer s.space.waiting.Add(-1)
 		}
 		select {
 		case <-time.After(shortageRetry):

@@ -9,6 +9,8 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A deleted snapshot and a stale copy waited for each other](a-deletion-and-a-stale-copy-waited-for-each-other.md)
+- [Deleting a snapshot beside one full disk dropped the sound copies](a-deletion-beside-a-full-disk-dropped-sound-copies.md)
 - [A volume with many changed chunks could not be rolled back](a-large-volume-could-not-be-rolled-back.md)
 - [On a disk with no free byte, deleting a snapshot freed nothing](a-merge-was-refused-on-a-full-disk.md)
 - [A power loss brought back room that had been freed](a-power-loss-brought-back-freed-room.md)
@@ -18,6 +20,7 @@
 - [An empty clone filled servers when it was trimmed or moved](an-empty-clone-filled-servers.md)
 - [On a full server, an unaligned trim gave `ENOSPC` after a snapshot](an-unaligned-trim-needed-room.md)
 - [One bad block stopped a unit's merges for good](bad-block-stopped-every-merge.md)
+- [Bad blocks on both sides of a snapshot stopped its deletion for good](bad-blocks-on-both-sides-stopped-a-deletion.md)
 - [ext4 with bigalloc was accepted if it also had inline_data](bigalloc-with-inline-data.md)
 - [A stale copy's good block was refused once its chunk had been written](checksums-of-missing-blocks.md)
 - [A damaged store's files kept the room that its refill needed](damaged-files-kept-a-refills-room.md)
@@ -26,6 +29,7 @@
 - [A running server wrote into the folder that took its place](folder-by-descriptor.md)
 - [A frozen file system could pause a whole server](frozen-file-system.md)
 - [Overwrites wedged a full server on btrfs](full-btrfs.md)
+- [A server that was just trimmed out of a full disk never started after a power cut](full-server-never-started-after-a-power-cut.md)
 - [The check of the index called a large, sound one unreadable](index-check-false-alarm.md)
 - [A large writer table stalled a full disk](large-writer-table-stalled-a-full-disk.md)
 - [Lost blocks counted as stored, though they had no room](lost-blocks-counted-as-stored.md)

@@ -17,4 +17,4 @@ Every layer must now be able to read the range.
 
 The tests are `TestARottenBlockThatOnlySnapshotsHaveStopsNoDeletion`, `TestAMergeWaitsUntilASourceThatWasGivenUpHasBeenSaved` and `TestAKeptFileStaysUntilItsBlockCanBeReadWhateverLayerHasThat`.
 
-**Left:** a chunk with bad blocks in both layers can go neither way (`TestRottenBlocksOnBothSidesOfASnapshotStopNoDeletion`). The next step is an op that copies a bad block with its checksum, as a resync does.
+A chunk with bad blocks in both layers [could go neither way](bad-blocks-on-both-sides-stopped-a-deletion.md).

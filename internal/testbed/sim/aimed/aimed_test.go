@@ -38,8 +38,12 @@ func TestAimedAtARollbackWithAnIsland(t *testing.T) {
 
 // playSeeds plays one in so many of -seeds.
 func playSeeds(t *testing.T, pattern string, oneIn uint64) {
+	playPlans(t, plansMatching(t, pattern), oneIn)
+}
+
+func playPlans(t *testing.T, plans []plan, oneIn uint64) {
 	t.Parallel()
-	plans, done := plansMatching(t, pattern), newTally()
+	done := newTally()
 	t.Cleanup(func() { t.Log(done.counts) })
 	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+max(*sim.Seeds/oneIn, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

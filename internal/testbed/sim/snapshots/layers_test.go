@@ -12,7 +12,6 @@ import (
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/storage/store"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -316,21 +315,29 @@ func TestAMergeCopiesNoRottenBlock(t *testing.T) {
 	})
 }
 
+// rotOnBothSides spoils, on both copies, a block from before s1 and one from after it. Only s2 shows both.
+func rotOnBothSides(o *operator, e *editor) {
+	for i, b := range []byte("xy") {
+		e.edit(change{int64(i) * block, block, b})
+		o.snapshot()
+		time.Sleep(time.Minute / 3)
+		o.Rot(o.A, sim.BlockOf(b))
+		o.Rot(o.B, sim.BlockOf(b))
+	}
+	e.edit(change{0, 2 * block, 'c'})
+}
+
 func TestRottenBlocksOnBothSidesOfASnapshotStopNoDeletion(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
 		o, e := &operator{Story: s}, newEditor(s)
-		for i, b := range []byte("xy") {
-			e.edit(change{int64(i) * block, block, b})
-			o.snapshot()
-			time.Sleep(time.Minute / 3)
-			s.Rot(s.A, sim.BlockOf(b))
-			s.Rot(s.B, sim.BlockOf(b))
-		}
-		e.edit(change{0, 2 * block, 'c'})
+		rotOnBothSides(o, e)
 		s.Must(o.beginDelete("s1"))
 		s.Must(o.beginDelete("s2"))
 		time.Sleep(time.Minute / 3)
 		e.check(true)
-		known.Bug(s, known.Always, !o.pruned(), "the deletions wait for blocks that nothing shows")
+		if !o.pruned() {
+			s.Fatal("the deletions wait for blocks that nothing shows")
+		}
+		s.Whole()
 	})
 }

@@ -1,0 +1,18 @@
+# Bad blocks on both sides of a snapshot stopped its deletion for good
+
+**Partly open.** **Found by** the developer (a model) of [an earlier fix](bad-block-stopped-every-merge.md), as its limit.
+
+**How it showed.** One MiB had a block that no copy could read in each of two layers. The deletion waited, with all of that unit's later ones, even once the volume had overwritten both blocks and every snapshot was deleted.
+
+**Cause.** Either way of merging had to copy a bad block, and a merge copied only those that were already given up.
+
+**Fix.** If both ways fail, a merge gives up the bad blocks that neither the volume nor a snapshot that is kept reads from that layer. Nothing can read those again.
+It marks them as lost with an op that every release knows, so it needs no level.
+
+**What stays open.** While a kept snapshot shows bad blocks of both layers, the deletion waits for that snapshot's (`TestRottenBlocksThatAKeptSnapshotShowsStopNoDeletion`).
+The op that was planned, which copies a bad block's checksum, was rejected on paper. It would free the block's slot, and so destroy a block whose read errors may pass, or whose checksum alone has rotted.
+Moving the block itself would need a chunk with two slots from different layers.
+
+**Tests.** `TestRottenBlocksOnBothSidesOfASnapshotStopNoDeletion` fails without the fix. `TestAMergeGivesUpNoBlockThatASnapshotShows` guards the other side. Both are simulations.
+
+**Cost.** A chunk that cannot be merged is read four times in each pass, in place of twice.
