@@ -122,6 +122,8 @@ type Status struct {
 	Survey         Survey `cbor:",omitempty"`
 	// Traffic is what a gateway's clients get.
 	Traffic Traffic `cbor:",omitzero"`
+	// Stalls has, from level 7, the copies that it has long tried to fill in vain.
+	Stalls []CopyStall `cbor:",omitempty"`
 	// Copied counts the bytes that a server's process has sent for moves and resyncs.
 	Copied int64 `cbor:",omitempty"`
 	// Margin is how far below Capacity a server becomes Full.

@@ -58,9 +58,10 @@ func (s *State) Away(n *Node, at Stamp) time.Duration {
 }
 
 // absenceWantsStamp reports whether a change of leader would lose much of the wait for a rebuild.
-func (s *State) absenceWantsStamp(now time.Duration) bool {
+// Less counts as much while the term may yet be a short one.
+func (s *State) absenceWantsStamp(now, termSoFar time.Duration) bool {
 	wait := s.p.Settings.RebuildAfter
-	return now-s.p.Clock.Now >= max(time.Second, wait/30) && slices.ContainsFunc(s.p.Nodes, func(n *Node) bool {
+	return now-s.p.Clock.Now >= max(time.Second, min(wait/30, termSoFar/4)) && slices.ContainsFunc(s.p.Nodes, func(n *Node) bool {
 		return n.Down && n.Absence != nil && s.Load(n.ID).Copies > 0 && s.Away(n, Stamp{}) < wait
 	})
 }

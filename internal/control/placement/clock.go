@@ -88,7 +88,7 @@ func (c *clock) left(moved cluster.Epoch, st Stamp, cooldown time.Duration) time
 func (s *State) WantsStamp(at Stamp) bool {
 	c, cooldown := &s.p.Clock, s.p.Settings.Cooldown
 	now, _ := c.at(at)
-	if s.trashWantsStamp(now) || s.absenceWantsStamp(now) {
+	if s.trashWantsStamp(now) || s.absenceWantsStamp(now, at.Elapsed) {
 		return true
 	}
 	if c.unmarked() {

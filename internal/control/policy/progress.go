@@ -38,6 +38,8 @@ type lag struct {
 	idle time.Duration
 	// inherited is how long it had waited under earlier leaders.
 	inherited time.Duration
+	// told is how long it has waited by its sender's word, which no change of leader resets.
+	told time.Duration
 	// least is the fewest bytes that it has had left, if measured, since the later of the two servers joined.
 	least    int64
 	measured bool
@@ -45,7 +47,7 @@ type lag struct {
 	meter    speedometer
 }
 
-func (l lag) waited() time.Duration { return l.inherited + l.idle }
+func (l lag) waited() time.Duration { return max(l.inherited+l.idle, l.told) }
 
 // progress follows the copies that are behind, and the disks that hang.
 type progress struct {
@@ -68,7 +70,7 @@ func (b *Planner) watchProgress() {
 	}
 	elapsed := min(b.now-old.watched, 2*wire.ReportEvery) // a leader that was paused saw nothing
 	b.progress = progress{b.now, map[copyID]lag{}, map[cluster.NodeID]time.Duration{}, map[cluster.UnitID]bool{}}
-	left := map[copyID]int64{}
+	left, told := map[copyID]int64{}, map[copyID]time.Duration{}
 	for _, n := range b.nodes(cluster.Server) {
 		said := b.said(n)
 		leads := func(id cluster.UnitID) bool { u := b.state.Unit(id); return u != nil && u.Primary == n.ID }
@@ -82,6 +84,11 @@ func (b *Planner) watchProgress() {
 		for _, c := range said.Copies {
 			if to := b.state.Node(c.To); c.Compared && leads(c.Unit) && to != nil && c.Joined >= to.Joined {
 				left[copyID{c.Unit, c.To}] = c.Left
+			}
+		}
+		for _, c := range said.Stalls {
+			if leads(c.Unit) && b.result.Ready { // the brakes need everybody's reports
+				told[copyID{c.Unit, c.To}] = c.For
 			}
 		}
 		for _, w := range said.Waits {
@@ -100,8 +107,9 @@ func (b *Planner) watchProgress() {
 		if stall := b.inheritance(on); old.watched == b.start && isPartOf(stall, u) {
 			l.inherited = stall.For
 		}
+		l.told = told[id]
 		if n.Down || n.Maintenance || !b.sends(u) {
-			l.measured = false
+			l.measured, l.told = false, 0
 		} else if known {
 			l.idle += elapsed
 		}

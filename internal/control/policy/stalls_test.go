@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"causeway/internal/control/placement"
-	"causeway/internal/testbed/known"
 )
 
 // refuseResyncs restarts a server, whose copies then stay behind.
@@ -61,15 +60,28 @@ func TestACopyThatHasJustFallenBehindInheritsNoOthersStall(t *testing.T) {
 }
 
 func TestAStalledCopyIsRebuiltThoughLeadersLastOnlySeconds(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, 3, 6, 3)
-	w.volume("a", 12)
-	w.refuseResyncs("s1")
-	for range 240 {
-		w.run(4 * time.Second)
-		w.elect()
+	for name, fault := range map[string]func(*world){
+		"it refuses resyncs": func(w *world) { w.refuseResyncs("s1") },
+		"it is down":         func(w *world) { w.nodes[1].dead = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 3, 6, 3)
+			w.timesStalls = true
+			w.volume("a", 12)
+			fault(w)
+			for range 240 {
+				w.run(4 * time.Second)
+				w.elect()
+				if len(w.state.Moves()) > 0 && w.now < w.state.Settings().RebuildAfter {
+					t.Fatalf("a rebuild began after only %v", w.now)
+				}
+			}
+			if left := w.state.Counts().Degraded; left > 0 {
+				t.Errorf("after 16 minutes %d units are still on one copy", left)
+			}
+		})
 	}
-	known.Bug(t, known.Always, w.state.Counts().Degraded > 0, "after 16 minutes the units are still on one copy")
 }
 
 func TestAnOldStallInTheLogDoesNotPutOffTheNext(t *testing.T) {

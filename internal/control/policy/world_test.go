@@ -14,6 +14,7 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/matrix"
 	"causeway/internal/control/placement"
+	"causeway/internal/storage/resync"
 	"causeway/internal/testbed/bays"
 )
 
@@ -45,6 +46,9 @@ type world struct {
 	// sizes has the bytes of the units that hold any.
 	sizes map[cluster.UnitID]int64
 
+	// timesStalls has the servers report those, as they do from level 7.
+	timesStalls bool
+
 	// entries counts the commands, and log has every decision. Wall is the world's time.
 	entries int
 	log     []*placement.Decision
@@ -69,6 +73,7 @@ type modelNode struct {
 	seq     uint64
 	boots   []cluster.Nonce
 	status  wire.Status
+	stalls  resync.Stalls
 }
 
 type letter struct {
@@ -241,6 +246,9 @@ func (w *world) report(id cluster.NodeID) wire.Report {
 	far := w.servers
 	if record.Role == cluster.Server {
 		r.Status.Used, r.Status.Copies = w.used(id), w.copying(id)
+		if w.timesStalls {
+			r.Status.Stalls = n.stalls.Note(time.Unix(0, int64(w.now)), w.behind(id), r.Status.Copies, w.state.Settings().RebuildAfter)
+		}
 		far = append(w.state.Partners(id), w.gateways...)
 	}
 	for _, other := range far {
@@ -284,6 +292,17 @@ func (w *world) copying(from cluster.NodeID) (copies []wire.CopyProgress) {
 			}
 			c.Compared = c.Sent > 0
 			copies = append(copies, c)
+		}
+	}
+	return copies
+}
+
+func (w *world) behind(from cluster.NodeID) (copies []wire.CopyStall) {
+	for _, u := range w.state.Held(from) {
+		for _, to := range append([]cluster.NodeID{u.Target}, u.StaleCopies()...) {
+			if to != 0 && u.Primary == from && w.learns(u, to) && !w.state.Node(to).Down {
+				copies = append(copies, wire.CopyStall{Unit: u.ID, To: to})
+			}
 		}
 	}
 	return copies

@@ -47,3 +47,16 @@ func (p *primary) reportCopies(status *wire.Status) (listed bool) {
 	}
 	return len(status.Copies) > before
 }
+
+// reportBehind lists each copy that the primary should be filling, even if no attempt gets as far as a session. The server times them.
+func (p *primary) reportBehind(status *wire.Status) (listed bool) {
+	if !p.serving() || len(p.rec.Stale) == 0 && p.rec.Target == 0 {
+		return false
+	}
+	for _, id := range append([]cluster.NodeID{p.rec.Target}, p.rec.Stale...) {
+		if p.wantsFilled(id) {
+			status.Stalls, listed = append(status.Stalls, wire.CopyStall{Unit: p.rec.ID, To: id}), true
+		}
+	}
+	return listed
+}

@@ -71,6 +71,7 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 		status.Missing = append(status.Missing, wire.Shortfall{Unit: e.rec.ID, Bytes: blocks * cluster.BlockSize})
 		listed = true
 	}
+	listed = r.primary.reportBehind(status) || listed
 	return r.primary.reportCopies(status) || listed
 }
 

@@ -9,6 +9,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
+	"causeway/internal/storage/resync"
 )
 
 // census lets the server report on its units without visiting the idle ones, of which it can have 400,000.
@@ -30,6 +31,7 @@ type census struct {
 	onlyCopies atomic.Int64
 
 	generation cluster.Generation // the highest so far; only report uses it
+	stalls     resync.Stalls      // only the server's status uses it
 }
 
 // entry is what the census has of one unit. The unit's lock guards it.

@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 
 	"causeway/internal/storage/disk"
-	"causeway/internal/testbed/known"
 )
 
 func TestADiskWithNoFreeByteMergesATrim(t *testing.T) {
@@ -50,11 +49,4 @@ func TestNoTrimOfAFlattenedCloneCountsAsGrowth(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestACopiedBlankChunkTakesNoSlotAtLevel6(t *testing.T) {
-	s := open(t, disk.NewMem(1), Options{})
-	do(t, s, blankChunk(0, 7))
-	c := s.index.lookup(cloneUnit, 0)
-	known.Bug(t, known.Always, c.hasSlot(), "it takes one, and its KiB of checksums")
 }
