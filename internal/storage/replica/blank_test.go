@@ -40,7 +40,10 @@ func TestACopiedBlankChunkTakesNoSlotAtLevel6(t *testing.T) {
 	v, all := &receiver{env: e, local: &local{env: e, layers: table}}, store.Span(0, store.ChunkBlocks)
 	for _, offset := range []int64{table.Layers.Top().At(0), 0} {
 		var op store.Op
-		v.toOp(&Change{Apply: wire.Apply{Op: wire.ApplyChunk, Offset: offset, Version: version}, Chunk: &wire.Chunk{Zeroed: all}}, &op)
+		change := &Change{Apply: wire.Apply{Op: wire.ApplyChunk, Offset: offset, Version: version}, Chunk: &wire.Chunk{Zeroed: all}}
+		if code := v.toOp(change, &op); code != wire.OK {
+			t.Fatal(code)
+		}
 		apply(op)
 		chunk := offset / cluster.ChunkSize
 		if got, _, _ := s.Chunk(unit, chunk); got != version || s.Zeroed(unit, chunk) != all {
