@@ -52,13 +52,13 @@ func (a *app) groupChange(use, short string, leastArgs int, change memberChange)
 			}
 		}
 		changed, err := change(ctx, c, g)
+		a.warnOfAdmissions(changed.StillAdmitted) // even if it is pending
 		if err != nil {
 			return err
 		}
 		if !strings.HasPrefix(use, "remove") {
 			a.warnOfNames(g.Members)
 		}
-		a.warnOfAdmissions(changed.StillAdmitted)
 		return a.emit(changed, func() {
 			a.printf("Saved group %s.\n", g.Name)
 			a.printUnheard(changed.Unheard)

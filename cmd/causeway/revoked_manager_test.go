@@ -8,8 +8,10 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
@@ -50,15 +52,32 @@ func TestRevokingAManagersSerialAsksFirst(t *testing.T) {
 }
 
 func TestACommandGoesToNoManagerThatTheOthersHaveRevoked(t *testing.T) {
+	expectTheRealAnswer(t, "m1")
+}
+
+func TestTwoRevokedManagersCannotVouchForEachOther(t *testing.T) {
+	expectTheRealAnswer(t, "m1", "m2")
+}
+
+// expectTheRealAnswer runs a command against three managers, of which the revoked ones answer first.
+func expectTheRealAnswer(t *testing.T, revoked ...string) {
+	var names []admin.RevokedName
+	for _, name := range revoked {
+		names = append(names, admin.RevokedName{Name: name, Epoch: 20, Mark: "20"})
+	}
 	ca, err := pki.NewCA()
 	check(t, err)
 	file, dir := config.Cluster{AdminCredential: "admin.pem"}, t.TempDir()
 	for _, name := range []string{"m1", "m2", "m3"} {
-		results := map[string]any{"revoked-names": []admin.RevokedName{{Name: "m1", Epoch: 20, Mark: "20"}}, "groups": []admin.Group{{Name: "real"}}}
-		if name == "m1" {
-			clear(results)
+		results := map[string]any{"revoked-names": names, "groups": []admin.Group{{Name: "real"}}}
+		delay := 10 * time.Millisecond
+		if slices.Contains(revoked, name) {
+			results, delay = nil, 0
 		}
-		server := httptest.NewUnstartedServer(answering(results))
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(delay)
+			answering(results).ServeHTTP(w, r)
+		}))
 		own, err := ca.Issue(cluster.Identity{Name: name, Role: cluster.Manager})
 		check(t, err)
 		server.Listener = tls.NewListener(server.Listener, own.ServerTLS())

@@ -40,11 +40,11 @@ func (a *app) volumeAccess() *cobra.Command {
 				err = errors.New("say who may use the volume in one way: --writers and --readers replace both lists, " +
 					"--add-writer, --add-reader and --remove change one entry, --open lets in every admitted client, and --nobody none")
 			}
+			a.warnOfAdmissions(v.StillAdmitted) // even if it is pending
 			if err != nil {
 				return err
 			}
 			a.warnOfNames(lists.Readers, lists.Writers, edit.AddReaders, edit.AddWriters)
-			a.warnOfAdmissions(v.StillAdmitted)
 			a.warnOfOverruled(v.Volume)
 			return a.emit(v, func() {
 				a.printf("Access to %s: %s.\n", v.Name, describeAccess(v.Volume))

@@ -22,6 +22,8 @@ type connections struct {
 	connected map[*guarded]struct{}
 	// writers has each by its token, from before the log lists it until the log knows of its end.
 	writers map[cluster.Nonce]*Writer
+	// departed has the last sharers to be taken from writers, oldest first.
+	departed []departedSharer
 }
 
 func (c *connections) all() []*guarded {
@@ -95,7 +97,7 @@ func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, 
 	return g.pipeline.pacer.open(ctx, pacedClient{volume: v.ID, identity: q.Writer.Identity}, func() (*Writer, error) {
 		w := g.pipeline.newWriter(v, q, direct{g.member, g}, s)
 		g.connections.change(func() { g.connections.writers[q.Writer.Token] = w })
-		w.Forget = func() { g.connections.change(func() { delete(g.connections.writers, q.Writer.Token) }) }
+		w.Forget = func() { g.connections.forget(w) }
 		return w.Open(ctx, s, name.Own)
 	})
 }

@@ -198,13 +198,15 @@ func (g *Gateway) answerLife(ctx context.Context, _ cluster.Identity, q wire.Ask
 		return wire.LifeSign{Life: g.attached.ask(ctx, q)}, wire.OK
 	case w != nil && q.Passive && !wait.Happened(w.ended):
 		return wire.LifeSign{Life: wire.Alive, Writes: new(w.countWrites(q.Ousted))}, wire.OK
+	case w != nil && q.Ousted:
+		return wire.LifeSign{Life: w.Life(ctx, q.Prove), Writes: new(w.countWrites(true))}, wire.OK
 	case w != nil:
 		return wire.LifeSign{Life: w.Life(ctx, q.Prove)}, wire.OK
 	}
 	// This process keeps each writer until the log knows of its end. If the log
 	// still has it open, that is from a registration which took effect too late.
 	if q.Writer.Joined == g.member.Joined().Epoch {
-		return wire.LifeSign{Life: wire.Unopened}, wire.OK
+		return wire.LifeSign{Life: wire.Unopened, Writes: g.connections.finalCount(q.Writer.Token)}, wire.OK
 	}
 	return wire.LifeSign{Life: wire.Lost}, wire.OK
 }

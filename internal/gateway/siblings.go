@@ -110,3 +110,34 @@ func (w *Writer) startUnlessUnfenced(j *job, began time.Time) {
 		},
 	})
 }
+
+// departedKept is how many sharers' final counts a gateway keeps. The siblings of earlier ones are in doubt.
+const departedKept = 4096
+
+type departedSharer struct {
+	token  cluster.Nonce
+	writes uint64
+}
+
+// forget is called once the log knows of a writer's end. A sibling that opened before then may still ask for its count.
+func (c *connections) forget(w *Writer) {
+	last := departedSharer{w.request.Writer.Token, w.countWrites(true)}
+	c.change(func() {
+		delete(c.writers, last.token)
+		if w.volume.Shared {
+			c.departed = append(c.departed[max(len(c.departed)+1-departedKept, 0):], last)
+		}
+	})
+}
+
+// finalCount returns how many writes a sharer that has ended had sent, or nil.
+func (c *connections) finalCount(token cluster.Nonce) *uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, d := range c.departed {
+		if d.token == token {
+			return &d.writes
+		}
+	}
+	return nil
+}

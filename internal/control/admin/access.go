@@ -94,6 +94,7 @@ func (s *Service) changeAccess(ctx context.Context, c Call, set placement.SetAcc
 			removed = dropped(slices.Concat(v.GivenLists().Readers, v.GivenLists().Writers), slices.Concat(set.Readers, set.Writers))
 		}
 	})
+	removed = s.dropped.first(c, removed)
 	result, err := s.commitRemoval(ctx, c, placement.Command{SetAccess: &set}, letWrite)
 	if err != nil {
 		return AccessChange{}, err

@@ -106,6 +106,7 @@ func (s *Service) changeGroup(ctx context.Context, c Call, change placement.Chan
 			}
 		}
 	})
+	removed = s.dropped.first(c, removed)
 	result, err := s.commitRemoval(ctx, c, placement.Command{ChangeGroup: &change}, &change.LetWrite)
 	if err != nil {
 		return GroupChange{}, err

@@ -13,8 +13,10 @@ var errRestoring = Error{Code: Unavailable, Message: placement.ErrRestoring.Erro
 // servers' catalogs. So it cannot tell a new call from the repeat of one that has acted, and must not say that nothing changed.
 func (s *Service) awaitsRestore(c Call) (awaits bool) {
 	switch c.Op {
-	case opFinishRestore.name, opAddManager.name, opRemoveManager.name:
+	case opFinishRestore.name:
 		return false
+	case opAddManager.name, opRemoveManager.name: // which would outlast the news that its operator is revoked
+		return !s.manager.KnowsAllRevocations()
 	}
 	s.manager.View(func(state *placement.State) { awaits = state.Restoring() })
 	return awaits && !s.repeated(c)

@@ -31,6 +31,7 @@ type Service struct {
 	handlers map[string]handler
 	running  singleflight.Group  // commands, by ID
 	checking *semaphore.Weighted // see commitChecked
+	dropped  droppedEntries
 	large    largeAnswers
 
 	admitted   admitted

@@ -19,6 +19,8 @@ import (
 const (
 	// witnessWait bounds the wait for the others. Commands must work while those are down, so their silence counts against nobody.
 	witnessWait = time.Second
+	// dissentWait is how much longer the rest get once most are in favour. Those may all be revoked.
+	dissentWait = 300 * time.Millisecond
 	// vettedFor spares a burst of connections the same questions.
 	vettedFor = 5 * time.Second
 )
@@ -54,7 +56,7 @@ func (v *vetting) byAll(ctx context.Context, addr string, shown cluster.Credenti
 	return nil
 }
 
-// findAccuser returns a manager that knows a credential to be revoked. It stops asking once most managers, its holder among them, do not.
+// findAccuser returns a manager that knows a credential to be revoked.
 func (v *vetting) findAccuser(ctx context.Context, addr string, shown cluster.Credential) string {
 	ctx, cancel := context.WithTimeout(ctx, witnessWait)
 	defer cancel()
@@ -72,12 +74,15 @@ func (v *vetting) findAccuser(ctx context.Context, addr string, shown cluster.Cr
 			}()
 		}
 	}
-	for inFavour := 1; asked > 0 && inFavour <= len(v.witnesses)/2; asked-- {
+	for inFavour := 1; asked > 0; asked-- {
 		w := <-words
 		if w.revoked {
 			return w.from
 		}
 		inFavour += one(w.answered)
+		if inFavour > len(v.witnesses)/2 {
+			time.AfterFunc(dissentWait, cancel)
+		}
 	}
 	return ""
 }

@@ -26,3 +26,19 @@ func (m *Manager) KnowsRevocations() bool {
 	l := m.leader.Load()
 	return l != nil && slices.ContainsFunc(slices.Concat(l.inventoriesHeard(0)), func(in placement.Inventory) bool { return in.Catalog != nil })
 }
+
+// KnowsAllRevocations is like KnowsRevocations, but allows for servers that were away when a credential was revoked.
+func (m *Manager) KnowsAllRevocations() (knows bool) {
+	l := m.leader.Load()
+	if !m.restoring() || l == nil {
+		return !m.restoring()
+	}
+	reported := map[string]bool{}
+	for _, in := range slices.Concat(l.inventoriesHeard(0)) {
+		reported[in.From.Name] = true
+	}
+	m.View(func(s *placement.State) {
+		knows = !slices.ContainsFunc(s.Nodes(), func(n *placement.Node) bool { return n.Role == cluster.Server && !n.Removed && !reported[n.Name] })
+	})
+	return knows
+}

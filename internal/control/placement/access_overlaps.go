@@ -172,8 +172,12 @@ func (s *State) VolumesListing(group string) (all, asReaders []cluster.VolumeID)
 }
 
 // refusePromotion fails if a reader that next lacks could then write, unless the command names it as a writer.
-func (gs groupTable) refusePromotion(v, next *cluster.Volume, newWriters []string) error {
+// A group does not name one that the same command removes.
+func (gs groupTable) refusePromotion(v, next *cluster.Volume, newWriters, removed []string) error {
 	before, after, meant := rightsOf(v), rightsOf(next), spellings(gs.members(newWriters...))
+	for _, name := range gs.members(removed...) {
+		meant[spelling(name)] = spellings(newWriters)[spelling(name)]
+	}
 	for _, reader := range v.Readers {
 		promoted := !before.writes[spelling(reader)] && after.writes[after.decider(reader)]
 		if promoted && !meant[spelling(reader)] && reader != cluster.Nobody {
@@ -207,7 +211,7 @@ func (s *State) checkEditedReaders(volume string, e *AccessEdit) error {
 	if valid := err == nil && gs.give(&next, given, s.p.Format) == nil; !valid {
 		return nil
 	}
-	return gs.refusePromotion(v, &next, e.AddWriters)
+	return gs.refusePromotion(v, &next, e.AddWriters, e.Remove)
 }
 
 func (s *State) checkDroppedMembers(c *ChangeGroup) error {
@@ -224,7 +228,7 @@ func (s *State) checkDroppedMembers(c *ChangeGroup) error {
 		if gs.give(&next, *v.Given, s.p.Format) != nil {
 			continue
 		}
-		if err := gs.refusePromotion(v, &next, nil); err != nil {
+		if err := gs.refusePromotion(v, &next, nil, nil); err != nil {
 			return err
 		}
 	}

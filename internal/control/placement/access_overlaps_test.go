@@ -90,6 +90,7 @@ func TestARemovalThatLetsAReaderWriteMustSaySo(t *testing.T) {
 	f := withVolume(t, false, 1).withGroups()
 	f.must(setLists("@staff;@interns"))
 	f.refuse(editAccess(AccessEdit{Remove: []string{"@interns"}}), "let it write by the entry @staff")
+	f.refuse(editAccess(AccessEdit{Remove: []string{"@interns"}, AddWriters: []string{"@staff"}}), "let it write by the entry @staff")
 	f.must(editAccess(AccessEdit{Remove: []string{"@interns"}, AddWriters: []string{"a"}}))
 	f.must(setLists("@floor;@interns"))
 	f.refuse(setGroup("interns"), "by the entry @floor, from 10.1.0.0/16")

@@ -126,7 +126,7 @@ func TestTheLateListingOfAnOutdatedProcessOutdatesItsTag(t *testing.T) {
 		if !ownerStays {
 			colleague.end(true)
 		}
-		guest.listTag("vm")
+		f.expect("its listing", guest.listTag("vm"), wire.Interrupted)
 		colleague.end(true)
 		guest.exit()
 		f.expect("the resumed guest", f.arrive("host", asListedProcess).listTag("vm"), wire.Interrupted)

@@ -19,6 +19,9 @@ type listing struct {
 // listingTag is the transfer tag with which an initiator asks for more of a listing.
 const listingTag = 1
 
+// maxListing bounds one response. It is what libiscsi takes, which cannot ask for the rest.
+const maxListing = 256 << 10
+
 // answer returns the response to a text request. all returns the targets that the session may hear of.
 func (l *listing) answer(q *pdu.Header, text []byte, segment int, all func() []iqn.Target) (pdu.Header, []byte, error) {
 	if q.Get(pdu.TransferTag) == pdu.NoTag {
@@ -28,7 +31,7 @@ func (l *listing) answer(q *pdu.Header, text []byte, segment int, all func() []i
 		}
 		l.begin(keys, all)
 	}
-	segment = min(segment, maxText)
+	segment = min(segment, maxListing)
 	for ; len(l.text) <= segment && len(l.targets) > 0; l.targets = l.targets[1:] {
 		l.text = pdu.AppendKey(l.text, "TargetName", l.targets[0])
 		l.text = pdu.AppendKey(l.text, "TargetAddress", fmt.Sprintf("%s,%d", l.portal, portalGroup))

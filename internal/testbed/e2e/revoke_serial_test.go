@@ -3,6 +3,7 @@ package e2e
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"causeway/internal/cluster/pki"
 	"causeway/internal/control/admin"
@@ -30,4 +31,22 @@ func TestRevokingAnOldSerialSparesThoseThatStillUseIt(t *testing.T) {
 	}
 	r.must(c.Write(stamp("after", 0), 0))
 	r.do("volume create b --size 1MiB")
+}
+
+func TestANodeCountsByTheCertificateThatItHasTakenUp(t *testing.T) {
+	r := newRig(t)
+	names := []string{"g1", "m1", "m2", "m3", "s1"}
+	var renewed []string
+	for _, name := range names {
+		r.do("credential renew " + name)
+		renewed = append(renewed, pki.Serial(r.credential(r.Lab.Dir(), name).Certificate()))
+	}
+	var users admin.SerialUsers
+	for end := time.Now().Add(time.Minute); len(users.Nodes) < len(names); time.Sleep(100 * time.Millisecond) {
+		var err error
+		users, err = r.Admin.SerialUsers(r.Context(), renewed)
+		if err != nil || time.Now().After(end) {
+			t.Fatalf("the new numbers are said to be in use by %v (%v)", users.Nodes, err)
+		}
+	}
 }

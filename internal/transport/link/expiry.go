@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
 )
 
@@ -43,6 +44,11 @@ func (n *Node) expiryOf(p Proof) time.Time {
 func (n *Node) hasExpired(p Proof) bool {
 	at := n.expiryOf(p)
 	return !at.IsZero() && !time.Now().Before(at)
+}
+
+// ReconnectToManagers is Reconnect for a node, whose other connections carry data. The leader must know which certificate it uses.
+func (n *Node) ReconnectToManagers() {
+	n.hangUp(func(c *conn) bool { return c.remote.Role == cluster.Manager })
 }
 
 // LastShown returns the certificate with which a node last shook hands here, or this node's own. It is zero if there is none.

@@ -11,6 +11,7 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A renewed node counted by its old certificate](a-renewed-node-counted-by-its-old-certificate.md)
 - [A gateway's restart ended the wait of `maintenance on`](a-restart-ended-maintenances-wait.md)
 - [A second accepted loss, on a disk that was put back, took whole snapshots](a-second-loss-on-an-old-disk-took-snapshots.md)
 - [Adding a lock to a schedule destroyed a snapshot](added-lock-destroyed-a-snapshot.md)
@@ -112,6 +113,8 @@
 - [A crawling resync had a second left](time-left-of-a-crawling-resync.md)
 - [The trash made gateways forget their receipts](trash-made-gateways-forget.md)
 - [A second gateway of one name hid the first one's clients](two-gateways-of-one-name.md)
+- [Two revoked managers vouched for each other](two-revoked-managers-vouched-for-each-other.md)
+- [Two ways past the guard that keeps a reader from becoming a writer](two-ways-past-the-guard-on-readers.md)
 - [An upgrade during a drain stopped it](upgrade-during-a-drain.md)
 - [An upgrade accepted a command that the old release had refused](upgrade-replays-a-refused-command.md)
 - [`--volume` also took a namesake in the trash](volume-flag-took-a-trashed-namesake.md)

@@ -26,9 +26,11 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A volume that took a new name forgot who was outdated](a-new-name-forgot-who-was-outdated.md)
 - [`release --no-bar` forgot caches that were connected](a-release-forgot-connected-caches.md)
 - [A restore spared every tag of the last writer's host](a-restore-spared-the-last-writers-other-tags.md)
+- [A returned owner's goodbye freed nothing](a-returned-owners-goodbye-freed-nothing.md)
 - [A second process took the volume from an owner that was still running](a-second-process-took-a-running-owners-volume.md)
 - [A client that left a shared volume in order was forgotten](a-sharer-that-left-was-forgotten.md)
 - [`attach`'s socket ignored a client's tag](a-socket-ignored-tags.md)
+- [An idle connection's goodbye failed its sibling's first write](a-viewers-goodbye-failed-a-write.md)
 - [A write outlived its initiator's next login](a-write-outlived-its-initiators-next-login.md)
 - [A write-protected iSCSI disk turned writable, with its old cache](a-write-protected-disk-turned-writable.md)
 - [An aborted write kept a volume locked for an hour](aborted-write-locked-the-volume.md)

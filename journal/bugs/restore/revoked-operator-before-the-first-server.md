@@ -15,4 +15,7 @@
 
 **Cost.** A backup's volumes cannot be listed before a server runs.
 
-**What remains.** A server that missed the revocation cannot tell of it. `revoke` does not succeed while such a server holds data.
+**A wrong guess.** One catalog was thought enough, since `revoke` waits for the servers that hold data. But it does not wait for a stopped one. Another tester (a model) started that server first, and the revoked operator removed a manager.
+The managers now change only once every server has reported, or the restore has finished (`TestARestoreAdmitsNoRevokedOperatorThoughItsFirstServerMissedThat`).
+
+**What remains.** That operator's questions are answered meanwhile. Holding those back too would hide which servers to start, or to give up, from the operator who restores.

@@ -19,6 +19,7 @@ These lie in what systemd and the kernel do, so test them on a real kernel.
 - [A bind mount of an unmounted disk passed the mount guard](bind-mount-passed-the-mount-guard.md)
 - [A bind of a bind passed the mount guard](bind-of-a-bind-passed-the-mount-guard.md)
 - [`causeway-nbd@` could not be stopped while it waited for its gateway](connecting-unit-could-not-be-stopped.md)
+- [`iscsi-ls` found nothing at a gateway with fifty volumes](discovery-failed-with-fifty-volumes.md)
 - [An early stop of a workstation's unit was lost](early-stop-of-a-unit-was-lost.md)
 - [A full /tmp kept a volume from mounting, and leaked devices](full-tmp-leaked-devices.md)
 - [A hand-over in a long outage lost a file, and exited 0](hand-over-in-an-outage.md)
