@@ -24,9 +24,10 @@ func (r *routes) keepLooking(unit *route) {
 }
 
 // wasHasty reports whether a piece has lately been given back for nothing, and no copy has now been silent for long.
+// A route that took so long to find may itself take over a second.
 func (r *routes) wasHasty(p *piece, unit *route) (yes bool) {
 	for _, server := range r.copies(unit) {
-		if server.Silent() >= timing.Retry && !server.BehindQueue() {
+		if server.Silent() >= grace && !server.BehindQueue() {
 			return false
 		}
 		found := server.Found()

@@ -19,6 +19,13 @@ While a unit is out of reach, every gateway that an attach has tried searches fo
 The route is used only at the gateway's next turn. So if that gateway comes last and its search takes over a lap, service can take three laps, and so just over 30 s. We did not reproduce that.
 With that chain at the last of 120 gateways, and 3 to 12 ms of delay at each relay, four simulated runs were all served after 21 s: two laps.
 
+## A route that itself takes a second
+
+With 22 ms of delay at each relay, `attach` was served nothing in 45 s, though a plain client of such a gateway was after 13 s. The gateway's patience ended once a copy had been silent for a second.
+It now allows 3 s. `TestAnAttachFindsARouteThatTakesLongerThanALap` is then served after 24.7 s, and with 16 gateways it took 27.6. The test excuses a later lap as the known issue, which has not shown in it.
+
 ## What failed
+
+A lap of 8 s would fit three into 30, and brought those 27.6 s to 22.7. But an outage then costs a quarter more handshakes, and `TestAnOutageLinksAnAttachToFewGateways` failed.
 
 Our first tests passed without the fix. Chains of up to 12 relays with no delay were found in time, also with 200 servers and 120 gateways.

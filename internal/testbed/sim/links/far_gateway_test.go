@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
 
@@ -62,8 +64,24 @@ func TestAnAttachStaysWithANarrowGatewayThatAloneCanServe(t *testing.T) {
 	}
 }
 
-// Only the last gateway is on the copies' side of a partition. Its route is a long chain, which takes it seconds to find.
 func TestAnAttachFindsARouteThatTakesLongerThanATurn(t *testing.T) {
+	tellOfAFarGateway(t, 3*time.Millisecond, sim.Recovery, func(s *sim.Story, c *nbdclient.Client, _ time.Duration) {
+		for range 10 {
+			s.Write(c, '3')
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
+func TestAnAttachFindsARouteThatTakesLongerThanALap(t *testing.T) {
+	tellOfAFarGateway(t, 22*time.Millisecond, 3*sim.Recovery, func(s *sim.Story, _ *nbdclient.Client, took time.Duration) {
+		known.Bug(s, known.Sometimes, took >= sim.Recovery, fmt.Sprint("no write was served for ", took))
+	})
+}
+
+// Only the last gateway is on the copies' side of a partition. Its route is a long chain, which takes it seconds to find.
+// The story goes on once a write has been served, within the limit.
+func tellOfAFarGateway(t *testing.T, delay, limit time.Duration, then func(s *sim.Story, c *nbdclient.Client, took time.Duration)) {
 	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 3, Servers: 15, Gateways: 30}, admin.NewVolume{}, func(s *sim.Story) {
 		c, detach := s.ConnectByAttach("w1")
 		defer detach()
@@ -73,18 +91,16 @@ func TestAnAttachFindsARouteThatTakesLongerThanATurn(t *testing.T) {
 		g := s.WholeGraph()
 		for i, name := range chain {
 			g.Sever(name, chain[max(i-1, 0):min(i+2, len(chain))]...)
-			s.Net.Delay(name, 3*time.Millisecond)
+			s.Net.Delay(name, delay)
 		}
 		become(s, g)
 		cut := time.Now()
-		for c.Write(sim.BlockOf('2'), 0) != nil && time.Since(cut) < sim.Recovery {
+		for c.Write(sim.BlockOf('2'), 0) != nil && time.Since(cut) < limit {
 		}
-		if took := time.Since(cut); took >= sim.Recovery {
+		took := time.Since(cut)
+		if took >= limit {
 			s.Fatalf("no write was served for %v", took)
 		}
-		for range 10 {
-			s.Write(c, '3')
-			time.Sleep(2 * time.Second)
-		}
+		then(s, c, took)
 	})
 }
