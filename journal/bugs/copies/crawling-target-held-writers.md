@@ -22,3 +22,5 @@ And if it were counted all the same, every write would wait for it. So with no b
 That is the cost: a move that only such a target can take does not end while those writers go on. Before, it ended if the target took 2 MiB/s.
 
 The limit on waits could not replace the one of 2 MiB/s. A writer with little in flight never waits long, and would be held to under 1 MiB/s for the whole move.
+
+We also tried waiting for any target that takes a third of a MiB a second. In 3 runs of 3 a write then took 1 to 5 s, and the move still had not ended when the test looked. We did not keep that.

@@ -20,6 +20,11 @@ An `attach` takes a piece for queued if, after a standstill, its gateway keeps i
 
 **Cost.** A journal that hangs during a checkpoint is found later, by that checkpoint's remaining syncs. Not timed.
 
+## Still open
+
+With syncs of up to 12 s, one write still got `EIO` in 6 runs of 20. We traced one: the primary stood still for 8 s and was replaced, and its successor's first sync took 7 s more.
+Nothing had finished for a whole deadline, so a gateway cannot tell that from [one stuck primary after another](new-primary-failed-waiting-writes.md). The test excuses failures with those syncs, or after a change of epoch.
+
 ## What failed
 
 - With syncs of 3 and 5 s the simulation passed unmended: its sync is one wait, and not several flushes.
