@@ -17,5 +17,5 @@ On real processes, deafness after the overload then gave no error in 6 runs, and
 In simulation a false `down` did the same in 4 runs of about 150. So this test and `TestADeathAmongFullPortsFailsNoRequest`, which was strict, excuse `EIO` on a unit whose only current copy is on the failing server, and only there.
 At first any approval for that server excused errors on all 24 units, which an independent tester (a model) found by reading the tests.
 
-**What remains.** In simulation, with ports of 256 KiB/s, a server that goes deaf 2 s after the overload can be given up 11 s later, when the oldest writes have had `EIO`.
-That happened in 45 runs of 124, and the test failed in 3 of 5 before the fixes for overload. We have not found which wait is to blame. `TestAServerThatGoesDeafAsAnOverloadEndsFailsNoRequest` is expected to fail.
+**What remained.** In simulation, with ports of 256 KiB/s, a server that goes deaf 2 s after the overload could be given up 11 s later, when the oldest writes have had `EIO`.
+That happened in 45 runs of 124, and the test failed in 3 of 5 before the fixes for overload. We have not found which wait is to blame. `TestAServerThatGoesDeafAsAnOverloadEndsFailsNoRequest` has those sizes. It is a plain test since the later changes for queues, and passed 20 runs of 20. It was not tried again on real processes.

@@ -12,8 +12,10 @@
 
 **Cost.** If a write mends one of many bad blocks, a read that waits for it is served only at its turn. Through `attach` that [gave `EIO`](../copies/a-read-of-a-mended-block-missed-its-turn.md) at first.
 
-**What remains.** Each read's first try still takes the disk's time, and a sound read waits its turn behind those. That was 8 s in the tester's case, and 23 s with a bad sector in each of 32 MiB, which the tester's limit of 10 s counts as a fault.
-`TestASoundReadDoesNotWaitForReadsOfManyBadSectors` shows it, and is expected to fail. We have no fix: nobody knows that a sector is bad before its first try, so the server would have to share its disk's time between clients.
+**What remained.** Each read's first try still takes the disk's time, and a sound read waits its turn behind those. That was 8 s in the tester's case, and 23 s with a bad sector in each of 32 MiB, which the tester's limit of 10 s counts as a fault.
+`TestASoundReadDoesNotWaitForReadsOfManyBadSectors` showed it. We had no fix then: nobody knows that a sector is bad before its first try, so the server would have to share its disk's time between clients.
 
 **An attempt that was not kept.** A read that fails is repeated block by block. The store let only one read at a time do that, so that sound reads could pass. In one run of the test each way, the longest wait fell only from 10.2 s to 9.7 s.
 The first tries alone take 3.2 s there, against the test's limit of 2 s. And one sector that hangs would hold up every other bad block's repair.
+
+**Since then.** That test, with a bad sector in each of 32 MiB and a limit of 2 s, is a plain one, and passed 20 runs of 20. It was not tried again on real processes.

@@ -13,4 +13,4 @@ The test is `TestAUnitThatIsStillConnectingCanBeStopped`, with a stand-in for nb
 An `ExecStopPost` that disconnects was rejected: it would also run when the start fails because the other unit has the volume, and take that one's device away.
 
 The cost: a unit that is stopped so shows as failed, until its next start.
-By reading, and not tried: a stop in the instant before the script sets its trap is missed, and one just after the kernel has connected, or just after the script has ended, can still leave a device connected.
+A stop in the first or last instant of a start [was still lost](early-stop-of-a-unit-was-lost.md), until a later fix.
