@@ -32,8 +32,25 @@ func percentOf(part, whole int64) string {
 	return fmt.Sprintf("%.0f%%", 100*float64(part)/float64(max(whole, 1)))
 }
 
+func formatUse(used int64, partly bool) string { return atLeast(formatSize(used), used, partly) }
+
+func formatFull(r admin.Room) string {
+	return atLeast(percentOf(r.Used, r.Capacity), r.Used, r.UseUnknown)
+}
+
+// atLeast qualifies the text of a sum that is only partly known.
+func atLeast(text string, known int64, partly bool) string {
+	switch {
+	case !partly:
+		return text
+	case known == 0:
+		return "unknown"
+	}
+	return "at least " + text
+}
+
 func (a *app) printCapacity(c admin.Capacity) {
-	a.printf("used       %s of %s (%s), counting every copy\n", formatSize(c.Used), formatSize(c.Capacity), percentOf(c.Used, c.Capacity))
+	a.printf("used       %s of %s (%s), counting every copy\n", formatUse(c.Used, c.UseUnknown), formatSize(c.Capacity), formatFull(c.Room))
 	a.printf("promised   %s (%s) to %s\n", formatSize(c.Promised), percentOf(c.Promised, c.Capacity), words.Count(c.Volumes, "volume"))
 	a.printf("snapshots  %s in %s\n", formatSize(c.Reclaimable.Snapshots), words.Count(c.Snapshots, "snapshot"))
 	a.printf("trash      %s in %s\n", formatSize(c.Reclaimable.Trash), words.Count(c.Trashed, "volume"))
@@ -46,13 +63,13 @@ func (a *app) printCapacity(c admin.Capacity) {
 	a.printf("\n")
 	a.table("RACK\tSERVERS\tUSED\tFULL\tSPARE\tITS LOSS FITS", func(row func(...any)) {
 		for _, r := range c.Racks {
-			row(r.Name, r.Servers, formatSize(r.Used), percentOf(r.Used, r.Capacity), formatSize(r.Spare), describeRackLoss(r))
+			row(r.Name, r.Servers, formatUse(r.Used, r.UseUnknown), formatFull(r.Room), formatSize(r.Spare), describeRackLoss(r))
 		}
 	})
 	a.printf("\n")
 	a.table("FULLEST\tRACK\tUSED\tFULL\tSPARE", func(row func(...any)) {
 		for _, s := range c.Servers[:min(len(c.Servers), fullestShown)] {
-			row(s.Name, s.Rack, formatSize(s.Used), percentOf(s.Used, s.Capacity), formatSize(s.Spare))
+			row(s.Name, s.Rack, formatUse(s.Used, s.UseUnknown), formatFull(s.Room), formatSize(s.Spare))
 		}
 	})
 }

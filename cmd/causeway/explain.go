@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +34,7 @@ func (a *app) printExplanation(e admin.Explanation) {
 	a.printf("Epoch %d, %s: %s\n%s\n", e.Epoch, localTime(e.Time), e.Action, e.Reason)
 	for _, fact := range [][2]string{
 		{"verdict", string(e.Verdict)}, {"operator", e.Operator}, {"rack", e.Rack},
-		{"servers", some(e.Servers)}, {"gateways", some(e.Gateways)}, {"volumes", some(e.Volumes)},
+		{"servers", some(e.Servers)}, {"gateways", some(e.Gateways)}, {"volumes", strings.Join(e.Volumes, ", ")},
 	} {
 		if fact[1] != "" {
 			a.printf("  %-9s %s\n", fact[0], fact[1])

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -59,6 +60,10 @@ func lasted(in admin.Incident) string {
 	return words.Span(in.End.Sub(in.Start))
 }
 
+func countErrors(in admin.Incident) string {
+	return atLeast(strconv.FormatInt(in.Errors, 10), in.Errors, in.Incomplete)
+}
+
 func (a *app) printIncidents(found []admin.Incident, page int) {
 	if len(found) == 0 {
 		a.printf("No incidents.\n")
@@ -66,7 +71,7 @@ func (a *app) printIncidents(found []admin.Incident, page int) {
 	}
 	a.table("ID\tSTART\tLASTED\tSTALL\tERRORS\tSUMMARY", func(row func(...any)) {
 		for _, in := range found {
-			row(in.ID, localTime(in.Start), lasted(in), formatWait(in.LongestStall), in.Errors, in.Summary)
+			row(in.ID, localTime(in.Start), lasted(in), formatWait(in.LongestStall), countErrors(in), in.Summary)
 		}
 	})
 	if len(found) == page && found[0].ID > 1 {
@@ -76,8 +81,8 @@ func (a *app) printIncidents(found []admin.Incident, page int) {
 
 func (a *app) printIncident(in admin.Incident) {
 	a.printf("Incident %d, from %s (%s)\n%s\n\n", in.ID, localTime(in.Start), lasted(in), in.Summary)
-	a.printf("longest stall  %s\nerrors         %d\non one copy    %s\nvolumes        %s\n\nWhat was wrong:\n",
-		formatWait(in.LongestStall), in.Errors, formatWait(1000*in.OneCopySeconds), orNone(some(in.Volumes)))
+	a.printf("longest stall  %s\nerrors         %s\non one copy    %s\nvolumes        %s\n\nWhat was wrong:\n",
+		formatWait(in.LongestStall), countErrors(in), formatWait(1000*in.OneCopySeconds), orNone(strings.Join(in.Volumes, ", ")))
 	slices.SortStableFunc(in.Causes, func(x, y admin.Cause) int { return x.Start.Compare(y.Start) })
 	for _, c := range in.Causes {
 		a.printf("  %s  %s\n", c.Start.Local().Format(time.TimeOnly), c.Sentence)

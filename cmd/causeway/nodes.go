@@ -37,7 +37,7 @@ func (a *app) nodeList() *cobra.Command {
 					for _, n := range nodes {
 						release := cmp.Or(n.Version, "-")
 						if n.Role == cluster.Server {
-							row(n.Name, n.Role, n.Rack, n.Machine, n.Addr, n.Copies, n.Primaries, formatSize(n.Used), formatSize(n.Capacity), "-", release, n.State)
+							row(n.Name, n.Role, n.Rack, n.Machine, n.Addr, n.Copies, n.Primaries, formatUse(n.Used, n.UseUnknown), formatSize(n.Capacity), "-", release, n.State)
 						} else {
 							row(n.Name, n.Role, "-", "-", n.Addr, "-", "-", "-", "-", n.Connections, release, n.State)
 						}

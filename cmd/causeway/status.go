@@ -62,7 +62,7 @@ func (a *app) printSummary(s admin.Status) {
 		}
 		line("machines", "%d of %d reporting%s", m.Reporting, m.Total, silent)
 	}
-	line("servers", "%d of %d reporting, %s of %s used", s.Servers.Reporting, s.Servers.Total, formatSize(s.Used), formatSize(s.Capacity))
+	line("servers", "%d of %d reporting, %s of %s used", s.Servers.Reporting, s.Servers.Total, formatUse(s.Used, s.UseUnknown), formatSize(s.Capacity))
 	line("gateways", "%d of %d reporting, %d fenced", s.Gateways.Reporting, s.Gateways.Total, len(s.FencedGateways))
 	line("units", "%d in %s: %s, %s, %d moving",
 		s.Units.Total, words.Count(s.Volumes, "volume"), describeDegraded(s.Units), describeUnavailable(s.Units), s.Units.Moving)
@@ -111,13 +111,20 @@ func describeUnavailable(c admin.UnitCounts) string {
 // shownFaults keeps the summary on the screen. --json has them all.
 const shownFaults = 12
 
+func describeTouched(v admin.Verdict, stale bool) string {
+	if stale {
+		return "unknown"
+	}
+	return orNone(words.Some(v.Volumes, v.VolumeCount))
+}
+
 func (a *app) printFaults(s admin.Status) {
 	if len(s.Verdicts) == 0 {
 		a.printf("\nNo verdict stands.\n")
 	}
 	for _, v := range s.Verdicts[:min(len(s.Verdicts), shownFaults)] {
 		a.printf("\nVerdict %s, since %s (causeway explain %d)\n  %s\n  suspect  %s\n  volumes  %s\n",
-			v.Kind, localTime(v.Since), v.Epoch, v.Reason, v.Suspect, orNone(words.Some(v.Volumes, v.VolumeCount)))
+			v.Kind, localTime(v.Since), v.Epoch, v.Reason, v.Suspect, describeTouched(v, s.Stale))
 		if v.Held != "" {
 			a.printf("  held     %s\n", v.Held)
 		}

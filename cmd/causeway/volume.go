@@ -93,6 +93,21 @@ func (a *app) printVolumes(volumes ...admin.Volume) {
 			row(v.Name, formatSize(v.Size), v.Units.Total, formatUnitSize(v.UnitSize), v.Shared, v.Units.OnOneCopy(), unavailable, describeOwner(v), describeAccess(v))
 		}
 	})
+	var full, incomplete []string
+	for _, v := range volumes {
+		if v.Units.Full > 0 {
+			full = append(full, v.Name)
+		}
+		if v.Units.Incomplete > 0 {
+			incomplete = append(incomplete, v.Name)
+		}
+	}
+	if len(full) > 0 {
+		a.printf("Out of room, so that writes may get ENOSPC: %s. See `causeway capacity`.\n", some(full))
+	}
+	if len(incomplete) > 0 {
+		a.printf("Incomplete since a loss was accepted: %s. See `causeway status`.\n", some(incomplete))
+	}
 }
 
 func describeAccess(v admin.Volume) string {
@@ -137,7 +152,7 @@ func (a *app) volumeShow() *cobra.Command {
 			}{v, usage, units, unfenced, top.Connected()}
 			return a.emit(shown, func() {
 				a.printVolumes(v)
-				a.printf("\nUsed: %s.\nCopies: %d.\nLayout: %s.\niSCSI target: %s\n", formatSize(usage.Used), v.Copies, describeLayout(v), v.IQN)
+				a.printf("\nUsed: %s.\nCopies: %d.\nLayout: %s.\niSCSI target: %s\n", formatUse(usage.Used, usage.UseUnknown), v.Copies, describeLayout(v), v.IQN)
 				if v.Parent != "" {
 					a.printf("Parent: %s, from which it reads whatever it has not written.\n", v.Parent)
 				}

@@ -106,6 +106,8 @@ type Aside struct {
 	Second bool `cbor:",omitempty"`
 	// NotServing is set, from level 7, if it was not current when another copy was accepted. Its server need not hear of that to stop.
 	NotServing bool `cbor:",omitempty" json:",omitempty"`
+	// LedUntil is set, from level 7, if it was the primary's when another copy was accepted. It is the epoch of that. Only advice rests on it.
+	LedUntil Epoch `cbor:",omitempty" json:",omitempty"`
 	// Written is the epoch of its last write, if a Join or a restore has shown that.
 	Written Epoch `cbor:",omitempty"`
 }

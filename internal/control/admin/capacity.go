@@ -48,13 +48,15 @@ type Room struct {
 	Capacity int64 `json:"capacity_bytes"`
 	// Spare is what moves may still fill: the room below full-percent, on servers that take new copies.
 	Spare int64 `json:"spare_bytes"`
+	// UseUnknown means that Used leaves out a server whose use is unknown.
+	UseUnknown bool `json:"use_unknown,omitempty"`
 }
 
 // Full is the share that is used.
 func (r Room) Full() float64 { return float64(r.Used) / float64(max(r.Capacity, 1)) }
 
 func (r Room) plus(o Room) Room {
-	return Room{r.Used + o.Used, r.Capacity + o.Capacity, r.Spare + o.Spare}
+	return Room{r.Used + o.Used, r.Capacity + o.Capacity, r.Spare + o.Spare, r.UseUnknown || o.UseUnknown}
 }
 
 // ServerRoom is one server's.
@@ -124,8 +126,8 @@ func (s *Service) measureRoom() (c Capacity) {
 			if n.Role != cluster.Server || n.Removed {
 				continue
 			}
-			room, heard := roomOf(e, n)
-			if !heard {
+			room := roomOf(e, n)
+			if room.UseUnknown {
 				c.Unheard = append(c.Unheard, n.Name)
 			}
 			c.Room, c.Servers = c.plus(room), append(c.Servers, ServerRoom{n.Name, n.Rack, room})
@@ -150,17 +152,22 @@ func (s *Service) measureRoom() (c Capacity) {
 
 func promisedTo(v *cluster.Volume) float64 { return float64(v.Size) * float64(v.CopyCount()) }
 
-func roomOf(e manager.Evidence, n *placement.Node) (room Room, heard bool) {
+func useUnknown(e manager.Evidence, n *placement.Node) bool {
+	report, _ := e.Matrix.Latest(n.ID)
+	return report == nil && (e.State.Load(n.ID).Copies > 0 || len(e.State.SetAside(n.ID)) > 0)
+}
+
+func roomOf(e manager.Evidence, n *placement.Node) Room {
 	report, _ := e.Matrix.Latest(n.ID)
 	if report == nil {
-		return Room{Capacity: n.Capacity}, e.State.Load(n.ID).Copies == 0
+		return Room{Capacity: n.Capacity, UseUnknown: useUnknown(e, n)}
 	}
 	said := &report.Status
-	room = Room{Used: said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity)}
+	room := Room{Used: said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity)}
 	if n.Takes() {
 		room.Spare = max(0, said.Spare(e.State.Settings().FullPercent))
 	}
-	return room, true
+	return room
 }
 
 // lossesOfRacks looks at one volume at a time, so that the log does not wait for them all.

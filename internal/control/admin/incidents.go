@@ -19,6 +19,7 @@ type IncidentFilter struct {
 	// SinceSeconds, unless zero, leaves out those that ended longer ago.
 	SinceSeconds float64 `json:"since_seconds"`
 	// Search has words. Each must be a node, rack, volume, client or kind of cause of the incident, or be in its summary.
+	// Or it is "volume=NAME", for that volume alone.
 	Search string `json:"search"`
 	// Open keeps only those that have not ended, and Harmful only the harmful ones.
 	Open    bool `json:"open"`
@@ -37,12 +38,15 @@ type Incident struct {
 	Summary string    `json:"summary"`
 	// Harmful means that a unit went unserved, or that a client was failed, was slowed or lost its gateway.
 	Harmful bool `json:"harmful"`
+	// Incomplete means that it may lack faults or errors, so that its counts are lower bounds. The end of Summary says why.
+	Incomplete bool `json:"incomplete,omitempty"`
 	// Causes has the one that explains most first.
 	Causes    []Cause    `json:"causes"`
 	Reactions []Reaction `json:"reactions"`
 	// Volumes has up to 50: those whose clients were hurt, then those that were not served, then those that had one copy.
 	Volumes []string `json:"volumes"`
-	// Clients has up to 50 that got errors or waited for 100 ms, worst first. ClientCount is a lower bound once there are many.
+	// Clients has up to 50 that got errors or waited for 100 ms, worst first, but with the busiest last if no fault explains its waits.
+	// ClientCount is a lower bound once there are many.
 	Clients     []HurtClient `json:"clients"`
 	ClientCount int          `json:"client_count"`
 	// Busiest has the clients that moved most meanwhile, one at most from each gateway at a time.
@@ -140,7 +144,7 @@ func (s *Service) countIncidents() (counts IncidentCounts) {
 }
 
 func describeIncident(in *incident.Incident) Incident {
-	described := Incident{ID: in.ID, Start: in.Start.UTC(), Summary: in.Summary(), Harmful: in.Harmful(),
+	described := Incident{ID: in.ID, Start: in.Start.UTC(), Summary: in.Summary(), Harmful: in.Harmful(), Incomplete: len(in.Gaps()) > 0,
 		Volumes: list(in.Volumes()), ClientCount: in.Clients,
 		LongestStall: milliseconds(in.Longest), Errors: in.Errors, OneCopySeconds: in.OneCopy.Seconds(),
 		Causes: each(in.Explained(), func(c incident.Cause) Cause {
@@ -148,7 +152,7 @@ func describeIncident(in *incident.Incident) Incident {
 			return Cause{string(c.Kind), in.Clause(&c) + ".", list(nodes), list(c.Racks), c.Since.UTC(), c.Lasted.Seconds(), c.Units}
 		}),
 		Reactions: each(in.Reactions, func(r incident.Reaction) Reaction { return Reaction{r.Action, r.Sentence(), r.Decisions, r.First} }),
-		Clients:   each(in.Hurt, func(h wire.Hurt) HurtClient { return HurtClient{h.Volume, h.Client, h.Errors, milliseconds(h.Longest)} }),
+		Clients:   each(in.Victims(), func(h wire.Hurt) HurtClient { return HurtClient{h.Volume, h.Client, h.Errors, milliseconds(h.Longest)} }),
 		Busiest:   each(in.Busiest, func(b incident.Busy) BusyClient { return BusyClient{b.Volume, b.Client, b.Bytes} }),
 	}
 	if !in.Open {

@@ -319,10 +319,13 @@ func (s *Status) noteLosses(state *placement.State) {
 		if slices.ContainsFunc(units, func(u *placement.Unit) bool { return u.Degraded && u.Stale(n.ID) && u.Target == 0 }) {
 			note += " Until then, or until another server takes a second copy, some have only one."
 		}
-		s.Notes = append(s.Notes, note)
+		s.Notes = append(append(s.Notes, note), waysBack(state, n, units)...)
 	}
 	if units := state.Incomplete(); len(units) > 0 {
 		s.Notes = append(s.Notes, fmt.Sprintf("An incomplete copy was accepted for %s: what it lacked gives I/O errors, unless it has been written since.", of(units)))
+	}
+	if units := bereft(state); len(units) > 0 {
+		s.Notes = append(s.Notes, fmt.Sprintf("A parent's data was lost for %s: what they inherit gives I/O errors, unless it has been written since.", of(units)))
 	}
 	for _, v := range state.Volumes() {
 		if v.SizesUnknown {

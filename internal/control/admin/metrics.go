@@ -50,7 +50,7 @@ func collect(s Status, room Capacity, cells string, out chan<- prometheus.Metric
 	emit("epoch", "The last epoch that the log committed.", int64(s.Epoch))
 	emit("moved_bytes_total", "Bytes copied by finished moves.", s.BytesMoved)
 	emit("resynced_bytes_total", "Bytes copied by finished resyncs.", s.BytesResynced)
-	emit("used_bytes", "Bytes that the servers store.", s.Used)
+	emit("used_bytes", "Bytes that the servers store, but for those that have not reported to the leader since it started.", s.Used)
 	emit("capacity_bytes", "Bytes that the servers can store.", s.Capacity)
 	emit("promised_bytes", "Bytes that the volumes would take if they were written in full.", room.Promised)
 	count("rack_loss_fits", "1 if the copies of any one rack could be made again in the others.", one(room.RackLossFits))

@@ -21,6 +21,7 @@ var nodeStates = []struct {
 }{
 	{"down", func(n *placement.Node, _ wire.Status, _ bool) bool { return n.Down }},
 	{"silent", func(n *placement.Node, _ wire.Status, reporting bool) bool { return !n.Down && !reporting }},
+	{"blamed", func(n *placement.Node, _ wire.Status, _ bool) bool { return n.Blamed }},
 	{"fenced", func(n *placement.Node, _ wire.Status, _ bool) bool { return n.Fenced != 0 }},
 	{"disk-failed", func(n *placement.Node, said wire.Status, _ bool) bool { return n.DiskLost || said.DiskFailed }},
 	{"disk-hung", func(_ *placement.Node, said wire.Status, reporting bool) bool { return reporting && said.DiskHung }},
@@ -67,6 +68,7 @@ func describeNode(e evidence, n *placement.Node) Node {
 		Copies: load.Copies, Primaries: load.Primaries, Spares: spares, Aside: len(e.State.SetAside(n.ID)) - spares, KeptFiles: said.Kept || n.KeptFiles,
 		Undecided:   e.State.Undecided(n.ID),
 		Connections: max(said.Traffic.Connections, said.Clients) * one(reporting),
+		UseUnknown:  useUnknown(e.Evidence, n),
 		Unheard:     n.MayBeAhead,
 		GivenUp:     n.GivenUp && !declaredLost && (!reporting || !said.Bare),
 		Used:        said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity), Clients: said.Clients * one(reporting), LastClients: said.Clients}

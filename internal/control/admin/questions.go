@@ -30,7 +30,7 @@ func (s *Service) handleQuestions() {
 	handleLarge(s, opPlacement, inspecting(s, listUnits))
 	handleLarge(s, opNotableUnits, inspecting(s, listNotableUnits))
 	view(s, opDecisions, listDecisions)
-	view(s, opExplain, explain)
+	inspect(s, opExplain, explainInFull)
 	view(s, opSettings, listSettings)
 	handle(s, opBackup, s.backup)
 }
@@ -117,6 +117,8 @@ func describeVolume(state *placement.State, v cluster.Volume, service policy.Ser
 		unavailable, unknown := service.Of(u)
 		counts.Unavailable += one(unavailable)
 		counts.Unknown += one(unknown)
+		counts.Full += one(service.Full(u))
+		counts.Incomplete += one(state.LacksData(u))
 	}
 	return Volume{ID: v.ID, Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Striping: stripingOf(v.Stripe), Limits: limitsOf(&v),
 		Parent: state.ParentName(v.Parent), Overruled: state.Overruled(&v),
@@ -182,6 +184,19 @@ func describeDecision(state *placement.State, d *placement.Decision, changes boo
 		})
 	}
 	return described
+}
+
+// explainInFull also names all the volumes of a verdict that stands. The log has only some.
+func explainInFull(e evidence, at Done) (Explanation, error) {
+	explained, err := explain(e.State, at)
+	for _, v := range e.State.Verdicts() {
+		if v.Epoch == at.Epoch && e.Planner != nil {
+			all := slices.Concat(explained.Volumes, e.Planner.VolumesOf(v))
+			slices.Sort(all)
+			explained.Volumes = list(slices.Compact(all))
+		}
+	}
+	return explained, err
 }
 
 func explain(state *placement.State, at Done) (Explanation, error) {

@@ -126,6 +126,7 @@ func (s *Status) countNodes(e evidence) {
 		counts.Reporting += one(n.Reporting)
 		s.Used += n.Used
 		s.Capacity += n.Capacity
+		s.UseUnknown = s.UseUnknown || n.UseUnknown
 		if n.State != stateUp {
 			s.Attention = append(s.Attention, n)
 		}

@@ -42,10 +42,15 @@ type Top struct {
 	SilentGateways []string `json:"silent_gateways"`
 }
 
-// Connected returns the client of each row that has a connection.
+// Connected returns each client that has a connection, once, in the order of the rows.
 func (t Top) Connected() []string {
-	connected := slices.DeleteFunc(slices.Clone(t.Rows), func(a Activity) bool { return a.Connections == 0 })
-	return each(connected, func(a Activity) string { return a.Client })
+	clients, seen := []string{}, map[string]bool{}
+	for _, a := range t.Rows {
+		if a.Connections > 0 && !seen[a.Client] {
+			clients, seen[a.Client] = append(clients, a.Client), true
+		}
+	}
+	return clients
 }
 
 // Activity is what one client gets of one volume through one gateway. A sum of them has the worst of each wait.

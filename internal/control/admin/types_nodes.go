@@ -14,7 +14,7 @@ type Node struct {
 	Addr    string `json:"addr"`
 	// Version names the release that it ran at its last start.
 	Version string `json:"version"`
-	// State is "up", or a comma list of: down, silent, fenced, disk-failed,
+	// State is "up", or a comma list of: down, silent, blamed, fenced, disk-failed,
 	// disk-hung, slow, full, draining, maintenance.
 	State     string `json:"state"`
 	Reporting bool   `json:"reporting"`
@@ -24,6 +24,8 @@ type Node struct {
 	Primaries int   `json:"primaries"`
 	Used      int64 `json:"used_bytes"`
 	Capacity  int64 `json:"capacity_bytes"`
+	// UseUnknown means that a server has copies and has not reported to this manager, so that Used says nothing.
+	UseUnknown bool `json:"use_unknown,omitempty"`
 	// Connections counts a gateway's, with each attach as one. Clients leaves out the idle attaches, which no drain waits for.
 	Connections int `json:"connections"`
 	Clients     int `json:"clients"`

@@ -39,6 +39,8 @@ type Status struct {
 	Volumes  int        `json:"volumes"`
 	Used     int64      `json:"used_bytes"`
 	Capacity int64      `json:"capacity_bytes"`
+	// UseUnknown means that Used leaves out servers whose use is unknown.
+	UseUnknown bool `json:"use_unknown,omitempty"`
 	// Machines counts those that have servers. One is reporting if any of them is; SilentMachines names the rest.
 	Machines       NodeCounts `json:"machines"`
 	SilentMachines []string   `json:"silent_machines"`
@@ -82,6 +84,10 @@ type UnitCounts struct {
 	Unknown int `json:"unknown,omitempty"`
 	// Missing units have a copy that lacks blocks, or one that is kept for them. Only a Status counts these.
 	Missing int `json:"missing,omitempty"`
+	// Full units have a current copy on a full server, so writes that need room may get ENOSPC. Only a Volume counts these.
+	Full int `json:"full,omitempty"`
+	// Incomplete units lost data, or a parent's, when a loss was accepted. That gives errors until it is written. Only a Volume counts these.
+	Incomplete int `json:"incomplete,omitempty"`
 }
 
 // OnOneCopy counts the units with one current copy.
@@ -119,7 +125,7 @@ type Verdict struct {
 	Epoch  cluster.Epoch `json:"epoch"`
 	Since  time.Time     `json:"since"`
 	Reason string        `json:"reason"`
-	// Volumes holds the first few of the VolumeCount volumes that the fault can touch.
+	// Volumes holds the first few of the VolumeCount volumes that the fault can touch. The Explanation of its Epoch has them all.
 	Volumes     []string `json:"volumes"`
 	VolumeCount int      `json:"volume_count"`
 	// MovesInSeconds is how long until the server's units begin to move, or zero.

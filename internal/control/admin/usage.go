@@ -11,6 +11,8 @@ import (
 type Usage struct {
 	// Used counts one copy of each unit, and leaves out a unit whose servers did not answer.
 	Used int64 `json:"used_bytes"`
+	// UseUnknown means that there was such a unit.
+	UseUnknown bool `json:"use_unknown,omitempty"`
 }
 
 var opUsage = op[named, Usage]{"volume-usage", question}
@@ -24,7 +26,8 @@ func (s *Service) usage(ctx context.Context, _ Call, n named) (u Usage, err erro
 	var v cluster.Volume
 	s.manager.View(func(state *placement.State) { v, err = findVolume(state, n.Name) })
 	if err == nil {
-		u.Used = s.manager.Usage(ctx, v.ID)[v.ID].Data
+		found := s.manager.Usage(ctx, v.ID)[v.ID]
+		u = Usage{Used: found.Data, UseUnknown: len(found.Units) < v.Units()}
 	}
 	return u, err
 }

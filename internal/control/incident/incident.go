@@ -62,7 +62,11 @@ type Condition struct {
 	Stranded int `cbor:",omitempty"`
 	// Restarted means that NoLeader began before Since, which is only when the first manager started again.
 	Restarted bool `cbor:",omitempty"`
-	Since     Time
+	// Stalled means that for NoLeader there was one, but that it could commit nothing.
+	Stalled bool `cbor:",omitempty"`
+	// Planned means that the Nodes of Down were all in maintenance as they went.
+	Planned bool `cbor:",omitempty"`
+	Since   Time
 }
 
 // Cause is the sum of an incident's conditions of one kind. Its Units are the most at one time.
@@ -113,6 +117,9 @@ type Incident struct {
 	Longest time.Duration `cbor:",omitempty"`
 	// Busiest is from the seconds in which clients were hurt.
 	Busiest []Busy `cbor:",omitempty"`
+	// Untold and Unwatched say what it may lack: see gaps.go.
+	Untold    []Process `cbor:",omitempty"`
+	Unwatched bool      `cbor:",omitempty"`
 }
 
 const (
@@ -131,10 +138,27 @@ func (in *Incident) Cause(k Kind) *Cause {
 	return nil
 }
 
+// flood returns the place in Hurt of a client that may have caused its own waits and the others', or -1.
+// That is the busiest, if no fault explains them and it got no error.
+func (in *Incident) flood() int {
+	if in.Causes[0].Kind != Clients || len(in.Busiest) == 0 || len(in.Hurt) < 2 {
+		return -1
+	}
+	return slices.IndexFunc(in.Hurt, func(h wire.Hurt) bool { return h.Use == in.Busiest[0].Use && h.Errors == 0 })
+}
+
+// Victims is Hurt, but with a flood last, however long it waited.
+func (in *Incident) Victims() []wire.Hurt {
+	if at := in.flood(); at >= 0 {
+		return slices.Concat(in.Hurt[:at], in.Hurt[at+1:], in.Hurt[at:at+1])
+	}
+	return in.Hurt
+}
+
 // Volumes returns those whose clients were hurt, then those that were not served, and then those that lacked a copy.
 func (in *Incident) Volumes() []string {
 	var hurt []string
-	for _, h := range in.Hurt {
+	for _, h := range in.Victims() {
 		hurt = append(hurt, h.Volume)
 	}
 	return union(nil, slices.Concat(hurt, in.Unserved, in.Exposed), Listed)
@@ -144,6 +168,7 @@ func (in *Incident) Volumes() []string {
 func (in *Incident) Clone() *Incident {
 	c := *in
 	c.Causes, c.Reactions, c.Hurt, c.Busiest = slices.Clone(c.Causes), slices.Clone(c.Reactions), slices.Clone(c.Hurt), slices.Clone(c.Busiest)
+	c.Untold = slices.Clone(c.Untold)
 	return &c
 }
 

@@ -26,6 +26,9 @@ type Observation struct {
 	Decisions []Decision
 	Harms     []Harm
 	Busiest   []Busy
+	// Told has the gateways whose Harms have all been read, and Silent those that cannot be asked.
+	Told   map[Process]bool
+	Silent []Silence
 }
 
 // Fault is a condition, with some of the volumes that it concerns.
@@ -63,6 +66,8 @@ func (b *Book) Step(o Observation) {
 	b.noteEnds(o)
 	b.takeFaults(o)
 	b.takeHarms(o)
+	b.noteUnwatched(o)
+	b.noteUntold(o)
 	for _, d := range o.Decisions {
 		if in := b.decidedFor(d); in != nil {
 			in.Revision = b.Revision
@@ -116,6 +121,9 @@ func (in *Incident) has(test func(*Cause) bool) bool {
 
 // covers reports whether a fault is of the cause's kind, and lies in its nodes.
 func (c *Cause) covers(f Fault) bool {
+	if c.Kind == NoLeader && f.Kind == NoLeader { // whichever manager had led
+		return c.Restarted == f.Restarted || f.Stalled
+	}
 	return c.Kind == f.Kind && (len(f.Nodes) == 0 || overlap(c.Nodes, f.Nodes))
 }
 
@@ -180,13 +188,16 @@ func (b *Book) takeFaults(o Observation) {
 
 func (in *Incident) suffer(f *Fault) {
 	if in.Cause(f.Kind) == nil {
-		in.Causes = append(in.Causes, Cause{Condition: Condition{Kind: f.Kind, Since: f.Since}, Last: f.Since})
+		in.Causes = append(in.Causes, Cause{Condition: Condition{Kind: f.Kind, Since: f.Since, Planned: f.Planned}, Last: f.Since})
 		slices.SortFunc(in.Causes, func(a, b Cause) int { return slices.Index(ranked, a.Kind) - slices.Index(ranked, b.Kind) })
 		in.Turned = max(in.Turned, f.Since)
 	}
 	c := in.Cause(f.Kind)
-	c.Restarted = c.Restarted || f.Restarted
+	c.Restarted, c.Stalled = c.Restarted || f.Restarted, c.Stalled || f.Stalled
 	nodes := union(c.Nodes, f.Nodes, math.MaxInt)
+	if begins := !c.Holds || len(nodes) > len(c.Nodes); begins { // a verdict can outlast the maintenance
+		c.Planned = c.Planned && f.Planned
+	}
 	if len(nodes) > len(c.Nodes) {
 		in.Turned, c.Stranded = max(in.Turned, f.Since), c.Stranded+f.Stranded
 	}

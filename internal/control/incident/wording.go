@@ -1,13 +1,16 @@
 package incident
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"causeway/internal/base/words"
+	"causeway/internal/cluster/wire"
 )
 
 // In these clauses NODES, UNITS and TIME stand for a cause's.
@@ -69,10 +72,18 @@ func (in *Incident) Clause(c *Cause) string {
 	switch {
 	case c.Kind == Link && len(c.Nodes) == 2:
 		clause = "The link failed between NODES"
+	case c.Kind == Outage && in.foundLate(c):
+		clause = "UNITS or more could not be served, for an unknown time"
 	case c.Kind == Outage && c.Lasted == 0: // it was seen once, which gives no length
 		clause = "UNITS could not be served"
 	case c.Restarted:
 		clause = "The managers were stopped for an unknown time, and then had no leader for TIME"
+	case c.Stalled:
+		clause = "The managers could decide nothing for TIME, since most did not store the log"
+	case c.Kind == NoLeader && len(c.Nodes) > 0:
+		clause += ", after NODES ceased to lead"
+	case c.Planned:
+		clause = "During maintenance, NODES went out of reach"
 	case c.Kind == Clients && in.Errors > 0:
 		clause = "Requests failed, with no new fault"
 	case c.Kind == Down && len(c.Racks) > 0:
@@ -93,7 +104,7 @@ func (in *Incident) Explained() []Cause {
 	return in.Causes
 }
 
-// Summary is one sentence, with the main cause and what came of it.
+// Summary is one sentence, with the main cause and what came of it, and then the Gaps.
 func (in *Incident) Summary() string {
 	main := &in.Causes[0]
 	var effects []string
@@ -110,7 +121,7 @@ func (in *Incident) Summary() string {
 	case in.Errors > 0:
 		effects = append(effects, fmt.Sprintf("%s got %s", in.victims(true), words.Count(int(in.Errors), "error")))
 	case len(in.Hurt) > 0:
-		effects = append(effects, fmt.Sprintf("%s waited for up to %s", in.victims(false), words.Span(in.Longest)))
+		effects = append(effects, fmt.Sprintf("%s waited for up to %s", in.victims(false), words.Span(in.longestOfVictims())))
 	case !stranded:
 		effects = append(effects, "no client was seen to be hurt")
 	}
@@ -118,12 +129,28 @@ func (in *Incident) Summary() string {
 		b := in.Busiest[0]
 		effects = append(effects, fmt.Sprintf("the busiest client was %s, at %s/s on %s", b.Client, humanize.IBytes(uint64(b.Bytes)), b.Volume))
 	}
-	return in.Clause(main) + ": " + strings.Join(effects, ", and ") + "."
+	sentence := in.Clause(main) + ": " + strings.Join(effects, ", and ") + "."
+	return strings.Join(append([]string{sentence}, in.Gaps()...), " ")
+}
+
+// bystanders is Hurt without a flood, which the summary names as the busiest instead.
+func (in *Incident) bystanders() []wire.Hurt {
+	if in.flood() >= 0 {
+		return in.Victims()[:len(in.Hurt)-1]
+	}
+	return in.Hurt
+}
+
+func (in *Incident) longestOfVictims() time.Duration {
+	if in.flood() < 0 {
+		return in.Longest
+	}
+	return slices.MaxFunc(in.bystanders(), func(a, b wire.Hurt) int { return cmp.Compare(a.Longest, b.Longest) }).Longest
 }
 
 func (in *Incident) victims(onlyFailed bool) string {
 	var names []string
-	for _, h := range in.Hurt {
+	for _, h := range in.bystanders() {
 		if h.Errors > 0 || !onlyFailed {
 			names = append(names, h.Client+" on "+h.Volume)
 		}
@@ -138,7 +165,13 @@ func (in *Incident) victims(onlyFailed bool) string {
 }
 
 // Matches reports whether each word is one of the incident's nodes, racks, volumes, clients or kinds, or is in its summary. Case does not matter.
+// A search for "volume=NAME" finds only that volume.
 func (in *Incident) Matches(search string) bool {
+	if name, exact := strings.CutPrefix(search, "volume="); exact {
+		return slices.Contains(in.Unserved, name) || slices.Contains(in.Exposed, name) ||
+			slices.ContainsFunc(in.Hurt, func(h wire.Hurt) bool { return h.Volume == name }) ||
+			slices.ContainsFunc(in.Busiest, func(b Busy) bool { return b.Volume == name })
+	}
 	wanted := strings.Fields(search)
 	if len(wanted) == 0 {
 		return true

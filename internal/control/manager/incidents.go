@@ -44,6 +44,8 @@ type chronicle struct {
 	// Unled is how long the sender has known of no leader at work. Unless it has Witnessed one, that is since it started.
 	Unled     time.Duration
 	Witnessed bool
+	// Leader is the manager that is the Author.
+	Leader string `cbor:",omitempty"`
 }
 
 // harmMark is the last Harm that was read from a gateway's process.
@@ -85,7 +87,7 @@ func (a *archive) after(at chronicleAt) chronicle {
 	if at.Author != a.Author {
 		at.Revision = 0
 	}
-	return chronicle{incidentsVersion, a.Cluster, a.Author, a.Book.After(at.Revision), a.Epoch, maps.Clone(a.Harms), time.Since(a.led), a.witnessed}
+	return chronicle{incidentsVersion, a.Cluster, a.Author, a.Book.After(at.Revision), a.Epoch, maps.Clone(a.Harms), time.Since(a.led), a.witnessed, a.Leader}
 }
 
 func (a *archive) change(f func()) {
@@ -175,8 +177,9 @@ func (m *Manager) saveIncidents(ctx context.Context) {
 	}
 }
 
-// takeOverIncidents adopts the fullest chronicle among most managers. It returns all that they had, or false if too few have answered.
-func (l *leader) takeOverIncidents() (_ []chronicle, ok bool) {
+// takeOverIncidents adopts the fullest chronicle among most managers.
+// It returns the time with no leader that ended with this one's election, or false if too few have answered.
+func (l *leader) takeOverIncidents(elected incident.Time) (gap incident.Fault, ok bool) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -205,11 +208,11 @@ func (l *leader) takeOverIncidents() (_ []chronicle, ok bool) {
 		case <-time.After(patience):
 			patience = 0
 		case <-ctx.Done():
-			return nil, false
+			return gap, false
 		}
 	}
 	if len(found) <= len(managers)/2 {
-		return nil, false
+		return gap, false
 	}
 	best := chronicle{Cluster: own}
 	for _, c := range found {
@@ -217,9 +220,15 @@ func (l *leader) takeOverIncidents() (_ []chronicle, ok bool) {
 			best = c
 		}
 	}
-	best.Author = cluster.NewNonce()
+	gap = fault(incident.NoLeader, elected.Add(-timeUnled(found)))
+	gap.Restarted = !slices.ContainsFunc(found, func(c chronicle) bool { return c.Witnessed })
+	gap.Over, gap.Until = true, elected
+	if best.Leader != "" && !gap.Restarted {
+		gap.Nodes = []string{best.Leader}
+	}
+	best.Author, best.Leader = cluster.NewNonce(), l.cfg.Self.Name
 	l.archive.change(func() { l.archive.chronicle = best })
-	return found, true
+	return gap, true
 }
 
 // timeUnled goes by the manager that last saw a leader, or if all have restarted since, by the first to start.

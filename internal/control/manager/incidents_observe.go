@@ -22,27 +22,27 @@ type observer struct {
 	// outage is the last count's finding, and recount when the next may be.
 	outage  []incident.Fault
 	recount time.Time
+	leaving leaving
+	// serving has when each gateway last reported clients, if that was lately.
+	serving map[incident.Process]incident.Time
 }
 
 // recordIncidents runs until the term ends.
 func (l *leader) recordIncidents() {
 	elected := incident.At(time.Now())
-	found, ok := l.takeOverIncidents()
-	for ; !ok; found, ok = l.takeOverIncidents() {
+	gap, ok := l.takeOverIncidents(elected)
+	for ; !ok; gap, ok = l.takeOverIncidents(elected) {
 		if l.ctx.Err() != nil {
 			return
 		}
 	}
-	gap := fault(incident.NoLeader, elected.Add(-timeUnled(found)))
-	gap.Restarted = !slices.ContainsFunc(found, func(c chronicle) bool { return c.Witnessed })
-	gap.Over, gap.Until = true, elected
 	var leaderless []incident.Fault
 	l.View(func(s *placement.State) {
 		if s.Counts().Volumes > 0 { // a new cluster has missed nothing
 			leaderless = append(leaderless, gap)
 		}
 	})
-	o := &observer{leader: l}
+	o := &observer{leader: l, leaving: l.recallMoves(), serving: map[incident.Process]incident.Time{}}
 	o.step(leaderless)
 	for wait.Sleep(l.ctx, observeEvery) {
 		o.step(nil)
@@ -60,14 +60,20 @@ func (o *observer) step(faults []incident.Fault) {
 	marks = o.gatherHarms(&seen, marks)
 	o.glance(func(e Evidence) {
 		seen.Now = incident.At(time.Now())
-		seeDecisions(&seen, e.State, read)
+		o.seeDecisions(&seen, e.State, read)
 		read = e.State.Epoch()
 		seeVerdicts(&seen, e)
 		seeDisks(&seen, e)
 		seeStaleCopies(&seen, e.State)
 		seeTraffic(&seen, e)
 		o.seeOutage(&seen, e)
+		o.seeGateways(&seen, e, marks)
 	})
+	if o.log.Status().Undecided {
+		stall := fault(incident.NoLeader, seen.Now)
+		stall.Stalled = true
+		seen.Faults = append(seen.Faults, stall)
+	}
 	a.change(func() {
 		if a.Author == author && o.ctx.Err() == nil {
 			a.Book.Step(seen)
@@ -105,15 +111,18 @@ func fault(kind incident.Kind, since incident.Time, nodes ...string) incident.Fa
 	return incident.Fault{Condition: incident.Condition{Kind: kind, Nodes: nodes, Since: since}}
 }
 
-func seeDecisions(seen *incident.Observation, s *placement.State, after cluster.Epoch) {
+func (o *observer) seeDecisions(seen *incident.Observation, s *placement.State, after cluster.Epoch) {
 	for _, d := range s.Decisions(after) {
-		at := incident.Time(d.Wall)
+		at, nodes := incident.Time(d.Wall), slices.Concat(d.Servers, d.Gateways)
+		if left := o.leaving.follow(d); len(left) > 0 {
+			nodes = s.Names(left)
+		}
 		// With no incidents yet, as after an upgrade, the log's older decisions tell too little to make any.
 		if !incident.IsReaction(string(d.Action)) || after == 0 && seen.Now.Sub(at) > time.Minute {
 			continue
 		}
 		seen.Decisions = append(seen.Decisions, incident.Decision{Epoch: d.Epoch, At: at, Action: string(d.Action),
-			Verdict: incident.Kind(d.Verdict), Nodes: slices.Concat(d.Servers, d.Gateways), Units: len(d.Units)})
+			Verdict: incident.Kind(d.Verdict), Nodes: nodes, Units: len(d.Units)})
 		if d.Action == placement.ActionDegrade && len(d.Units) > 0 { // the copies may be back before the next look
 			f := fault(incident.Behind, at, s.Name(d.Units[0].Secondary))
 			f.Over, f.Until = true, at
@@ -154,12 +163,45 @@ func seeVerdicts(seen *incident.Observation, e Evidence) {
 		} else if v.Kind == cluster.VerdictDown && len(v.Servers) > 0 && !alive[s.Node(v.Servers[0]).Rack] {
 			f.Racks = []string{s.Node(v.Servers[0]).Rack}
 		}
+		if v.Kind == cluster.VerdictDown {
+			n := s.Node(blamed[0])
+			f.Planned = n.Maintenance || s.Switches().Maintenance || n.Role == cluster.Gateway && n.Draining
+		}
 		for _, id := range v.Gateways {
 			if last, _ := e.Matrix.Latest(id); v.Kind == cluster.VerdictDown && last != nil {
 				f.Stranded += last.Status.Traffic.Clients
 			}
 		}
 		seen.Faults = append(seen.Faults, f)
+	}
+}
+
+// suddenFor is how long after a gateway's last fresh report a fault may open its incident.
+const suddenFor = 5 * time.Second
+
+// seeGateways tells which have had all their harms read, and which cannot be asked.
+func (o *observer) seeGateways(seen *incident.Observation, e Evidence, read map[string]harmMark) {
+	seen.Told = map[incident.Process]bool{}
+	for n, said := range e.Reporting(cluster.Gateway) {
+		p := incident.Process{Name: n.Name, Joined: n.Joined}
+		seen.Told[p] = read[n.Name].Seq >= said.Traffic.Harms
+		if said.Traffic.Clients > 0 {
+			o.serving[p] = seen.Now
+		}
+	}
+	maps.DeleteFunc(o.serving, func(_ incident.Process, at incident.Time) bool { return seen.Now.Sub(at) > suddenFor })
+	note := func(s incident.Silence) {
+		if _, reports := seen.Told[s.Process]; !reports {
+			seen.Silent = append(seen.Silent, s)
+		}
+	}
+	for p := range o.serving {
+		note(incident.Silence{Process: p, Sudden: true})
+	}
+	for _, n := range e.State.Nodes() {
+		if n.Role == cluster.Gateway && n.Down && !n.Removed {
+			note(incident.Silence{Process: incident.Process{Name: n.Name, Joined: n.Joined}})
+		}
 	}
 }
 

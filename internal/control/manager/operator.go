@@ -71,7 +71,8 @@ func (m *Manager) Inspect(f func(Evidence)) {
 	m.withEvidence(func(s *placement.State) {
 		e := Evidence{State: s, Matrix: m.matrix, Now: m.now()}
 		if l := m.leader.Load(); l != nil {
-			e.Planner = l.planner // its steps advance the matrix
+			e.Planner = l.planner
+			defer m.matrix.AsOf(e.Now)() // only its steps may advance the matrix, and they stop while the log does
 		} else {
 			m.matrix.Advance(e.Now, s.Settings())
 		}

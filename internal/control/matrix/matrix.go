@@ -167,6 +167,13 @@ func (m *Matrix) Fresh(id cluster.NodeID) bool {
 	return n != nil && m.fresh(n)
 }
 
+// AsOf has the reports' ages judged at a later time than the last Advance, until undo is called. It damps nothing, so no verdict depends on it.
+func (m *Matrix) AsOf(now time.Duration) (undo func()) {
+	advanced := m.now
+	m.now = now
+	return func() { m.now = advanced }
+}
+
 func (m *Matrix) fresh(n *Node) bool { return n.Report != nil && !n.Removed && m.now-n.At < MaxAge }
 
 // says returns what a's fresh report says of its link to b.

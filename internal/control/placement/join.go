@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -70,7 +71,7 @@ func (t *txn) admit(j *Join) (*Node, error) {
 	case j.Boot == 0 || max(len(j.Addr), len(j.MachineName)) > maxAddress:
 		return nil, fmt.Errorf("%s sent a malformed request to join", name)
 	case j.Cluster != 0 && j.Cluster != t.p.Cluster:
-		return nil, fmt.Errorf("%s's disk belongs to another cluster: point it at that cluster's managers, or if those have lost their disks, keep this one as it is and run `causeway managers restore`; only if its data is not wanted, give it an empty folder", name)
+		return nil, errOtherCluster(name)
 	case t.leftOut(j) && !t.removedSinceRestore(j), t.hasUnknownUnits(j):
 		return nil, fmt.Errorf("%s's disk was not seen when the managers were restored, and may hold newer data than they know: restore again with it running, or give it an empty folder", name)
 	case t.namesManager(name):
@@ -87,17 +88,44 @@ func (t *txn) admit(j *Join) (*Node, error) {
 		// A Join that arrives late would look like an old disk, and shut out the process that runs.
 		return nil, fmt.Errorf("%s has been started again since this process began: stop one of the two", name)
 	}
-	if server && j.Rack != n.Rack {
-		for _, u := range t.Held(n.ID) {
-			for _, id := range u.keptApartFrom(n.ID) {
-				if t.Node(id).Rack == j.Rack {
-					return nil, fmt.Errorf("in rack %s, %s would share a rack with %s, which has the other copy of some units: start it in rack %s and drain it first",
-						j.Rack, name, t.Name(id), n.Rack)
-				}
-			}
+	if server {
+		if err := t.checkNewRack(n, j.Rack); err != nil {
+			return nil, err
 		}
 	}
 	return n, nil
+}
+
+func errOtherCluster(server string) error {
+	return fmt.Errorf("%s's disk belongs to another cluster: point it at that cluster's managers, or if those have lost their disks, keep this one as it is and run `causeway managers restore`; only if its data is not wanted, give it an empty folder", server)
+}
+
+// checkNewRack refuses a change of rack that would put two copies of a unit in one.
+func (s *State) checkNewRack(n *Node, rack string) error {
+	if rack == n.Rack {
+		return nil
+	}
+	for _, u := range s.Held(n.ID) {
+		for _, id := range u.keptApartFrom(n.ID) {
+			if s.Node(id).Rack == rack {
+				return fmt.Errorf("in rack %s, %s would share a rack with %s, which has the other copy of some units: start it in rack %s and drain it first",
+					rack, n.Name, s.Name(id), n.Rack)
+			}
+		}
+	}
+	return nil
+}
+
+// CheckStart says why a server's Join would be refused, as far as that shows without opening its store.
+func (s *State) CheckStart(c wire.Check) error {
+	if c.Disk != nil && c.Disk.Cluster != 0 && s.p.Cluster != 0 && c.Disk.Cluster != s.p.Cluster {
+		return errOtherCluster(c.Name)
+	}
+	err := cmp.Or(s.CheckRack(c.Site), s.CheckRoomFor(c.Identity))
+	if n := s.named[c.Name]; err == nil && n != nil && n.Role == cluster.Server {
+		return s.checkNewRack(n, c.Rack)
+	}
+	return err
 }
 
 // keptApartFrom lists the holders that may not share a server's rack. Only a move's target and the copy that it replaces may.

@@ -46,6 +46,7 @@ const (
 	noGateway
 	noRoute
 	stuck
+	parentUnserved
 	// From here on it is not known whether the unit is served.
 	noLeader
 	noDecisions
@@ -54,6 +55,7 @@ const (
 	silentGateways
 	strandedClient
 	forgottenGateway
+	parentUnknown
 	causes
 )
 
@@ -63,6 +65,8 @@ var causeSentences = [causes]string{
 	noGateway:        "No gateway is in service: see %s.",
 	noRoute:          "No gateway has a route to %s.",
 	stuck:            "Requests through %s have waited for seconds with no answer.",
+	parentUnserved:   "Clones cannot read what they inherit from units that are unavailable: `causeway volume list` names them.",
+	parentUnknown:    "Clones inherit from units that are not known to be served.",
 	noLeader:         "No leader is in reach. Clients that are connected may still be served, but none that writes can connect.",
 	noDecisions:      "Nothing can be decided, since most managers do not store the leader's entries: check their disks. Clients that are connected may still be served, but none that writes can connect.",
 	smallPackets:     "Some gateway has no direct link to %s, and only small packets are known to pass by another way: check the MTU.",
@@ -110,6 +114,11 @@ func (s *Service) Of(u *placement.Unit) (unavailable, unknown bool) {
 		c = s.evidence.cause(u)
 	}
 	return c != served, c.unknown()
+}
+
+// Full reports whether a unit has a current copy on a full server. Ask it of ServiceByUnit's answer.
+func (s *Service) Full(u *placement.Unit) bool {
+	return s.evidence != nil && slices.ContainsFunc(u.CurrentCopies(), func(id cluster.NodeID) bool { return s.evidence.full[id] })
 }
 
 // Service is that part of Status alone.

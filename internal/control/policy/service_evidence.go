@@ -10,9 +10,12 @@ import (
 
 // serviceEvidence is the reports, arranged so that each unit takes a few look-ups.
 type serviceEvidence struct {
+	state    *placement.State
 	troubled bool
 	// copies has, by NodeID, why a server's copies cannot serve. A server that reports has a route to every gateway that does, if only through the leader, unless either is SmallOnly.
 	copies []cause
+	// full is set, by NodeID, for the servers that say so.
+	full []bool
 	// units and volumes have the causes that concern only them, and everywhere one that concerns all.
 	units      map[cluster.UnitID]cause
 	volumes    map[cluster.VolumeID]cause
@@ -22,7 +25,22 @@ type serviceEvidence struct {
 }
 
 func (e *serviceEvidence) cause(u *placement.Unit) cause {
-	return firstCause(e.ofCopies(u), e.units[u.ID], e.volumes[u.ID.Volume()], e.everywhere)
+	return firstCause(e.ofCopies(u), e.units[u.ID], e.volumes[u.ID.Volume()], e.everywhere, e.ofParent(u))
+}
+
+// ofParent takes a clone's unit to need its parent's until the volume is flat: no report says what has been overwritten.
+func (e *serviceEvidence) ofParent(u *placement.Unit) cause {
+	parent := e.state.InheritedBy(u)
+	if parent == nil {
+		return served
+	}
+	switch c := e.cause(parent); {
+	case c == served:
+		return served
+	case c.unknown():
+		return parentUnknown
+	}
+	return parentUnserved
 }
 
 // ofCopies takes one copy for enough: it goes on alone as soon as a request needs that, unless a Wait says otherwise.
@@ -53,10 +71,12 @@ func firstCause(all ...cause) (first cause) {
 
 func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 	size := len(b.state.Nodes()) + 1
-	e := &serviceEvidence{copies: make([]cause, size),
+	e := &serviceEvidence{state: b.state, copies: make([]cause, size), full: make([]bool, size),
 		units: map[cluster.UnitID]cause{}, volumes: map[cluster.VolumeID]cause{}}
 	for _, n := range b.nodes(cluster.Server) {
-		switch said, fresh := b.report(n); {
+		said, fresh := b.report(n)
+		e.full[n.ID] = said.Full
+		switch {
 		case n.Failed || said.DiskFailed || said.DiskHung:
 			e.copies[n.ID] = badDisks
 		case b.gone(n):

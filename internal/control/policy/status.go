@@ -29,7 +29,7 @@ type Status struct {
 type Verdict struct {
 	placement.Standing
 	State verdict.State
-	// Volumes names the volumes with a copy on one of the verdict's servers.
+	// Volumes is as VolumesOf returns.
 	Volumes []string
 	// MovesIn is how long until its server's units move, or zero.
 	MovesIn time.Duration
@@ -59,7 +59,7 @@ func (b *Planner) Status() Status {
 	st := Status{Ready: b.result.Ready, Pending: b.result.Pending, Units: b.state.Counts(),
 		Fences: b.fences(), Moves: b.copying(), Waits: b.waits(), Notes: slices.Clone(b.notes)}
 	for _, standing := range b.state.Verdicts() {
-		v := Verdict{Standing: standing, Volumes: b.volumes.touched(b.state, standing)}
+		v := Verdict{Standing: standing, Volumes: b.VolumesOf(standing)}
 		if f := b.standing(verdict.KeyOf(v.Verdict)); f != nil {
 			v.State = f.State
 		}
@@ -79,22 +79,6 @@ func (b *Planner) Status() Status {
 	st.Service = b.service(st.Waits)
 	st.absences = b.absences
 	return st
-}
-
-// volumeCache remembers which volumes each verdict touches, for one epoch.
-type volumeCache struct {
-	epoch cluster.Epoch
-	names map[cluster.Epoch][]string
-}
-
-func (c *volumeCache) touched(s *placement.State, v placement.Standing) []string {
-	if c.epoch != s.Epoch() {
-		*c = volumeCache{s.Epoch(), map[cluster.Epoch][]string{}}
-	}
-	if _, known := c.names[v.Epoch]; !known {
-		c.names[v.Epoch] = s.VolumesOn(v.Servers)
-	}
-	return c.names[v.Epoch]
 }
 
 func (b *Planner) fences() []Fence {

@@ -79,11 +79,9 @@ func (b *Planner) findStranded(e *serviceEvidence) {
 	if len(gone) == 0 {
 		return
 	}
-	for v := range b.state.EachVolume() {
-		for _, w := range b.state.Writers(v.ID) {
-			if g := gone[w.Gateway]; g != nil && !w.Attach && g.Joined == w.Joined {
-				e.volumes[v.ID], named[g.ID] = strandedClient, true
-			}
+	for g, v := range b.plainWriters() {
+		if gone[g] != nil {
+			e.volumes[v.ID], named[g] = strandedClient, true
 		}
 	}
 	e.gateways[strandedClient] = slices.Collect(maps.Keys(named))

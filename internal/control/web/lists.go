@@ -68,12 +68,19 @@ type page[T any] struct {
 	Count  int `json:"count"`
 	// SilentGateways are those whose clients are missing.
 	SilentGateways []string `json:"silent_gateways"`
+	// Age is that of the rows. Long lists are fetched seldom.
+	Age float64 `json:"age_seconds"`
+}
+
+func (p page[T]) aged(age time.Duration) page[T] {
+	p.Age = age.Seconds()
+	return p
 }
 
 // pageOf gives the last page for an offset past the end.
 func pageOf[T any](rows []T, offset, size int, top admin.Top) page[T] {
 	offset = min(offset, max(0, len(rows)-1)/size*size)
-	return page[T]{append([]T{}, rows[offset:min(len(rows), offset+size)]...), offset, size, len(rows), top.SilentGateways}
+	return page[T]{append([]T{}, rows[offset:min(len(rows), offset+size)]...), offset, size, len(rows), top.SilentGateways, 0}
 }
 
 // number returns zero for a parameter that is not a positive number.
@@ -82,11 +89,20 @@ func number(r *http.Request, name string) int {
 	return max(n, 0)
 }
 
-// searchOf returns a test of whether each of the request's words is in one of some texts. Case does not matter.
-func searchOf(r *http.Request) func(texts ...string) bool {
-	words := strings.Fields(strings.ToLower(r.FormValue("search")))
-	return func(texts ...string) bool {
-		all := strings.ToLower(strings.Join(texts, " "))
+// searchOf returns a test of whether each of the request's words is in one of a row's texts. Case does not matter.
+// The page's own links search for "volume=NAME" or "client=NAME", which only that very name meets.
+func searchOf(r *http.Request) func(volume string, clients []string, others ...string) bool {
+	search := r.FormValue("search")
+	words := strings.Fields(strings.ToLower(search))
+	field, name, exact := strings.Cut(search, "=")
+	return func(volume string, clients []string, others ...string) bool {
+		switch {
+		case exact && field == "volume":
+			return volume == name
+		case exact && field == "client":
+			return slices.Contains(clients, name)
+		}
+		all := strings.ToLower(volume + " " + strings.Join(slices.Concat(clients, others), " "))
 		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(all, word) })
 	}
 }
@@ -109,16 +125,18 @@ func (l *lists) who(r *http.Request) (any, error) {
 func (l *lists) clients(r *http.Request) (any, error) {
 	top, err := l.top.get(r.Context())
 	matches := searchOf(r)
-	rows := filter(top.Rows, func(a admin.Activity) bool { return matches(a.Client, a.Volume, a.Gateway, a.State) })
+	rows := filter(top.Rows, func(a admin.Activity) bool { return matches(a.Volume, []string{a.Client}, a.Gateway, a.State) })
 	if r.FormValue("worst") != "" {
 		slices.SortStableFunc(rows, worstFirst)
 	}
-	return pageOf(rows, number(r, "offset"), pageRows, top), err
+	return pageOf(rows, number(r, "offset"), pageRows, top).aged(l.top.age()), err
 }
 
 type volume struct {
 	*admin.Volume
 	Health string `json:"health"`
+	// Affected counts the units that Health is about.
+	Affected int `json:"affected"`
 	// Clients has the first few of the ClientCount that are connected, busiest first.
 	Clients     []string `json:"clients"`
 	ClientCount int      `json:"client_count"`
@@ -126,21 +144,25 @@ type volume struct {
 	rank        int
 }
 
-// health also ranks it, with the worst lowest.
-func health(u admin.UnitCounts, clientsHurt bool) (_ string, rank int) {
+// health also says how many units it is about, and ranks it, with the worst lowest.
+func health(u admin.UnitCounts, clientsHurt bool) (_ string, units, rank int) {
 	switch {
 	case u.Unavailable > u.Unknown:
-		return "unavailable", 0
+		return "unavailable", u.Unavailable - u.Unknown, 0
+	case u.Full > 0:
+		return "out of room", u.Full, 1
 	case clientsHurt:
-		return "clients hurt", 1
+		return "clients hurt", 0, 2
 	case u.Unknown > 0:
-		return "unknown", 2
+		return "unknown", u.Unknown, 3
 	case u.OnOneCopy() > 0:
-		return "on one copy", 3
+		return "on one copy", u.OnOneCopy(), 4
+	case u.Incomplete > 0:
+		return "incomplete", u.Incomplete, 5
 	case u.TwoOfThree > 0:
-		return "two of three", 4
+		return "two of three", u.TwoOfThree, 6
 	}
-	return "healthy", 5
+	return "healthy", 0, 7
 }
 
 // searchVolumes puts those in trouble first.
@@ -158,23 +180,23 @@ func (l *lists) searchVolumes(r *http.Request) (any, error) {
 	matches := searchOf(r)
 	for i := range all {
 		v := describeVolume(&all[i], uses[all[i].Name])
-		texts := append([]string{v.Name, v.Health}, v.Clients...)
+		texts := []string{v.Health}
 		if v.Owner != nil {
 			texts = append(texts, v.Owner.Identity)
 		}
-		if matches(texts...) {
+		if matches(v.Name, v.Clients, texts...) {
 			v.Clients = v.Clients[:min(len(v.Clients), named)]
 			rows = append(rows, v)
 		}
 	}
 	slices.SortStableFunc(rows, func(a, b volume) int { return a.rank - b.rank })
-	return pageOf(rows, number(r, "offset"), pageRows, top), err
+	return pageOf(rows, number(r, "offset"), pageRows, top).aged(l.volumes.age()), err
 }
 
 func describeVolume(of *admin.Volume, uses []admin.Activity) volume {
 	v := volume{Volume: of, Clients: admin.Top{Rows: uses}.Connected()}
 	v.ClientCount = len(v.Clients)
-	v.Health, v.rank = health(of.Units, slices.ContainsFunc(uses, admin.Activity.Hurt))
+	v.Health, v.Affected, v.rank = health(of.Units, slices.ContainsFunc(uses, admin.Activity.Hurt))
 	for _, a := range uses {
 		v.Bytes += a.Read + a.Written
 	}

@@ -14,7 +14,8 @@ type shared[T any] struct {
 	mu    sync.Mutex
 	value T
 	err   error
-	until time.Time
+	// asked is when the value was, and until is how long it is kept.
+	asked, until time.Time
 }
 
 // get returns an answer that the caller must not change.
@@ -23,8 +24,16 @@ func (s *shared[T]) get(ctx context.Context) (T, error) {
 	defer s.mu.Unlock()
 	if time.Now().After(s.until) {
 		var keep time.Duration
+		s.asked = time.Now()
 		s.value, keep, s.err = s.ask(context.WithoutCancel(ctx)) // others wait for it, and the client has its own time-out
 		s.until = time.Now().Add(keep)
 	}
 	return s.value, s.err
+}
+
+// age is that of the last answer.
+func (s *shared[T]) age() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.asked)
 }

@@ -19,13 +19,17 @@ import (
 
 // openAsViewer shows the page of a `causeway web` whose folder has only a viewer's credential.
 func (r *rig) openAsViewer() *browser.Tab {
+	return browser.Open(r.T, r.serveWeb("--dir", r.viewersFolder()))
+}
+
+func (r *rig) viewersFolder() string {
 	r.do("credential issue viewer eye")
 	file, err := os.ReadFile(filepath.Join(r.Lab.Dir(), "cluster.toml"))
 	r.must(err)
 	dir := r.TempDir()
 	file = fmt.Appendf(nil, "admin_credential = %q\n%s", filepath.Join(r.Lab.Dir(), "credentials", "eye.pem"), file)
 	r.must(os.WriteFile(filepath.Join(dir, "cluster.toml"), file, 0o600))
-	return browser.Open(r.T, r.serveWeb("--dir", dir))
+	return dir
 }
 
 // keepAsking has a client keep so many requests in flight, whatever their answers, until the test ends or stop is called.
@@ -101,6 +105,8 @@ func TestThePageNamesTheVictimAndTheCauseOfAFullDisk(t *testing.T) {
 	page.Shows("hurt", "failing/ingest on dailies")
 	page.Visit("incidents?search=full+ingest")
 	page.Shows("incident-list", "ran out of room", "/ingest dailies")
+	page.Visit("volumes")
+	page.Shows("volume-list", "dailies out of room")
 	page.Visit("capacity")
 	page.Shows("fullest", " full r")
 	page.Shows("room", "2.0 GiB · 200%")

@@ -52,9 +52,10 @@ function tick() {
   $("banner").hidden = banner === "";
   $("main").classList.toggle("stale", silent || Boolean(s?.stale));
   if (!s) return;
-  showHeadline(silent || s.stale ? null : s);
+  const current = !silent && !s.stale;
+  showHeadline(current ? s : null);
   showSettling(s, age);
-  fill($("source"), `leader ${s.leader || "unknown"} · epoch ${s.epoch}`);
+  fill($("source"), `leader ${current ? s.leader : "unknown"} · epoch ${s.epoch}`);
 }
 
 function arrive() {

@@ -1,11 +1,11 @@
 // Who is busy, and who is hurt.
 import { $, el, fill, table, badge, share, number, some, rate, wait, moved, count } from "./dom.js";
-import { ask, link, withParams } from "./place.js";
+import { ask, link, linkTo, withParams } from "./place.js";
 import { pager } from "./pager.js";
 
 const tones = { failing: "bad", slowed: "warn", backlogged: "info", served: "good" };
 const state = a => badge(tones[a.state], a.state);
-const use = a => el("span", link("clients", { search: a.client }, a.client), " on ", link("volumes", { search: a.volume }, a.volume));
+const use = a => el("span", linkTo("clients", "client", a.client), " on ", linkTo("volumes", "volume", a.volume));
 
 export const silence = page => page.silent_gateways?.length > 0 &&
   el("p.warn", `No answer from ${some(page.silent_gateways)}, whose clients are left out.`);
@@ -30,7 +30,7 @@ export const clients = {
   show(page) {
     fill($("client-list"), silence(page), table(
       ["Client", "State", "Volume", "Gateway", "#Connections", "#Read", "#Write", "#IOPS", "#p99", "#Longest wait", "#Own connection", "#Errors"],
-      page.rows.map(a => [el("strong", a.client), state(a), link("volumes", { search: a.volume }, a.volume), a.gateway, number(a.connections),
+      page.rows.map(a => [el("strong", a.client), state(a), linkTo("volumes", "volume", a.volume), a.gateway, number(a.connections),
         rate(a.read_bytes_per_second), rate(a.write_bytes_per_second), number(a.iops),
         wait(a.p99_ms), wait(a.longest_wait_ms), wait(a.connection_wait_ms), number(a.errors)])));
     fill($("client-pager"), pager(page));

@@ -41,6 +41,9 @@ export function table(heads, rows) {
     el("tr", heads.map((h, i) => cell("th", h.replace("#", ""), i))), rows.map(r => el("tr", r.map((c, i) => cell("td", c, i)))));
 }
 
+// prose sets what a sentence has between backticks as code.
+export const prose = sentence => sentence.split(/`([^`]*)`/).map((part, i) => i % 2 ? el("code", part) : part);
+
 export const badge = (tone, text) => el(`span.kind.${tone}`, text);
 export const tile = (label, value, tone) => el(tone ? `div.${tone}` : "div", el("dt", label), el("dd", value));
 export const facts = pairs => el("dl.facts", Object.entries(pairs).flatMap(([name, value]) => [el("dt", name), el("dd", value)]));
@@ -62,7 +65,7 @@ export function some(names, total = names.length, limit = 6) {
 export function bytes(n) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
   let i = 0;
-  for (; n >= 1024 && i < units.length - 1; i++) n /= 1024;
+  for (; Math.round(n) >= 1024 && i < units.length - 1; i++) n /= 1024;
   return `${n.toFixed(i > 0 && n < 10 ? 1 : 0)} ${units[i]}`;
 }
 

@@ -3,8 +3,8 @@ import { ask, link, withParams } from "./place.js";
 
 const latest = 2, namedClients = 8;
 
-const tone = i => i.harmful ? "bad" : i.end ? "good" : "warn";
-const state = i => badge(tone(i), !i.end ? "ongoing" : i.harmful ? "harmful" : "harmless");
+const tone = i => i.harmful ? "bad" : i.end && !i.incomplete ? "good" : "warn";
+const state = i => badge(tone(i), !i.end ? "ongoing" : i.harmful ? "harmful" : i.incomplete ? "harm unknown" : "harmless");
 const day = time => new Date(time).toLocaleDateString("en-GB", { day: "numeric", month: "short" });
 const when = i => `${day(i.start)}, ${clock(i.start)}` + (i.end ? `, for ${duration((Date.parse(i.end) - Date.parse(i.start)) / 1000)}` : "");
 

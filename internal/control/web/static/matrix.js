@@ -1,6 +1,6 @@
 // The heat map. Servers are its columns, grouped by rack, because there are
 // more of them than gateways and screens are wide.
-import { $, el, count, some } from "./dom.js";
+import { $, el, fill, count, some } from "./dom.js";
 
 const states = { ".": "up", "X": "cut", "~": "impaired", "?": "unknown" };
 const isFault = cell => cell === "X" || cell === "~";
@@ -66,6 +66,7 @@ export class Matrix {
   #room = 0;      // the width that it was drawn for
   #anchor = null; // where the selection began
   #cursor = null; // where it ends
+  #pointed = null; // the names that the line underneath describes: {servers, gateways}
   #onSelect;
 
   // The selection is kept by name, so that it survives nodes that come and go.
@@ -82,9 +83,9 @@ export class Matrix {
     c.onpointermove = e => {
       const at = this.#locate(e);
       if (c.hasPointerCapture(e.pointerId)) this.#select(at, true);
-      this.#describe(at);
+      this.#point(at);
     };
-    c.onpointerleave = () => $("pointed").textContent = "";
+    c.onpointerleave = () => this.#point(null);
     c.onkeydown = e => this.#key(e);
     $("faulty").onchange = () => this.draw();
     matchMedia("(prefers-color-scheme: dark)").onchange = () => this.draw();
@@ -94,6 +95,7 @@ export class Matrix {
     const room = $("frame").clientWidth;
     if (room === this.#room && JSON.stringify(data) === JSON.stringify(this.#data)) return;
     this.#data = data;
+    this.#describe();
     this.draw();
   }
 
@@ -253,15 +255,20 @@ export class Matrix {
     const move = (from, by, nodes) => Array(2).fill(from ? Math.max(0, Math.min(nodes.length - 1, from[0] + by)) : 0);
     const at = { columns: move(this.#cursor?.columns, step[0], this.#columns), rows: move(this.#cursor?.rows, step[1], this.#rows) };
     this.#select(at, e.shiftKey);
-    this.#describe(at);
+    this.#point(at);
   }
 
-  #describe(at) {
-    if (!at) return;
-    const columns = this.#columns.slice(at.columns[0], at.columns[1] + 1), rows = this.#rows.slice(at.rows[0], at.rows[1] + 1);
-    const cells = columns.flatMap(c => rows.map(r => c.cells[r.index]));
-    const names = nodes => some(nodes.map(n => n.name), nodes.length, 2);
-    $("pointed").textContent = `${names(columns)} ↔ ${names(rows)}: ` +
-      (cells.length === 1 ? states[cells[0]] : `${cells.filter(isFault).length} of ${cells.length} links faulty`);
+  #point(at) {
+    const names = (nodes, [first, last]) => nodes.slice(first, last + 1).map(n => n.name);
+    this.#pointed = at && { servers: names(this.#columns, at.columns), gateways: names(this.#rows, at.rows) };
+    this.#describe();
+  }
+
+  #describe() {
+    const places = side => this.#data[side].flatMap((n, i) => this.#pointed?.[side].includes(n.name) ? [i] : []);
+    const gateways = places("gateways"), cells = places("servers").flatMap(s => gateways.map(g => this.#data.rows[s][g]));
+    const names = side => some(this.#pointed[side], undefined, 2);
+    fill($("pointed"), cells.length > 0 && `${names("servers")} ↔ ${names("gateways")}: ` +
+      (cells.length === 1 ? states[cells[0]] : `${cells.filter(isFault).length} of ${cells.length} links faulty`));
   }
 }

@@ -1,5 +1,5 @@
 // The first view: traffic, who is hurt, the links, and what the managers make of them.
-import { $, el, fill, table, tile, facts, progress, number, count, some, bytes, duration, clock } from "./dom.js";
+import { $, el, fill, table, tile, facts, progress, prose, number, count, some, bytes, duration, clock } from "./dom.js";
 import { ask } from "./place.js";
 import { unserved, onOneCopy } from "./headline.js";
 import { Matrix } from "./matrix.js";
@@ -40,7 +40,7 @@ export function showSettling(s, age) {
     const left = Math.max(0, f.seconds_left - age / 1000);
     return el("div.card.open",
       el("p", el("span.kind.warn", `${f.kind}?`), left > 0 ? `Settling: verdict in ${left.toFixed(1)} s. ` : "Settling: waiting for reports. ",
-        el("span.dim", f.suspect)),
+        el("span.dim", prose(f.suspect))),
       progress(left, f.window_seconds));
   }));
 }
@@ -61,14 +61,19 @@ function showTiles(s) {
     tile("Finished moves", bytes(s.bytes_moved)));
 }
 
+function volumesOf(v) {
+  const names = some(v.volumes, v.volume_count, Infinity) || "none";
+  return v.volume_count > v.volumes.length ? [names, ": see ", el("code", `causeway explain ${v.epoch}`)] : names;
+}
+
 function showVerdicts(s) {
   fill($("verdicts"),
     s.verdicts.length + s.settling.length === 0 && el("p.dim", "None stands."),
     s.verdicts.slice(0, shownFaults).map(v => el("div.card",
-      el("p", el("span.kind.bad", v.kind), v.reason),
+      el("p", el("span.kind.bad", v.kind), prose(v.reason)),
       facts({
-        "Suspect": el("strong", v.suspect),
-        "Volumes": v.volume_count ? some(v.volumes, v.volume_count) : "none",
+        "Suspect": el("strong", prose(v.suspect)),
+        "Volumes": s.stale ? "unknown" : volumesOf(v),
         "Since": `${clock(v.since)}, epoch ${v.epoch}`,
         ...v.held && { "Held": v.held },
         ...v.moves_in_seconds > 0 && { "Next": `its units begin to move in ${duration(v.moves_in_seconds)}` },
@@ -81,11 +86,11 @@ function showWaits(s) {
   fill($("waits"),
     s.pending_fences.map(f => card("fence pending",
       `The fence of ${f.gateway} is not yet in force for ${count(f.units, "unit")}, on ${some(f.servers)}.`)),
-    (s.outages ?? []).map(o => card(`${count(o.units, "unit")} ${o.unknown ? "unknown" : "unavailable"}`, o.reason)),
-    s.notes.map(note => card("note", note)),
-    s.waits.map(w => card(w.units ? `${count(w.units, "unit")} waiting` : "waiting", w.reason,
+    (s.outages ?? []).map(o => card(`${count(o.units, "unit")} ${o.unknown ? "unknown" : "unavailable"}`, prose(o.reason))),
+    s.notes.map(note => card("note", prose(note))),
+    s.waits.map(w => card(w.units ? `${count(w.units, "unit")} waiting` : "waiting", prose(w.reason),
       w.command ? [" To release it: ", el("code", w.command)] : [])),
-    (s.missing ?? []).slice(0, 12).map(m => card("missing blocks", `${m.volume} #${m.index}: ${m.next}`)),
+    (s.missing ?? []).slice(0, 12).map(m => card("missing blocks", `${m.volume} #${m.index}: `, prose(m.next))),
     [...Map.groupBy(s.attention, n => n.state)].map(([state, nodes]) => card(state, some(nodes.map(n => n.name), nodes.length, 12))));
 }
 
@@ -117,8 +122,8 @@ function showDecisions(decisions) {
 function entry(d) {
   const body = el("div.dim", "Loading…");
   const details = el("details", el("summary", el("span.dim", `${d.epoch}`), el("span.dim", clock(d.time)),
-    el("span", el(d.verdict ? "span.kind.bad" : "span.kind.dim", d.action), d.reason)), body);
-  const list = (title, items) => items.length ? [el("h3", title), el("ul", items.map(i => el("li", i)))] : [];
+    el("span", el(d.verdict ? "span.kind.bad" : "span.kind.dim", d.action), prose(d.reason))), body);
+  const list = (title, items) => items.length ? [el("h3", title), el("ul", items.map(i => el("li", prose(i))))] : [];
   details.ontoggle = async () => {
     if (!details.open) return;
     try {
@@ -126,7 +131,7 @@ function entry(d) {
       body.className = "";
       fill(body, list("Evidence", e.evidence), list("Turned down", e.alternatives), el("p.dim",
         e.operator ? `Asked for by ${e.operator}. ` : "", `Changed ${count(e.unit_count, "unit")}. `,
-        e.volumes.length ? `Volumes: ${some(e.volumes)}.` : ""));
+        e.volumes.length ? `Volumes: ${e.volumes.join(", ")}.` : ""));
     } catch (error) {
       fill(body, error.message);
     }

@@ -13,6 +13,9 @@ export function withParams(path, params = {}) {
 
 export const link = (view, params, ...children) => set(el("a", ...children), { href: withParams(`#${view}`, params) });
 
+// linkTo leads to the rows of a view that have exactly this name in a field.
+export const linkTo = (view, field, name, label = name) => link(view, { search: `${field}=${name}` }, label);
+
 export async function ask(path, body) {
   const options = body ? { method: "POST", body: JSON.stringify(body) } : {};
   const response = await fetch(`api/${path}`, { ...options, signal: AbortSignal.timeout(20000) });

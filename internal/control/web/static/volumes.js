@@ -1,12 +1,11 @@
-import { $, el, fill, table, badge, number, some, bytes, rate } from "./dom.js";
-import { ask, link, withParams } from "./place.js";
+import { $, el, fill, table, badge, number, count, some, bytes, rate } from "./dom.js";
+import { ask, linkTo, withParams } from "./place.js";
 import { pager } from "./pager.js";
 import { silence } from "./clients.js";
 
 function health(v) {
-  const tone = { "healthy": "good", "unavailable": "bad", "clients hurt": "bad" }[v.health] ?? "warn";
-  const units = v.units.unavailable - (v.units.unknown ?? 0) || v.units.unknown || v.units.degraded - (v.units.two_of_three ?? 0) || v.units.degraded;
-  return [badge(tone, v.health), units > 0 && v.health !== "clients hurt" && el("span.dim", `${number(units)} of ${number(v.units.total)} units`)];
+  const tone = { "healthy": "good", "unavailable": "bad", "out of room": "bad", "clients hurt": "bad" }[v.health] ?? "warn";
+  return [badge(tone, v.health), v.affected > 0 && el("span.dim", `${number(v.affected)} of ${count(v.units.total, "unit")}`)];
 }
 
 function owner(v) {
@@ -20,8 +19,8 @@ export const volumes = {
     fill($("volume-list"), silence(page), table(
       ["Volume", "Health", "Owner", "Clients", "#Traffic", "#Size", "#Copies", "#Snapshots", "History"],
       page.rows.map(v => [el("strong", v.name), health(v), owner(v),
-        v.client_count ? link("clients", { search: v.name }, some(v.clients, v.client_count, 3)) : el("span.dim", "none"),
-        rate(v.bytes_per_second), bytes(v.size), v.copies, number(v.snapshots), link("incidents", { search: v.name }, "incidents")])));
+        v.client_count ? linkTo("clients", "volume", v.name, some(v.clients, v.client_count, 3)) : el("span.dim", "none"),
+        rate(v.bytes_per_second), bytes(v.size), v.copies, number(v.snapshots), linkTo("incidents", "volume", v.name, "incidents")])));
     fill($("volume-pager"), pager(page));
   },
 };

@@ -10,7 +10,6 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -146,6 +145,17 @@ func TestACloneIsSaidToBeUnavailableWithItsParent(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		v, err := f.Admin().Volume(s.Context(), clone)
 		s.Must(err)
-		known.Bug(t, known.Always, v.Units.Unavailable == 0, "the clone is said to be available")
+		if v.Units.Unavailable != 1 || v.Units.Unknown != 0 {
+			s.Errorf("the clone's units are %+v", v.Units)
+		}
+		for _, verdict := range s.Status().Verdicts {
+			if !slices.Contains(verdict.Volumes, clone) {
+				s.Errorf("a verdict names only %v", verdict.Volumes)
+			}
+		}
+		incidents, err := s.Admin().Incidents(s.Context(), admin.IncidentFilter{Search: "volume=" + clone, Harmful: true})
+		if s.Must(err); len(incidents) != 1 {
+			s.Errorf("the clone's incidents are %+v", incidents)
+		}
 	})
 }

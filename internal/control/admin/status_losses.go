@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// waysBack says how to undo the acceptances that last replaced a server's copies. The commands name the units,
+// since its other copies that are set aside may be older. No command can name a volume in the trash.
+func waysBack(state *placement.State, n *placement.Node, aside []*placement.Unit) (notes []string) {
+	units := map[cluster.Epoch]map[string][]string{} // by acceptance and volume
+	for _, u := range aside {
+		until := u.AsideOn(n.ID).LedUntil
+		if until == 0 || until != u.Accepted || inTrash(state, u.ID) {
+			continue
+		}
+		if units[until] == nil {
+			units[until] = map[string][]string{}
+		}
+		volume := volumeName(state, u.ID)
+		units[until][volume] = append(units[until][volume], strconv.Itoa(u.ID.Index()))
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(units)) {
+		commands := each(slices.Sorted(maps.Keys(units[epoch])), func(volume string) string {
+			return fmt.Sprintf("`causeway node use-aside %s --volume %s --units %s`", n.Name, volume, strings.Join(units[epoch][volume], ","))
+		})
+		notes = append(notes, fmt.Sprintf("To change back to the copies on %s that served until decision %d, and to no others, run %s.",
+			n.Name, epoch, strings.Join(commands, " and ")))
+	}
+	return notes
+}
+
+// bereft returns the units of clones that lack data only because a parent does.
+func bereft(state *placement.State) (units []*placement.Unit) {
+	var clones []cluster.VolumeID
+	anyLoss := len(state.Incomplete()) > 0
+	for v := range state.EachVolume() {
+		if v.Parent != (cluster.Parent{}) {
+			_, found := state.SnapshotsOf(v.Parent.Volume).Ready(v.Parent.Snapshot)
+			clones, anyLoss = append(clones, v.ID), anyLoss || !found
+		}
+	}
+	if !anyLoss { // so that a status need not visit their units
+		return nil
+	}
+	slices.Sort(clones)
+	for _, id := range clones {
+		for _, u := range state.UnitsOf(id) {
+			if !u.Incomplete && state.LacksData(u) {
+				units = append(units, u)
+			}
+		}
+	}
+	return units
+}

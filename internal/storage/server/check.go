@@ -1,0 +1,12 @@
+package server
+
+import (
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/disk"
+)
+
+// CheckFolder refuses another server's folder, as a start would. It only reads, so a server may be running on it.
+func CheckFolder(fsys disk.FS, server string) (*wire.CheckedDisk, error) {
+	b, err := readBoots(fsys, "", server)
+	return &wire.CheckedDisk{Cluster: b.Cluster, Starts: b.Nonces}, err
+}

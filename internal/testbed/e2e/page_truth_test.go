@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"causeway/internal/control/admin"
+)
+
+func TestThePageShowsWhomAGatewayHurtsAndWhatABlamedServerGivesUp(t *testing.T) {
+	r := newRig(t)
+	r.needCuts()
+	r.create(admin.NewVolume{Name: "masters", Size: 1 << 20, UnitSize: 1 << 20})
+	r.must(r.connect(1, "masters").Write(stamp("masters", 0), 0))
+	page := r.openAsViewer()
+
+	r.isolate("g2")
+	page.Shows("verdicts", "g2", "Volumes masters")
+	r.must(r.Lab.HealAll())
+	r.calm()
+
+	r.evacuateAtOnce()
+	server := r.units("masters")[0].Copies[0]
+	r.do("lab cut " + server + " gateways")
+	page.Visit("machines")
+	page.Shows("machine-list", "blamed"+server)
+	page.Visit("incidents?search=" + server)
+	page.Shows("incident-list", "Began to copy 1 unit", "Finished moving 1 unit")
+}
+
+func TestThePageShowsAFailingCloneAndWhatTheManagersCannotKnow(t *testing.T) {
+	r := newRig(t)
+	r.create(admin.NewVolume{Name: "os", Size: 1 << 20, UnitSize: 1 << 20})
+	r.must(r.connect(0, "os").Write(stamp("os", 0), 0))
+	r.do("snapshot create os base")
+	r.do("volume clone os@base vm1")
+	page := r.openAsViewer()
+
+	r.must(r.Lab.Kill(strings.Join(r.units("os")[0].Copies, ",")))
+	page.Shows("verdicts", "Volumes os, vm1")
+	page.Visit("volumes")
+	page.Shows("volume-list", "vm1 unavailable")
+	page.Visit("incidents?search=volume%3Dvm1")
+	page.Shows("incident-list", "2 units could not be served")
+
+	r.must(r.Lab.Kill("managers"))
+	r.restart("managers")
+	page.Visit("incidents")
+	page.Shows("incident-list", "What failed while the managers were out, and when, is not known.")
+	page.Visit("capacity")
+	page.Shows("fullest", "unknown of")
+	for _, command := range []string{"node list", "capacity", "volume show os"} {
+		r.expectSaid(command, " unknown")
+	}
+}
