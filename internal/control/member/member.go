@@ -62,6 +62,7 @@ type Member struct {
 	secondOpinions Share
 	// managersLate is set if gateways were the last to grant a lease.
 	managersLate atomic.Bool
+	admission    admission
 	// ledAt is when the leader last answered.
 	ledAt atomic.Pointer[time.Time]
 	// granted is the leader's last wire.Reported.CopyRate.
@@ -146,6 +147,7 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 		return nil, fmt.Errorf("fetch the placement: %w", err)
 	}
 	borrowed := stopBorrowing()
+	m.admission.noteTaken()
 	m.apply(first)
 	m.forgetUnlisted(borrowed)
 	cfg.Link.AnswerRunning()

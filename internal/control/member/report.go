@@ -110,6 +110,7 @@ func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool
 	}
 	m.cutFrom.Store(new(m.mostlyCutFrom(r)))
 	m.noteUnsound(r)
+	m.admission.notePeers(r.peers)
 	return report, troubled
 }
 
@@ -162,6 +163,9 @@ func (m *Member) deliver(ctx context.Context, name string, outbox <-chan *wire.R
 			cancel()
 			if len(a.Logged) > 0 && m.cfg.Logged != nil {
 				m.cfg.Logged(a.Logged)
+			}
+			if err == nil {
+				m.admission.noteTaken()
 			}
 			if err == nil && a.Leader == name {
 				m.heardLeader(name)
