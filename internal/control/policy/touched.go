@@ -9,18 +9,21 @@ import (
 )
 
 // VolumesOf returns the sorted names of the volumes that a verdict's fault can touch. They are those with a copy
-// on one of its servers, and their clones; or if it is about a gateway, those with a client there. The caller must not change them.
+// on one of its servers, and their clones; and if it is about a gateway, those with a client there. The caller must not change them.
 func (b *Planner) VolumesOf(v placement.Standing) []string {
 	if b.volumes.epoch != b.state.Epoch() {
 		b.volumes = volumeCache{epoch: b.state.Epoch(), names: map[cluster.Epoch][]string{}}
 	}
-	if v.Kind == cluster.VerdictGateway || len(v.Servers) == 0 {
-		return b.volumesThrough(v.Gateways)
-	}
 	if _, known := b.volumes.names[v.Epoch]; !known {
 		b.volumes.names[v.Epoch] = b.state.WithClones(b.state.VolumesOn(v.Servers))
 	}
-	return b.volumes.names[v.Epoch]
+	names := b.volumes.names[v.Epoch]
+	if v.Kind == cluster.VerdictGateway || len(v.Servers) == 0 {
+		names = slices.Concat(names, b.volumesThrough(v.Gateways))
+		slices.Sort(names)
+		names = slices.Compact(names)
+	}
+	return names
 }
 
 // volumeCache remembers, for one epoch, what takes a search of the log's state.
@@ -52,8 +55,7 @@ func (b *Planner) volumesThrough(gateways []cluster.NodeID) (names []string) {
 			}
 		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	return names
 }
 
 // plainWriters yields the gateway and the volume of each writer that is no attach, and whose gateway has not restarted.
