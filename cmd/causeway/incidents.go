@@ -85,7 +85,11 @@ func (a *app) printIncident(in admin.Incident) {
 		formatWait(in.LongestStall), countErrors(in), formatWait(1000*in.OneCopySeconds), orNone(strings.Join(in.Volumes, ", ")))
 	slices.SortStableFunc(in.Causes, func(x, y admin.Cause) int { return x.Start.Compare(y.Start) })
 	for _, c := range in.Causes {
-		a.printf("  %s  %s\n", c.Start.Local().Format(time.TimeOnly), c.Sentence)
+		start := c.Start.Local().Format(time.TimeOnly)
+		if c.FoundLate {
+			start = "by " + start
+		}
+		a.printf("  %s  %s\n", start, c.Sentence)
 	}
 	if len(in.Reactions) > 0 {
 		a.printf("\nWhat the managers did:\n")

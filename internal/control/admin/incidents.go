@@ -69,6 +69,8 @@ type Cause struct {
 	Seconds  float64   `json:"seconds"`
 	// Units is the most that were unserved at one time, or for "behind", on one copy.
 	Units int `json:"units"`
+	// FoundLate means that Start is only when it was first seen, just after the managers had been out.
+	FoundLate bool `json:"found_late,omitempty"`
 }
 
 // Reaction sums up an incident's decisions with one action.
@@ -149,7 +151,7 @@ func describeIncident(in *incident.Incident) Incident {
 		LongestStall: milliseconds(in.Longest), Errors: in.Errors, OneCopySeconds: in.OneCopy.Seconds(),
 		Causes: each(in.Explained(), func(c incident.Cause) Cause {
 			nodes := slices.SortedFunc(slices.Values(c.Nodes), compareNames)
-			return Cause{string(c.Kind), in.Clause(&c) + ".", list(nodes), list(c.Racks), c.Since.UTC(), c.Lasted.Seconds(), c.Units}
+			return Cause{string(c.Kind), in.Clause(&c) + ".", list(nodes), list(c.Racks), c.Since.UTC(), c.Lasted.Seconds(), c.Units, in.FoundLate(&c)}
 		}),
 		Reactions: each(in.Reactions, func(r incident.Reaction) Reaction { return Reaction{r.Action, r.Sentence(), r.Decisions, r.First} }),
 		Clients:   each(in.Victims(), func(h wire.Hurt) HurtClient { return HurtClient{h.Volume, h.Client, h.Errors, milliseconds(h.Longest)} }),

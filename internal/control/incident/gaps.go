@@ -58,8 +58,11 @@ func (b *Book) noteUnwatched(o Observation) {
 	}
 }
 
-// foundLate reports whether a cause was first seen just after such a time, in which it may have begun, and been worse.
-func (in *Incident) foundLate(c *Cause) bool {
+// FoundLate reports whether a cause was first seen just after such a time, in which it may have begun, and been worse.
+func (in *Incident) FoundLate(c *Cause) bool {
+	if c.Kind == NoLeader || c.Kind == Clients { // these are dated by those that lived through them
+		return c.Restarted
+	}
 	gap := in.Cause(NoLeader)
 	return gap != nil && gap.hides(gap.Lasted) && gap.Since <= c.Since && c.Since.Sub(gap.Last) <= together
 }

@@ -72,7 +72,7 @@ func (in *Incident) Clause(c *Cause) string {
 	switch {
 	case c.Kind == Link && len(c.Nodes) == 2:
 		clause = "The link failed between NODES"
-	case c.Kind == Outage && in.foundLate(c):
+	case c.Kind == Outage && in.FoundLate(c):
 		clause = "UNITS or more could not be served, for an unknown time"
 	case c.Kind == Outage && c.Lasted == 0: // it was seen once, which gives no length
 		clause = "UNITS could not be served"

@@ -91,8 +91,9 @@ func TestAVerdictsVolumesCanAllBeSeen(t *testing.T) {
 func TestAnIncidentThatMayLackErrorsIsNotCalledHarmless(t *testing.T) {
 	_, b := open(t, "incidents", func(f *fake) {
 		f.incidents[44].End, f.incidents[44].Incomplete, f.incidents[43].End = time.Now(), true, time.Now()
+		f.incidents[44].Causes = []admin.Cause{{FoundLate: true}}
 	})
-	b.Shows("incident-list", "harm unknownIncident 45", "harmlessIncident 44")
+	b.Shows("incident-list", "harm unknownIncident 45", "What was wrong by ", "harmlessIncident 44")
 }
 
 func TestNotesHaveNoBackticksAndTheHeaderNoDeadLeader(t *testing.T) {

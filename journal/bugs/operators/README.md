@@ -82,6 +82,7 @@
 - [A spent quota gave EIO](quotas.md)
 - [`attach` took an outdated refusal as final](refusal-from-a-gateway-that-was-behind.md)
 - [Refused commands stayed in every snapshot](refused-commands-grew-the-log.md)
+- [A revoked or removed server passed its health check](refused-server-was-healthy.md)
 - [A release of managers that brought no leader acted again](release-with-no-leader-was-not-noted.md)
 - [A removed gateway stayed healthy, and served the wrong volume](removed-gateway-served-on.md)
 - [Removing an awaited gateway asked nothing](removing-a-gateway-asked-nothing.md)

@@ -23,7 +23,7 @@ function describe(i, whole) {
     el("p", state(i), toIncident(i.id), el("span.dim", ` ${when(i)}`)),
     el("h3", i.summary),
     el("div.thirds",
-      part("What was wrong", list(i.causes.map(c => [el("span.dim", `${clock(c.start)} `), c.sentence])),
+      part("What was wrong", list(i.causes.map(c => [el("span.dim", `${c.found_late ? "by " : ""}${clock(c.start)} `), c.sentence])),
         i.busiest.length > 0 && [el("h4", "Busiest meanwhile"), list(i.busiest.map(b => `${b.client} on ${b.volume}, ${rate(b.bytes_per_second)}`))]),
       part("Who was hurt",
         table(["Client", "Volume", "#Stall", "#Errors"], hurt.map(c => [c.client, c.volume, wait(c.longest_stall_ms), number(c.errors)])) ||

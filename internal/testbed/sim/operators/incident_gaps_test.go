@@ -106,3 +106,23 @@ func TestARackInMaintenanceIsNotCalledLost(t *testing.T) {
 		soleIncident(s, "During maintenance, rack r1")
 	})
 }
+
+func TestAnOutageWithNoLeaderIsNotDatedAfterItsEnd(t *testing.T) {
+	sim.Tell(t, sim.Spread, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		for _, name := range []string{"m1", "m2", s.A} {
+			s.Must(s.Kill(name))
+		}
+		s.ExpectError("a write", c.Write(sim.BlockOf('2'), 0), nbd.EIO)
+		s.Must(s.Start(s.A))
+		returned := time.Now()
+		time.Sleep(3 * time.Second)
+		s.EachManager(s.Start)
+		time.Sleep(30 * time.Second)
+		in := soleIncident(s, "1 error", "is not known")
+		if slices.ContainsFunc(in.Causes, func(c admin.Cause) bool { return c.Start.After(returned) && !c.FoundLate }) {
+			s.Errorf("the server returned at %v, and the causes are %+v", returned, in.Causes)
+		}
+	})
+}
