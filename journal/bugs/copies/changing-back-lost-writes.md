@@ -25,4 +25,4 @@ A flag, and the fields `primary` and `second` in a risk, and one in a unit's rec
 
 ## What failed, and what is left
 
-`status` still words all set-aside copies alike, so an operator must keep what the command printed.
+`status` still worded all set-aside copies alike. That was [mended later](../operators/status-had-no-way-back.md).

@@ -30,6 +30,7 @@
 - [A rename, rollback or `use-aside` succeeded before it held](changes-to-a-volume-succeeded-before-they-held.md)
 - [`lab chaos` failed P4 on busy cores](chaos-failed-on-its-own-backlog.md)
 - [The check from outside blamed an old owner's last write during a release](check-blamed-a-last-write-during-a-release.md)
+- [`server --check` passed settings that the start refused](check-passed-a-refused-start.md)
 - [The check from outside ran out of moments, and blamed a release](check-ran-out-of-moments.md)
 - [A clone was rolled back onto a lost parent](clone-was-rolled-back-onto-a-lost-parent.md)
 - [A new volume was open to every admitted client](closed-by-default.md)
@@ -46,12 +47,14 @@
 - [An empty list let everybody in](empty-lists-let-everybody-in.md)
 - [`--volume ""` meant every volume](empty-volume-flag.md)
 - [A failed `managers add` held up the next restart](failed-manager-add.md)
+- [Failing clones, full volumes and dead or blamed servers were shown as well](failing-things-looked-well.md)
 - [A server that was cloned together with a gateway served beside its original](gateway-was-cloned-with-its-server.md)
 - [A gateway that restarted was no witness for a volume in the trash](gateway-was-no-witness-for-the-trash.md)
 - [Locks guessed what a copy holds](guards-guessed-what-a-copy-holds.md)
 - [A crash left `kept-*.tmp` for good](half-written-kept-files.md)
 - [A move's target stopped a sound unit while the managers' disks hung](hung-log-passed-for-a-leader.md)
 - [Managers that could decide nothing looked healthy](hung-managers-looked-healthy.md)
+- [Incidents left out moves, and did not say what they had missed](incidents-claimed-too-much.md)
 - [A key that a group could read was accepted](key-open-to-a-group.md)
 - [A key that was used again with other arguments ran both commands](key-used-with-other-arguments.md)
 - [An attach found its only gateway after the deadline](last-gateway-of-many.md)
@@ -111,6 +114,7 @@
 - [A sleeping `attach` was forgotten in three more ways](sleeping-attach-was-forgotten-again.md)
 - [A stalled log stopped failover](stalled-log-stops-failover.md)
 - [A starting `attach` believed a revoked gateway](starting-attach-believed-a-revoked-gateway.md)
+- [`status` worded all copies that were set aside alike](status-had-no-way-back.md)
 - [A crawling resync had a second left](time-left-of-a-crawling-resync.md)
 - [The trash made gateways forget their receipts](trash-made-gateways-forget.md)
 - [A second gateway of one name hid the first one's clients](two-gateways-of-one-name.md)

@@ -1,0 +1,26 @@
+# Incidents left out moves, and did not say what they had missed
+
+An independent tester (a model) compared incidents with the faults that it had made. A review of the journal, by another, added the dead gateway and the upgrade.
+
+| shown | cause | fix |
+| --- | --- | --- |
+| A server was emptied, and its incident had no moves. | A decision joins an incident by its nodes. One that starts a move names none, and one that ends it names the copies that stay. | The leader remembers which server each move leaves. A new leader reads that from the decisions. |
+| An outage with no leader was dated to the election, with 2 units for 45. | A leader records only what it sees. | After over 10 s with no leader, a restart of all managers or a stall of the log, each open incident says so. An outage found then gets no length, and its start is marked as only when it was seen. |
+| It was merged with an earlier restart of the managers. | Any two times with no leader within a minute were one fault. | A restart and a lost leader are two. The latter names the manager. |
+| A stall of the log left no incident. | Its leader keeps its office. | It is one. |
+| A cut-off gateway gave errors and died, and its incident had none. | They were only in its memory. | The incident names that gateway, until the same process has told all. |
+| A flood was its own worst victim. | Victims were ranked by their waits, and a gateway does not always see that a client waits behind itself. | Where no fault explains the waits, the busiest client comes last, and the summary names it only as the busiest. |
+| A rolling upgrade showed as lost racks. | Maintenance was ignored. | "During maintenance, rack r1 went out of reach", unless another node went too. |
+
+## Tests
+
+`sim/operators/incident_gaps_test.go`, `incident/gaps_test.go`, and on real processes `e2e/page_truth_test.go`. The flood is tested only on made-up observations.
+
+## Cost
+
+Five optional fields in the file of incidents, which stays at version 1. c42e6f0d ignores them. No kind of cause is new, since it would have no sentence for one.
+Among equally busy clients, the busiest is listed last though it may be a victim too.
+
+## What cannot be done
+
+The errors of a gateway that dies while cut off are lost: it stores nothing, and reaches nobody. The incident says that they are missing, and `TestAnIncidentHasTheErrorsOfAGatewayThatDied` stays a known failure.
