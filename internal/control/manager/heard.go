@@ -53,6 +53,12 @@ func (l *leader) noteHeard() error {
 	if len(h.Servers) == 0 && len(h.Informed) == 0 && h.Gateways == 0 {
 		return nil
 	}
+	if h.Lapsed != 0 { // the successor's records must have the receipts that managers took as it joined
+		l.askForFloors()
+		if err := l.commitFloors(); err != nil {
+			return err
+		}
+	}
 	_, err := l.propose(l.ctx, &placement.Command{Heard: &h})
 	return err
 }

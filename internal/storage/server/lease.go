@@ -95,7 +95,8 @@ func (s *Server) renewLease() {
 		if granted {
 			s.lease.askedAt.Store(&askedAt)
 		} else if !refused && s.ctx.Err() == nil {
-			s.log.Warn("this server reaches neither most managers nor most gateways, so it serves no unit of which it has the only current copy: mend its links")
+			s.log.Warn("this server has no lease, so it serves no unit of which it has the only current copy: it needs most gateways, or most managers that vote and can store their log. " +
+				"Start those, mend its links to them, or follow `causeway status`")
 		}
 		refused = !granted
 	}

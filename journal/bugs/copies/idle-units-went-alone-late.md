@@ -14,3 +14,4 @@ So a survivor that restarts before it has heard the verdict still waits, as any 
 **Test.** `TestIdleUnitsGoOnAloneAsSoonAsTheyHearTheVerdict` loses a rack of 12 among 36 servers, and allows 120 ms. It failed before, at 160.
 
 **Cost.** In a fleet of 500, a lost rack's idle requests reach the leader within about 1 s, not 3. That size was not run.
+Among 18 servers, an isolated rack stalled requests for 110, 143 and 101 ms, in turn with 96, 77 and 66 at c42e6f0d. That build has [other fixes](../operators/gateway-was-cloned-with-its-server.md) too, and this one was not timed alone.

@@ -37,11 +37,27 @@ Only the last was run.
 
 **Tests.** The tester's script, `cloned-machine-with-gateway-diverges`, fails on c42e6f0d, and the original now gives `EIO`. `sim/copies/lease_test.go` and the transcript `replica/testdata/lease` have the rest.
 The lease, the wait and the receipts were switched off in turn, and each time stories failed. Three older tests wrote to an only copy that reached one gateway of three, and now give it two. A fourth allows for the 6 s.
+The scenario `old-copy-witnesses-dead-before` left two gateways of four and no manager, and failed in CI. It now has five.
 
 **What went wrong on the way.** A write could wait 5 s for a quorum without being refused, which a gateway takes for work. And the longer wait brought out [a late error](../links/forwarded-request-earned-a-whole-deadline.md).
 
 **Cost.** An only copy serves 6 s later after its server's crash. One that reaches neither most managers nor most gateways gives `EIO`, though its gateway has a route; of two gateways, that takes both.
 Its writes take one more round trip. A server spaces those by 20 µs for each node, which is 10 ms in a fleet of 500, or 24 ms if it must ask 120 gateways. That size was not run. Pairs pay nothing.
+
+The builds ran in turn on four cores of a busy machine, in a tmpfs. One client wrote 4 KiB at a time to 2 servers with 3 gateways. The last row is `causeway bench cuts --size 48MiB --labs 1 --trials 1 --iops 300 --small --servers 18 --rows rack-isolated`. No request failed.
+The new build has other fixes too. By the code, 100 ms of the stall at the pause is the lease's, and a second is the wait for managers that guards against snapshots. They were not timed apart.
+
+| ms | c42e6f0d | `95cd61bf` |
+|---|---|---|
+| Stall as the partner is killed | 34, 44, 32 | 54, 49, 49 |
+| An only copy's median write | 0.3, 0.6, 0.6 | 4.0, 2.6, 0.7 |
+| Stall as it is killed and started | 204, 280, 218 | 6,476, 6,270, 6,227 |
+| Its stall as all managers are paused | 18, 6, 7 | 1,107, 1,106, 1,103 |
+| Its median write from then on | 1.0, 0.7, 0.6 | 1.2, 1.4, 1.5 |
+| Stall as a rack of 6 servers among 18 is isolated | 96, 77, 66 | 110, 143, 101 |
+
+An independent tester (a model) then showed that managers in reach may grant nothing. With a rack and one gateway of two dead, a second manager restarted, and only copies gave `EIO` until the third was back. Managers with hung disks did the same.
+The stop was kept, and the server's warning and the manual now say so. A manager that does not vote may have forgotten a later process, and one gateway of two is exactly the island of this bug.
 
 **What remains.** Each case has the two histories above, and in the second the island must be served.
 
