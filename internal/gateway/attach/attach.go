@@ -53,6 +53,7 @@ type Config struct {
 // It belongs to the cluster that it started in, and names that in every call. Its volume's ID,
 // its generations and its receipts would mean something else in one that was made afresh.
 type Attachment struct {
+	outage   outage
 	cfg      Config
 	snapshot string // if set, the only export: it was started for VOLUME@SNAPSHOT
 	process  cluster.Nonce
@@ -211,6 +212,11 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	}
 	if name.Volume != a.cfg.Volume || a.snapshot != "" && name.Snapshot != a.snapshot {
 		return nil, frontend.ErrUnknownExport
+	}
+	if client.Reinstates && a.cfg.Deadline != 0 {
+		if err := a.outage.admitLogin(); err != nil {
+			return nil, err
+		}
 	}
 	if name.Own { // a guest that is saved and resumed is a new process, so only the log can know it again
 		client.Process, client.Local = "", false

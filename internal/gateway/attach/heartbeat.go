@@ -64,6 +64,7 @@ func (a *Attachment) reportServed(ctx context.Context, served *wire.Served) erro
 func (a *Attachment) reportStuck(ctx context.Context) {
 	for wasStuck := false; wait.Sleep(ctx, timing.Beat); {
 		units := a.remote.Stuck()
+		a.outage.note(a.remote, units)
 		if len(units) > 0 && !wasStuck {
 			a.cfg.Log.Warn("requests are waiting for a route: check this host's network, that its credential has not expired or been revoked, and `causeway status`", "volume", a.cfg.Volume, "deadline", a.remote.Deadline())
 		}

@@ -28,6 +28,7 @@ These lie in what systemd and the kernel do, so test them on a real kernel.
 - [The hand-over disconnected a file system that a container still had](hand-over-under-a-container.md)
 - [The hand-over succeeded on a volume that had lost its mount](hand-over-vouched-for-an-unmounted-volume.md)
 - [Replies would have hung before Linux 5.4](kernels-without-a-window.md)
+- [Linux's iSCSI initiator gave up long before its hour](linux-gave-up-long-before-its-hour.md)
 - [A poweroff unmounted early if the mount's path had a link](mount-behind-a-link.md)
 - [A mount that failed at boot was never tried again](mount-gave-up-at-boot.md)
 - [`causeway-nbd@` waited 15 s, and not an hour](nbd-unit-waited-15-seconds.md)
