@@ -89,12 +89,12 @@ func (d direct) Register(ctx context.Context, q wire.Register) (wire.Registered,
 func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session, name ExportName) (*Writer, error) {
 	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce(), Caller: who.Caller}, Plain: true}
 	name.Describe(&q)
-	leave, err := g.pipeline.pacer.opening.Enter(ctx, v.ID, openingAtOnce)
-	if err != nil {
-		return nil, Unsettled(v.Name)
-	}
-	defer leave()
 	return g.pipeline.pacer.open(ctx, pacedClient{volume: v.ID, identity: q.Writer.Identity}, func() (*Writer, error) {
+		leave, err := g.pipeline.pacer.opening.Enter(ctx, v.ID, openingAtOnce)
+		if err != nil {
+			return nil, Unsettled(v.Name)
+		}
+		defer leave()
 		w := g.pipeline.newWriter(v, q, direct{g.member, g}, s)
 		g.connections.change(func() { g.connections.writers[q.Writer.Token] = w })
 		w.Forget = func() { g.connections.forget(w) }

@@ -3,6 +3,7 @@ package workstation
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -38,6 +39,9 @@ func keepToFirstCluster(settingsDir string, credentials *pki.Credentials, id clu
 	}
 	if err := os.MkdirAll(filepath.Join(notes, name), 0o755); err != nil {
 		return unnoted(err)
+	}
+	if folder, err := os.Open(notes); err == nil {
+		_ = errors.Join(folder.Sync(), folder.Close()) // Windows syncs no folder
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -58,7 +59,7 @@ func Audit(ctx context.Context, target Audited) (int, error) {
 			if c.Started != "" || c.Finished != "" {
 				moved[c.ID] = d.Time
 			}
-			if c.Degraded && d.Action == string(placement.ActionCancelMove) { // a rebuild that has lost its target is no move
+			if c.Degraded && d.Action == string(placement.ActionCancelMove) && targetGone.MatchString(d.Reason) { // such a rebuild is no move
 				delete(moved, c.ID)
 			}
 			before[c.ID] = c
@@ -66,3 +67,5 @@ func Audit(ctx context.Context, target Audited) (int, error) {
 	}
 	return len(decisions), broken
 }
+
+var targetGone = regexp.MustCompile(`^Moves to \S+ are cancelled, because (nobody has reached it|its disk is lost|an operator is draining it|its file system is unfit)`)
