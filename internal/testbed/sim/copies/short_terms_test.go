@@ -20,7 +20,9 @@ func TestAStalledCopyIsRebuiltThoughTheLeaderKeepsRestarting(t *testing.T) {
 			if time.Since(began) > 3*time.Minute {
 				s.Fatal("the unit is still on one copy")
 			}
-			s.Restart(s.Leader())
+			leader := s.Leader()
+			s.Must(s.Kill(leader))
+			s.Must(s.Start(leader))
 			s.Await("a leader", func() bool { return s.Leader() != "" })
 			time.Sleep(4 * time.Second)
 		}
