@@ -35,7 +35,8 @@ func (r *Remote) Holders() (names []string) {
 	}
 	for p := range r.dispatcher.pieces.all() {
 		heldLong := !p.watch.heldSince.IsZero() && now.Sub(p.watch.heldSince) >= rescueAfter
-		if at := p.to.peer; at != nil && heldLong && !slices.Contains(names, at.Name()) {
+		waitedInLine := p.refusals == 0 && now.Sub(p.began)+p.io.Waited >= rescueAfter // a slow gateway is sent a request's pieces one by one
+		if at := p.to.peer; at != nil && (heldLong || waitedInLine) && !slices.Contains(names, at.Name()) {
 			names = append(names, at.Name())
 		}
 	}

@@ -25,6 +25,8 @@ An `attach` takes a piece for queued if, after a standstill, its gateway keeps i
 With syncs of up to 12 s, one write still got `EIO` in 6 runs of 20. We traced one: the primary stood still for 8 s and was replaced, and its successor's first sync took 7 s more.
 Nothing had finished for a whole deadline, so a gateway cannot tell that from [one stuck primary after another](new-primary-failed-waiting-writes.md). The test excuses failures with those syncs, or after a change of epoch.
 
+On a later build and busy cores, the tester's script failed 2 runs of 4. In both, a server was marked `down` for 3 to 4 s and its units failed over. We did not trace why it fell silent, or those errors.
+
 ## What failed
 
 - With syncs of 3 and 5 s the simulation passed unmended: its sync is one wait, and not several flushes.
