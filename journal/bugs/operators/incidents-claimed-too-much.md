@@ -15,6 +15,8 @@ An independent tester (a model) compared incidents with the faults that it had m
 ## Tests
 
 `sim/operators/incident_gaps_test.go`, `incident/gaps_test.go`, and on real processes `e2e/page_truth_test.go`. The flood is tested only on made-up observations.
+One try on a lab did not give the tester's second incident. Its only one was "g3 became slow", which listed the flood first, with waits of 11 s against 268 ms.
+That stays open: beside a fault the busiest client may be a true victim, and in that run an earlier writer had been busier than the flood.
 
 ## Cost
 
