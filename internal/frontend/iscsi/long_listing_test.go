@@ -21,7 +21,7 @@ func TestDiscoveryFillsTheInitiatorsSegment(t *testing.T) {
 		list := c.Prepare(h, []byte("SendTargets=All\x00"))
 		r.must(list.Do())
 		if !list.Response.Has(pdu.Final) {
-			r.Fatal(fmt.Sprintf("the listing is cut at %d bytes", len(list.In)))
+			r.Fatalf("the listing is cut at %d bytes", len(list.In))
 		}
 		r.must(c.Logout())
 	})

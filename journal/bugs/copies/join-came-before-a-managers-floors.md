@@ -12,7 +12,7 @@
 
 **Cost.** One call to each manager for each start of a server. While a manager is away, that start takes 0.5 s longer.
 
-**What remains.** A manager that does not answer then is not heard: `TestTheOnlyManagerThatHeardOfAWriteIsAwayAsItsCopiesArePutBack` is expected to fail.
+**What remains.** A manager that does not answer then is not heard: `TestTheOnlyManagerThatHeardOfAWriteIsAwayAsItsCopiesArePutBack` was then expected to fail. A later fix made it pass.
 
 No rule closes that and keeps the promises. Take two runs. In both, one manager is cut off from the others together with all servers and gateways, and then all of those lose power.
 In the first, nothing was written meanwhile. In the second, a write was acknowledged, and the disks of the servers are put back to before it. Then all but that manager start.

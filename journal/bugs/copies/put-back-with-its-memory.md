@@ -12,7 +12,7 @@
 
 **Cost.** One comparison for each request. Not measured.
 
-**What remains.** A gateway that has no such receipt gets old data, and its writes can carry the head past the receipt. `TestCopiesThatArePutBackWithTheirMemoryServeNoOldData` is expected to fail.
+**What remains.** A gateway that has no such receipt gets old data, and its writes can carry the head past the receipt. `TestCopiesThatArePutBackWithTheirMemoryServeNoOldData` was then expected to fail. A later fix made it pass.
 Those servers and that gateway are then exactly as they were before the write, so nothing that they hold can show it. Every request would have to ask a node that was not put back.
 A receipt of a later term is not weighed either, since a deposed primary sees those too.
 

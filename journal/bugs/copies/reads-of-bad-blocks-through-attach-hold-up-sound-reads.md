@@ -12,6 +12,6 @@ This bug is open.
 In the case of 480 the last error came after 30 s. In the simulator the wait fell from 9.9 s to 1.9 s, and we did not find what the rest was.
 The change was taken out. `attach` marks a gateway as failed for each piece that it gives back, and the gateway's turn is what paces that. What the faster pace does to the choice of gateway was not tested.
 
-**Test.** `TestReadsOfABadBlockThroughAttachHoldUpNoSoundRead` is expected to fail.
+**Test.** `TestReadsOfABadBlockThroughAttachHoldUpNoSoundRead` was then expected to fail. A later fix made it pass.
 
 **Cost.** No fix, so no cost.

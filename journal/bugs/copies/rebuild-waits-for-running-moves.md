@@ -11,6 +11,6 @@ The senders, the racks and the cluster would each need the same, and a cap of 1 
 
 **Not tried.** To pause a running move for the rebuild. Paused moves are resumed before new ones start, so that order would have to change too.
 
-**Test.** `policy` `TestARebuildDoesNotWaitForARebalanceOfTheTrash` is expected to fail.
+**Test.** `policy` `TestARebuildDoesNotWaitForARebalanceOfTheTrash` was then expected to fail. A later fix made it pass.
 
 **Cost.** No fix, so no cost.

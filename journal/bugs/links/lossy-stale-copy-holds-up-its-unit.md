@@ -18,6 +18,6 @@ so its copy does not rejoin while the writers go on: `TestAResyncEndsBehindACraw
 **Not tried.** Sealing only once the backlog is short, and slowing the writers until it is. That needs a new phase in the job that fills a learner, and a rule for moves, whose writers are not slowed.
 Slowed writers also wait for the lossy link, and so do all writers once the copy has rejoined.
 
-**Test.** `TestAStaleCopyBehindALossyLinkHoldsUpNoWriter` is expected to fail. Losses are random, and it showed the bug in 21 runs of 24. It always requires that the copy rejoins once the link is mended.
+**Test.** `TestAStaleCopyBehindALossyLinkHoldsUpNoWriter` was then expected to fail. Losses are random, and it showed the bug in 21 runs of 24. It always requires that the copy rejoins once the link is mended. A later fix made it pass.
 
 **Cost.** No fix, so no cost.

@@ -14,6 +14,6 @@
 But the filling starts again, and a later seal can land in time. The bad server then counts, and every write waits for it: 20 to 28 s in the simulation behind a port of 128 KiB/s, and up to 10 s on real processes behind a lossy one.
 So it moved the wait, and might keep moves over merely busy links from ending. It was taken out again. A fix must keep such a server from being counted at all.
 
-**Test.** `sim` `TestAMoveToALossyServerHoldsUpNoWriter` is expected to fail. Losses are random, and it showed the bug in 14 runs of 20. It always requires that the drain ends once the link is mended.
+**Test.** `sim` `TestAMoveToALossyServerHoldsUpNoWriter` was then expected to fail. Losses are random, and it showed the bug in 14 runs of 20. It always requires that the drain ends once the link is mended. A later fix made it pass.
 
 **Cost.** No fix, so no cost.

@@ -12,7 +12,7 @@ Fixed for one volume, and for requests that come during an outage. Still open fo
 On real processes, behind 18 connections to three volumes with no route, a healthy read of 8 MiB had waited 14 s, and now does not wait. Their last `EIO` came after 15 s, in place of 30.
 
 **Tests.** `TestRequestsWithNoRouteDoNotDelayAnotherVolume`. `TestSeveralVolumesWithNoRouteDoNotDelayAnother`, `TestLargeRequestsWithNoRouteLeaveTheLastPoolFree`.
-`TestVolumesThatLoseTheirRouteMidRequestDoNotDelayAnother` shows what is left, and is expected to fail.
+`TestVolumesThatLoseTheirRouteMidRequestDoNotDelayAnother` shows what is left, and was then expected to fail. A later fix made it pass.
 
 **Cost.** While the shared pool is full, one volume's large requests are read at half the former depth, and each takes one more round trip. If it loses its route under them, the last of them get their `EIO` up to twice as late.
 

@@ -17,6 +17,6 @@ Cuts are far commoner than a relay that narrow.
 
 Before that we judged each server by its own detour, and then only requests that already had a detour. Both left `EIO` in the simulation: a server that is first called after the queue has formed has no route yet.
 
-**Tests.** `TestRequestsBehindANarrowRelayOnlyWait` is expected to fail. So is `TestRequestsWaitForTheFirstRouteThroughANarrowRelay`, at 128 KiB/s, which the fix did not cure: until some detour has answered, there is no sign of the queue.
+**Tests.** `TestRequestsBehindANarrowRelayOnlyWait` was then expected to fail. So was `TestRequestsWaitForTheFirstRouteThroughANarrowRelay`, at 128 KiB/s, which the fix did not cure: until some detour has answered, there is no sign of the queue. That test has since been replaced: the [known issues](../../../docs/known-issues.md) and [guarantees](../../../docs/guarantees.md) say what is still open.
 
 **Cost.** None, as the product is unchanged.

@@ -34,5 +34,5 @@ No server can hear a goodbye that is still on the client's machine.
 
 **Cost.** A TLS connection that has been full for a second holds 128 KiB more, and its reader spends up to 10 ms a second on the look.
 
-**What remains.** A goodbye that lies further on is not found, as with 16,434 small writes. Nothing is lost. `TestAGoodbyeIsFoundFarIntoATLSConnectionThatStaysOpen` is expected to fail.
+**What remains.** A goodbye that lies further on is not found, as with 16,434 small writes. Nothing is lost. `TestAGoodbyeIsFoundFarIntoATLSConnectionThatStaysOpen` was then expected to fail. A later fix made it pass.
 To read all that a socket holds would take megabytes for each connection that no pool counts, and the socket would fill again behind it.

@@ -23,7 +23,7 @@ One more field in the log and on the wire. Speed was not measured.
 **What was considered.** Letting the newcomer in and refusing the owner's return still has both write during a cut. Letting a connection that answers a probe excuse its own address is unsafe, since a proxy answers for a client that has gone.
 
 **What remains.** A probe does excuse other addresses, or one reader would stop every host's tools. So an outdated client that has never owned the volume, and returns at a new address while a proxy still answers for it, is not known again. [On a shared volume](moved-client-on-a-shared-volume.md) nothing excuses them.
-`TestAnUntaggedClientThatMovesBehindAProxyIsKnownAgain` shows that, and is expected to fail.
+`TestAnUntaggedClientThatMovesBehindAProxyIsKnownAgain` shows that, and was then expected to fail. A later fix made it pass.
 Letting no probe excuse anybody was built, and closed that test. But while one host kept a viewer open, a tool on another host got `EPERM` on its second run, though each run had ended in order. So it was dropped.
 
 **Three prices that orderly tools pay.** Each was looked at again, by reading, to see whether it could be removed. None can, since a client with an old cache sends the same bytes.

@@ -33,7 +33,7 @@ Two different writes have one mark once in 2^32 times.
 
 The client's cache is still old, and nothing invalidates a client's own cache. It is caught only when it uses a spent number. Until then it can write to units that it had not written since the snapshot, and it is not caught
 if it is given a new generation first, as after a fence. Those writes are stored, and every read is fresh. A guest that is put back behind a plain NBD connection is in the same position. The manual still says to unmount before a snapshot.
-`TestAWriterThatIsPutBackWithItsMemoryIsRefusedByItsOtherUnits` shows this, and is expected to fail.
+`TestAWriterThatIsPutBackWithItsMemoryIsRefusedByItsOtherUnits` shows this, and was then expected to fail. A later fix made it pass.
 
 No fix is possible while a unit serves without the others. Take two runs: in one the writer wrote to unit A and was put back, and in the other it never wrote. Its memory is the same in both, and so is all that unit B has seen.
 B must take the next write in the second run, so it takes it in the first. Only A knows the difference, and the gateway that carried the write, which may be dead.

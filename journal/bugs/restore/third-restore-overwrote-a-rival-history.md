@@ -15,4 +15,4 @@ The tester's script expected a served unit. With the `accept-loss` that `status`
 **Cost.** Epochs have about twelve digits after a restore with `--gone`. Such units wait even if only one side wrote to them.
 
 **What remains.** Two restores that an earlier release has already made are not told apart. They have the same epochs and no surveys, so their disks look like those of one restore.
-`TestOppositeRestoresOfAnEarlierReleaseAreToldApart` is expected to fail.
+`TestOppositeRestoresOfAnEarlierReleaseAreToldApart` was then expected to fail. A later fix made it pass.
