@@ -115,7 +115,7 @@ func sharedWith(volumes []admin.Volume, meant func(identity string) bool) (names
 }
 
 func releasedFrom(v admin.Volume, how admin.Releasing) string {
-	if how.NoBar && (v.Restricted || v.UnlistedSharers) {
+	if how.NoBar && (v.Restricted || v.UnlistedSharers || v.UnlistedClients) {
 		return some(append(distinct(slices.Concat(writersOf(v), v.Away, v.Outdated)), "any client from before the restore"))
 	}
 	if how.NoBar {

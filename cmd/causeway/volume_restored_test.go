@@ -38,3 +38,11 @@ func TestABarredAddressIsAdvisedTheReleaseThatARestoreRequires(t *testing.T) {
 		}
 	}
 }
+
+func TestAReleaseWithNoBarEndsTheDoubtAboutAnUnwrittenVolume(t *testing.T) {
+	var v admin.Volume
+	v.UnlistedClients = true
+	if releasedFrom(v, admin.Releasing{NoBar: true}) == "" || releasedFrom(v, admin.Releasing{}) != "" {
+		t.Error("only the release with no bar should be sent")
+	}
+}

@@ -45,6 +45,8 @@ type Ownership struct {
 	VouchedGuest string `json:"vouched_guest,omitempty"`
 	// UnlistedSharers means that a shared volume may have writers from before a restore, which Sharers and Away lack.
 	UnlistedSharers bool `json:"unlisted_sharers,omitempty"`
+	// UnlistedClients means that clients from before a restore are in doubt, even if none is kept out yet. A release with no bar ends that.
+	UnlistedClients bool `json:"unlisted_clients,omitempty"`
 }
 
 type readmission struct {
@@ -111,6 +113,7 @@ func describeOwnership(state *placement.State, id cluster.VolumeID, service poli
 	described := Ownership{Sharers: []Writer{}, Barred: list(o.Barred), Released: list(o.Released), Away: list(visitors.Away), Outdated: list(visitors.Outdated)}
 	vouched, restricted := state.Vouched(id)
 	described.Vouched, described.Restricted, described.UnlistedSharers = list(vouched), restricted, state.HasUnlistedSharers(id)
+	described.UnlistedClients = state.HasUnlisted(id)
 	described.VouchedGuest = state.VouchedGuest(id)
 	if o.Owner == nil {
 		described.Sharers = each(o.Writers, describe)

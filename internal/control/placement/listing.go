@@ -95,7 +95,7 @@ func (r roster) listOwnersTags(v *volume, tags []string) roster {
 }
 
 // mayBeConnected reports whether a cache that is listed as lost from the start may still have its connection.
-// The log does not know which process of a socket has a tag. So any counts, even the owner, whose visit stands for its host's others.
+// The log does not know which process of a socket has a tag. So any counts. Nor does it know when the last of a viewer's many sessions ends.
 func (t *txn) mayBeConnected(v *volume) func(visit) bool {
 	hosts := map[string]bool{}
 	for _, e := range t.p.Rosters[v.Name] {
@@ -104,9 +104,16 @@ func (t *txn) mayBeConnected(v *volume) func(visit) bool {
 		}
 	}
 	return func(e visit) bool {
-		viewing := e.Viewer && !e.Dropped && (e.Attach || t.runs(e.Writer))
+		viewing := e.Viewer && (e.Token == 0 || !e.Dropped && (e.Attach || t.runs(e.Writer)))
 		return v.openedBy(e) && (viewing || e.OnSocket && hosts[cluster.Principal(e.Identity)])
 	}
+}
+
+// hasTagsOf reports whether a host's socket has listed tags besides some. Its processes' visits are all that shows those to be connected.
+func (r roster) hasTagsOf(host string, besides []string) bool {
+	return slices.ContainsFunc(r, func(e visit) bool {
+		return e.OnSocket && cluster.Principal(e.Identity) == host && !slices.Contains(besides, e.Identity)
+	})
 }
 
 // vetTag refuses the tag of a process that may have its cache from before another's write.

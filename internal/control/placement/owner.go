@@ -470,8 +470,10 @@ func (t *txn) forgetClients(v *volume, from []string) {
 	}
 	connected := t.mayBeConnected(v) // none is, before level 7
 	t.editRoster(v.Name, func(r roster) roster {
+		tagged := slices.DeleteFunc(slices.Clone(from), func(host string) bool { return !r.hasTagsOf(host, nil) })
 		return r.forget(func(e visit) bool {
-			gone := t.lost(e) && !connected(e) || slices.Contains(from, e.Identity)
+			neighbour := e.Process && !t.lost(e) && !v.Ownership.ownedBy(e.Writer) && slices.Contains(tagged, e.Identity)
+			gone := t.lost(e) && !connected(e) || slices.Contains(from, e.Identity) && !neighbour
 			return gone && (!owned || !e.Guest)
 		})
 	})

@@ -177,8 +177,9 @@ func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer, tags []string, 
 	if at < 0 {
 		return r
 	}
+	anyTagged := r.hasTagsOf(owner.Identity, tags)
 	return r.forget(func(e visit) bool {
-		ended := lost(e) || e.Process || e.before(own.Boot) // a process that lives on has its token
+		ended := lost(e) || e.Process && !anyTagged || e.before(own.Boot) // a process that lives on has its token
 		return e.Identity == owner.Identity && !e.Is(owner) && ended && own.standsFor(e, id)
 	})
 }

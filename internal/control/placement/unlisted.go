@@ -165,6 +165,12 @@ func (s *State) outdatedBesideGuest(v *volume) func(visit) bool {
 	return func(e visit) bool { return hasGuest && e.Identity == v.LastWriter && !e.Guest && e.outdatedOn(v.ID) }
 }
 
+// HasUnlisted reports whether a restore has left clients in doubt for a volume's name, even if it keeps none out yet.
+func (s *State) HasUnlisted(id cluster.VolumeID) bool {
+	v := s.volumes[id]
+	return v != nil && v.Trash == nil && s.unlistedOn(v.Name) != nil
+}
+
 // HasUnlistedSharers reports whether a shared volume may have writers from before a restore that a release has yet to stop.
 func (s *State) HasUnlistedSharers(id cluster.VolumeID) bool {
 	v := s.volumes[id]

@@ -12,3 +12,8 @@ Keeping each tag's process would be exact, but one visit stands for all of a tag
 **Test.** `TestAReleaseForgetsNoCacheThatIsConnected`.
 
 **Cost.** One log entry when a viewer loses its connection. A tag on a busy socket, or a viewer behind an `attach` that died, needs `readmit`.
+
+**Two twins.** Another independent tester (a model) overwrote a colleague's block in two more ways, on real processes.
+A tool that wrote through the same socket took the guest's process off the roster, and then left. A write, or the release of that writer, now leaves a socket's other processes listed while it has other tags.
+And the one visit that stands for over eight sessions of a viewer kept its first gateway's start, and so passed for gone. It now always counts as connected, and needs `readmit`.
+`TestAReleaseForgetsNoTagWhoseNeighbourHasWritten` and `TestAReleaseForgetsNoViewerWithManySessions` fail without these.

@@ -1,0 +1,34 @@
+package placement
+
+import (
+	"testing"
+
+	"causeway/internal/cluster/wire"
+)
+
+func TestAReleaseForgetsNoTagWhoseNeighbourHasWritten(t *testing.T) {
+	release := Command{Release: &Release{Name: "v", NoBar: true}}
+	for name, end := range map[string]func(*plain){"exits": (*plain).exit, "is released": func(c *plain) { c.f.must(release) }} {
+		f := withVolume(t, false, 1)
+		guest, tool := f.arrive("host", asListedProcess), f.arrive("host", asListedProcess)
+		f.expect("the tag and the tool", guest.listTag("vm")+tool.write(), 0)
+		end(tool)
+		f.expect("the colleague", f.arrive("/colleague", asTool).write(), 0)
+		f.must(release)
+		guest.exit()
+		f.expect("the resumed guest, if the tool "+name, f.arrive("host", asListedProcess).listTag("vm"), wire.Interrupted)
+	}
+}
+
+func TestAReleaseForgetsNoViewerWithManySessions(t *testing.T) {
+	f := withVolume(t, false, 1)
+	f.expect("the owner", f.arrive("/colleague", asTool).write(), 0)
+	for range 2 {
+		f.must(f.start("g1", ""))
+		for range maxViewerSessions + 1 {
+			f.arrive("/viewer", func(q *wire.Register) { q.Lists = wire.ListViewer })
+		}
+	}
+	f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+	f.expect("the viewer's return", f.turn("/viewer", asSystemInitiator), wire.Interrupted)
+}
