@@ -133,7 +133,7 @@ func (r Refusal) Error() string {
 	case Rewound:
 		return "the volume has later writes of this very writer, so its machine was put back to a snapshot or cloned: unmount the volume, and connect afresh"
 	case Retaken:
-		return "this client may have been reading an earlier snapshot of that name: start it again under a new tag or initiator's name, or end it and run `causeway volume readmit`"
+		return "this client may have been reading an earlier snapshot of that name: start it again under a new tag or initiator's name, or end it and run `causeway volume readmit`, which even a new tag needs after a restore"
 	case Nameless:
 		return "every QEMU has this initiator's name, so it may only read a shared volume: give it one of its own with initiator-name"
 	case Replaced:

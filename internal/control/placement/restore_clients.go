@@ -61,6 +61,10 @@ func (r *restoration) doubtClients() {
 			all[name].Written = true
 		}
 	}
+	r.noteSnapshotNames()
+	for name, u := range all {
+		u.Snapshots = r.snapshotNames[name]
+	}
 	r.p.Unlisted = slices.SortedFunc(maps.Values(all), func(a, b *unlisted) int { return strings.Compare(a.Name, b.Name) })
 	if slices.ContainsFunc(r.p.Volumes, func(v *volume) bool { _, restricted := r.Vouched(v.ID); return restricted }) {
 		r.note(fact.Fact{Kind: fact.ClientsUnknown})

@@ -54,7 +54,9 @@ type restoration struct {
 	describedAt map[cluster.VolumeID]cluster.Epoch
 	// sharing has what the records say of each shared volume's outdated clients.
 	sharing map[cluster.VolumeID]cluster.Description
-	notes   []fact.Fact
+	// snapshotNames has unlisted.Snapshots, by the volume's name.
+	snapshotNames map[string][]wire.NamedSnapshot
+	notes         []fact.Fact
 }
 
 func (r *restoration) note(f fact.Fact) { r.notes = append(r.notes, f) }
@@ -157,6 +159,7 @@ func (r *restoration) checkServers(givenUp []string) ([]Inventory, error) {
 }
 
 func (r *restoration) rebuild(servers []Inventory, q RestoreRequest, reaches7 bool) {
+	r.recallSnapshotNames()
 	if r.line.backupIsRival {
 		r.forgetBackup()
 	}

@@ -49,6 +49,9 @@ func (t *txn) listSnapshotReader(v *volume, q *wire.Register) wire.Refusal {
 			return wire.Retaken
 		}
 	}
+	if t.unlistedOn(v.Name).refusesReader(own.Identity, q.Reads) {
+		return wire.Retaken
+	}
 	all := t.p.SnapshotReaders
 	if len(all) >= maxSnapshotReaders {
 		oldest := max(slices.IndexFunc(all, func(e snapshotReader) bool { return e.Parted }), 0)
@@ -84,10 +87,12 @@ func (t *txn) snapshotReaderLeft(q *wire.Leave) {
 	t.p.SnapshotReaders = append(kept, all[at+1:]...)
 }
 
-// readmitSnapshotReader reports whether an identity was listed for any of a volume's snapshots.
+// readmitSnapshotReader reports whether an identity was listed, or in doubt, for any of a volume's snapshots.
 func (t *txn) readmitSnapshotReader(c *Readmit) bool {
-	return t.forgetSnapshotReaders(func(e snapshotReader) bool {
+	doubted := t.unlistedOn(c.Name).readmitReader(c.Identity)
+	listed := t.forgetSnapshotReaders(func(e snapshotReader) bool {
 		volume, _, _ := cluster.SplitExport(e.Export)
 		return e.Identity == c.Identity && volume == c.Name
 	})
+	return listed || doubted
 }

@@ -34,6 +34,9 @@ type unlisted struct {
 	// Released is the last generation before a release of the shared volume after a restore. Swept means that this was after the last restore.
 	Released cluster.Generation `cbor:",omitempty"`
 	Swept    bool               `cbor:",omitempty"`
+	// Snapshots are those that such a client may have been reading, unless it is among Readers (restore_readers.go).
+	Snapshots []wire.NamedSnapshot `cbor:",omitempty" json:",omitempty"`
+	Readers   []string             `cbor:",omitempty" json:",omitempty"`
 }
 
 type firstWriter struct {

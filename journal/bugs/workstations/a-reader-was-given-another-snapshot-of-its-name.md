@@ -22,4 +22,4 @@ That was the wrong way round. A third tester (a model) showed that `qemu-img inf
 **Cost.** Two log entries for each connection to a snapshot. A job with a fixed tag needs a new one for each snapshot of a name. While a reader with no tag stays connected, or after it is killed, its machine needs a tag or `readmit` for the next snapshot of that name.
 Over NBD the refused copy ends with an error. Over iSCSI, QEMU was still waiting after 200 s.
 
-**Left.** A reader is not known again if it has no tag, and has said goodbye or has a new address. It then sends the same bytes as a new run of a tool. Nor is it after a restore of the managers that lacks it, or once 16,384 later readers are listed.
+**Left.** A reader is not known again if it has no tag, and has said goodbye or has a new address. It then sends the same bytes as a new run of a tool. Nor is it once 16,384 later readers are listed. A restore [needs a rule of its own](../restore/restore-forgot-snapshots-readers.md).
