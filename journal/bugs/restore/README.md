@@ -46,6 +46,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [Managers that forgot the end of a move let the old copies serve](managers-forgot-the-end-of-a-move.md)
 - [A volume's new backups passed for the oldest](new-backups-passed-for-the-oldest.md)
 - [`release --no-bar` did nothing on a restored shared volume](no-bar-did-nothing-on-a-restored-shared-volume.md)
+- [After a restore, `release --no-bar` did nothing on an unwritten volume](no-bar-missed-an-unwritten-volume.md)
 - [An incomplete copy from before the upgrade read as zeros after a restore](old-incomplete-copy-had-no-mark.md)
 - [Managers that forgot an old release's move let the old copies serve](old-releases-learners-were-not-awaited.md)
 - [A restore merged one history's changes with each other](one-historys-changes-were-rivals.md)
@@ -79,6 +80,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A restore dropped one of two diverged copies in one rack](restore-dropped-a-diverged-copy.md)
 - [A restore forgot an owner from its last moment](restore-forgot-a-new-owner.md)
 - [A restore forgot maintenance, paused moves and a lost server's kept files](restore-forgot-maintenance.md)
+- [A restore forgot snapshots' readers](restore-forgot-snapshots-readers.md)
 - [A restore forgot the source of missing blocks, and cooldowns](restore-forgot-sources-and-cooldowns.md)
 - [A restore grew a volume with an incomplete unit](restore-grew-a-volume.md)
 - [A backup was restored into a manager that its settings did not list](restore-into-an-unlisted-manager.md)
