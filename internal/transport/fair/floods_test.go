@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"causeway/internal/testbed/known"
 )
 
 var (
@@ -27,7 +29,7 @@ type flood struct {
 	joiners      bool          // half of the greedy clients have begun long before
 	think, sync  time.Duration // of the greedy clients, and of the disks beyond their usual
 	uneven       bool          // as in client
-	idles        bool          // ports, since it has too few requests for them all
+	idles        bool          // ports, as is known
 	defeats      bool          // some streams, as is known
 }
 
@@ -40,7 +42,7 @@ var floods = []flood{
 	{name: "one-gateway", writes: mixed, gateways: 1},
 	{name: "attach", writes: mixed, gateways: 30},
 	{name: "shallow", writes: mixed, gateways: 3, count: 12, depth: 4},
-	{name: "backups", writes: mixed, gateways: 3, count: 12, depth: 4, sequential: true, idles: true},
+	{name: "backups", writes: mixed, gateways: 3, count: 12, depth: 4, sequential: true},
 	{name: "many", writes: mixed, gateways: 60, count: 40, depth: 16, defeats: true},
 	{name: "late-streams", writes: mixed, gateways: 3, lateStreams: true},
 	{name: "players", writes: mixed, gateways: 3, lateStreams: true, buffers: true, defeats: true},
@@ -221,6 +223,9 @@ func TestFloods(t *testing.T) {
 			starved := slices.Min(share) < 50 && !f.idles || slices.Min(share) < 33
 			if starved || slices.Max(quiet) > 500 || !f.defeats && slices.Max(streams) > 500 {
 				t.Error("the flood has starved, or it has held the others up")
+			}
+			if f.idles {
+				known.Bug(t, known.Always, slices.Min(share) < 50, "the flood got under half of what the streams left")
 			}
 			t.Logf("%-12s | streams %s | quiet %s | share %s | even %s | longest %s | piece %s",
 				f.name, spread(streams), spread(quiet), spread(share), spread(evenness), spread(longest), spread(piece))

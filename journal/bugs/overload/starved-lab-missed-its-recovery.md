@@ -51,3 +51,25 @@ Fewer labs for each core is most of the gain. With two labs on two cores beside 
 | in the clients' session, 18 of them at nice 19 | 27 to 35 s | 7,197 to 8,123 |
 
 `go test ./...` still runs everything at once, though without the guests beside it.
+
+## Again, with dearer writes
+
+`TestLabChaosOnMachines` [failed once more](../../design/managers-as-witnesses.md#cost), beside five other labs and a compiler on four cores.
+A developer (a model) then ran the two tests' commands on pinned cores, with each build's own binary.
+
+| labs, cores | c42e6f0d | 95cd61bf |
+| --- | --- | --- |
+| 1 on 4 | | passes, in 49 s |
+| 3 on 4, as in CI | 3 of 3 pass, in 64 to 65 s | 3 of 3 pass, in 71 to 75 s |
+| 1 on 1, three times | 3 of 3 pass, in 63 to 71 s | **3 of 3 fail** |
+| 2 on 1, with `--rate 10` | 2 of 2 pass | **2 of 2 fail** |
+| 2 on 1 | 2 of 2 fail | 2 of 2 fail |
+| 3 on 1 | 3 of 3 fail | 3 of 3 fail |
+
+**The cause is the same backlog, on a core that is full.** With three labs on it, the nodes ran for 12 s and waited ten minutes, while a sync took 5 to 7 ms.
+Writers got 3 to 19 requests a second, of the 50 that they owed. No request was failing at the end, the longest took 6.5 s once sent, and no run reported a wrong answer.
+One lab alone on a core had just caught up, and ran out of time in reading its blocks back.
+
+**The thinner margin is the product's.** With two labs on a core, the later build served 1,300 to 1,400 writes where the release served 2,000.
+An idle lab takes 11% of a core in one and 12% in the other. That fits what the managers' witnessing costs each write, but we did not bisect it.
+If all the extra time of three labs on four cores is recovery, they have under 10 s of their 30 left. So these tests need more than a core each. Their limits and workload are unchanged.

@@ -39,9 +39,11 @@ func fillSpread(s *sim.Story, c *nbdclient.Client) {
 }
 
 // sentToServers counts all the bytes that nodes have sent them.
-func sentToServers(s *sim.Story) (bytes int64) {
+func sentToServers(s *sim.Story) int64 { return sentToServersBy(s, s.Names) }
+
+func sentToServersBy(s *sim.Story, senders []string) (bytes int64) {
 	for _, to := range s.Named("s") {
-		for _, from := range slices.Concat(s.Named("m"), s.Named("g"), s.Named("s")) {
+		for _, from := range senders {
 			bytes += s.Net.Sent(from, to)
 		}
 	}
@@ -62,7 +64,7 @@ func TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste(t *testing.T) {
 				for _, node := range s.Named(narrowed) {
 					s.Net.Choke(node, sim.MiB)
 				}
-				before, began := sentToServers(s), time.Now()
+				before, amongBefore, began := sentToServers(s), sentToServersBy(s, s.Named("s")), time.Now()
 				fillSpread(s, c)
 				needed, sent := 2*sim.Spread.Size, sentToServers(s)-before
 				s.Logf("the writes took %v, and %d%% of the bytes needed", time.Since(began).Round(time.Second), 100*sent/needed)
@@ -73,9 +75,12 @@ func TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste(t *testing.T) {
 					s.Errorf("the servers %v are named slow", named)
 				}
 				if narrowed == "g1" { // it is rightly named slow, by trials among the servers' wide ports
-					return
+					extra := sentToServersBy(s, s.Named("s")) - amongBefore - sim.Spread.Size
+					known.Bug(s, known.Always, sent > 2*needed, fmt.Sprintf("the servers sent each other %d MiB besides the data", extra/sim.MiB))
+					sent -= extra
+				} else {
+					s.BlamesNobody()
 				}
-				s.BlamesNobody()
 				if sent > 2*needed {
 					s.Errorf("the servers were sent %d MiB, and needed %d", sent/sim.MiB, needed/sim.MiB)
 				}

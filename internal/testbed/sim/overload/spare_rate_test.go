@@ -54,7 +54,7 @@ func TestAMoveKeepsItsTargetsDiskQueueShort(t *testing.T) {
 		slices.Sort(waits)
 		usual, took := waits[len(waits)/2], time.Since(began)
 		s.Logf("a write usually took %v, and the move %v", usual, took)
-		if usual > 5*chunk || took > 3*size/sim.MiB*chunk {
+		if usual > 4*chunk || took > 3*size/sim.MiB*chunk {
 			s.Fail()
 		}
 	})

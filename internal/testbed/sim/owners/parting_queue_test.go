@@ -1,6 +1,7 @@
 package owners
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +12,47 @@ import (
 	"causeway/internal/testbed/sim"
 	"causeway/internal/transport/link"
 )
+
+func TestAGoodbyeFailsNoWriteThatWaitsBehindOtherVolumes(t *testing.T) {
+	const size = 8 * sim.MiB
+	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
+		open := func(export string) *nbdclient.Client {
+			c, err := s.TryExport("w1", "g1", export)
+			s.Must(err)
+			s.Cleanup(c.Close)
+			s.Write(c, '1')
+			return c
+		}
+		var others []*nbdclient.Client
+		for i := range 6 {
+			name := fmt.Sprint("other", i)
+			s.Create(admin.NewVolume{Name: name, Size: size, UnitSize: size})
+			others = append(others, open(name+"/desk"))
+		}
+		c := open("v/desk/wait")
+		s.Net.Throttle(s.A, 2*sim.MiB)
+		s.Net.Throttle(s.B, 2*sim.MiB)
+		for _, other := range others {
+			s.BeginWrite(other, 0, size, 'o')
+		}
+		time.Sleep(time.Second)
+		leaveBehindALongWrite(s, c, 2*size) // the gateway would let a small one pass
+	})
+}
+
+// leaveBehindALongWrite checks that a write succeeds though its client says goodbye, and it then waits past the deadline.
+func leaveBehindALongWrite(s *sim.Story, c *nbdclient.Client, size int) {
+	s.Helper()
+	began := time.Now()
+	outcome := s.BeginWrite(c, 0, size, '2')
+	c.Disconnect(s.Context())
+	s.Must(outcome())
+	took := time.Since(began)
+	s.Log("the write waited", took)
+	if took < sim.Deadline+2*time.Second {
+		s.Error("that shows nothing")
+	}
+}
 
 func TestAGoodbyeFailsNoWriteThatWaitsBehindOtherTraffic(t *testing.T) {
 	const ahead = 48 // MiB
@@ -26,13 +68,7 @@ func TestAGoodbyeFailsNoWriteThatWaitsBehindOtherTraffic(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Second)
-		began := time.Now()
-		outcome := s.BeginWrite(c, 0, sim.MiB, '2')
-		c.Disconnect(s.Context())
-		s.Must(outcome())
-		if took := time.Since(began); took < sim.Deadline+2*time.Second {
-			s.Errorf("the write waited only %v, which shows nothing", took)
-		}
+		leaveBehindALongWrite(s, c, sim.MiB)
 	})
 }
 
@@ -69,13 +105,7 @@ func TestAGoodbyeFailsNoWriteThatASlowDiskPutsOff(t *testing.T) {
 				time.Sleep(3 * time.Second)
 				s.SlowDisks(1900 * time.Millisecond)
 				time.Sleep(9 * time.Second)
-				began := time.Now()
-				outcome := s.BeginWrite(c, 0, sim.MiB, '2')
-				c.Disconnect(s.Context())
-				s.Must(outcome())
-				if took := time.Since(began); took < sim.Deadline+2*time.Second {
-					s.Errorf("the write waited only %v, which shows nothing", took)
-				}
+				leaveBehindALongWrite(s, c, sim.MiB)
 			})
 		})
 	}

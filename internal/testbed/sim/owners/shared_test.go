@@ -44,7 +44,14 @@ func TestAConnectionThatWaitsForADeadUnitHoldsUpNoOther(t *testing.T) {
 						}
 					})
 				}
-				s.Within(200*time.Millisecond, "its repeat", func() { s.Must(s.Connect("w1", "g1").Write(sim.BlockOf('1'), int64(far<<20))) })
+				for i, c := range connections[1:] {
+					offset := int64(far<<20 + i*4096)
+					s.Within(200*time.Millisecond, "its repeat", func() {
+						c = s.Reopen(c)
+						s.Must(c.Write(sim.BlockOf('2'), offset))
+					})
+					s.ExpectAt(c, map[int64]byte{offset: '2'})
+				}
 				if listed := len(s.Ownership().Writers); listed != 1 {
 					s.Errorf("%d connections of one identity may write", listed)
 				}

@@ -32,7 +32,7 @@ func TestADetourThatWasCutPutsOffNoError(t *testing.T) {
 func runSeeds(t *testing.T, first, count uint64, lossy bool) {
 	var rescued, played atomic.Int64
 	t.Cleanup(func() {
-		const enough = 16 // one schedule may slow no copy
+		const enough = 8 // one schedule may slow no copy
 		if played.Load() >= enough && rescued.Load() < 10*played.Load() {
 			t.Errorf("in %d seeds, only %d reads did without a slow copy", played.Load(), rescued.Load())
 		}

@@ -106,6 +106,18 @@ func TestHundredsOfConnectionsOfOneIdentityAreAnsweredAtOnce(t *testing.T) {
 				s.Fatalf("connection %d got %v after %v", i, err, took[i])
 			}
 		}
+		last := len(clients) - 1
+		if errs[last] != nil { // it opened beside too many to ask
+			s.ExpectHungUpOn(clients[last], errs[last])
+		}
+		next := s.Reopen(clients[last])
+		s.Within(2*time.Second-took[last], "the last one's repeat", func() { errs[last] = next.Write(sim.BlockOf('1'), int64(last)*4096) })
+		s.Must(errs[last])
+		for i, err := range errs {
+			if err == nil {
+				s.ExpectAt(next, map[int64]byte{int64(i) * 4096: '1'})
+			}
+		}
 		s.Write(s.Connect("w1", "g1"), '2')
 		if sent := s.Net.Sent("g1", "g2") - before; sent > 100<<10 {
 			s.Errorf("one gateway sent the other %d bytes", sent)

@@ -1,0 +1,47 @@
+package open
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/sim"
+	"causeway/internal/transport/link"
+	"causeway/internal/transport/quota"
+)
+
+// Each report could be true by itself, but no sender that keeps to its own bucket could make them all at once.
+func TestAnAttachThatForgesItsUseStopsNobodyForLong(t *testing.T) {
+	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
+		_, err := s.Admin().SetLimit(s.Context(), "v", admin.Limit{Rate: sim.MiB})
+		s.Must(err)
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+
+		_, detach := s.Socket("w2")
+		defer detach()
+		forged := quota.Report{
+			Key: quota.Key{Volume: s.Record().ID.Volume(), Limit: cluster.Limit{Rate: sim.MiB}},
+			Use: quota.Use{Bytes: 32 * sim.MiB, Requests: 1},
+		}
+		var debt time.Duration
+		for range 120 { // a fix may refuse some
+			debt, _ = link.Ask[quota.Report, time.Duration](s.Context(), s.LinksOf("w2").Peer("g1", link.Main), wire.KindAttachSpent, forged)
+		}
+
+		s.Must(c.Read(make([]byte, sim.MiB), 0)) // its gateway learns of the debt by reporting this
+		time.Sleep(2 * time.Second)
+		answered := startRead(s, c, 4096)
+		time.Sleep(2 * time.Minute)
+		known.Bug(s, known.Always, !answered.Load(), fmt.Sprintf("a colleague's read waits for a debt of %v", debt))
+
+		_, err = s.Admin().SetLimit(s.Context(), "v", admin.Limit{Rate: 2 * sim.MiB})
+		s.Must(err)
+		s.AwaitWithin(sim.Prompt, "the read, once the limit is changed", answered.Load)
+		s.Expect(c, '1')
+	})
+}
