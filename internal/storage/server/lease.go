@@ -23,8 +23,10 @@ const (
 
 // lease is what the server's only copies have from a quorum, and want of it. See replica/lease.go.
 type lease struct {
-	// askedAt is when the last renewal that was granted was sent.
+	// askedAt is when the latest renewal that was granted was sent. It changes under mu.
 	askedAt atomic.Pointer[time.Time]
+	// warned is set once a lapse has been logged.
+	warned atomic.Bool
 	// wanted asks for a renewal, and owing says that owed has receipts.
 	wanted, owing chan struct{}
 
@@ -41,6 +43,16 @@ func (l *lease) init() {
 func (l *lease) held() bool {
 	now, askedAt := time.Now(), *l.askedAt.Load()
 	return max(now.Sub(askedAt), now.Round(0).Sub(askedAt)) < wire.LeaseTerm
+}
+
+// extend takes the time at which a renewal that was granted was sent. An earlier one may be answered later.
+func (l *lease) extend(askedAt time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if askedAt.After(*l.askedAt.Load()) {
+		l.askedAt.Store(&askedAt)
+	}
+	l.warned.Store(false)
 }
 
 func (l *lease) want() { wait.Signal(l.wanted) }
@@ -71,34 +83,42 @@ func (h host) Lease() replica.Lease {
 }
 
 // renewLease asks nobody while the server has no only copy, and expects none.
+// No renewal waits for the last, or two slow answers in a row would leave a gap.
 func (s *Server) renewLease() {
 	pace := time.NewTicker(renewEvery)
 	defer pace.Stop()
-	for refused := false; ; {
+	var last time.Time
+	for {
+		var due bool
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-s.lease.wanted:
-			if time.Since(*s.lease.askedAt.Load()) < renewEvery && s.lease.held() {
-				continue
-			}
+			due = time.Since(last) >= renewEvery
 		case <-pace.C:
-			if s.census.onlyCopies.Load() == 0 {
-				continue
-			}
+			due = s.census.onlyCopies.Load() > 0
 		}
-		if s.member.View().Level < leaseLevel {
-			continue
+		if due && s.member.View().Level >= leaseLevel {
+			last = time.Now()
+			s.spawn(s.renewOnce)
 		}
-		askedAt := time.Now()
-		granted, _ := s.askQuorum(nil)
-		if granted {
-			s.lease.askedAt.Store(&askedAt)
-		} else if !refused && s.ctx.Err() == nil {
-			s.log.Warn("this server has no lease, so it serves no unit of which it has the only current copy: it needs most gateways, or most managers that vote and can store their log. " +
-				"Start those, mend its links to them, or follow `causeway status`")
-		}
-		refused = !granted
+	}
+}
+
+func (s *Server) renewOnce() {
+	askedAt := time.Now()
+	granted, _ := s.askQuorum(nil)
+	if granted {
+		s.lease.extend(askedAt)
+		return
+	}
+	if s.lease.held() || s.ctx.Err() != nil {
+		return
+	}
+	warned := s.lease.warned.Swap(true)
+	if !warned {
+		s.log.Warn("this server has no lease, so it serves no unit of which it has the only current copy: it needs most gateways, or most managers that vote and can store their log. " +
+			"Start those, mend its links to them, or follow `causeway status`")
 	}
 }
 

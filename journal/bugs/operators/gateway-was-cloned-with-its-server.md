@@ -59,6 +59,10 @@ The new build has other fixes too. By the code, 100 ms of the stall at the pause
 An independent tester (a model) then showed that managers in reach may grant nothing. With a rack and one gateway of two dead, a second manager restarted, and only copies gave `EIO` until the third was back. Managers with hung disks did the same.
 The stop was kept, and the server's warning and the manual now say so. A manager that does not vote may have forgotten a later process, and one gateway of two is exactly the island of this bug.
 
+The same tester found that at 65% packet loss an only copy gave `EIO` in 4 runs of 8, against 1 of 8 at level 6. Each renewal waited for the last, so two answers of 2.5 s lapsed the lease.
+They now overlap, and `TestSlowRenewalsLeaveNoGapInTheLease` failed before. The script then logged no lapse in 8 runs. One request failed in one of them, for a cause that was not found.
+Answers that all take over 5 s still stop the copy.
+
 **What remains.** Each case has the two histories above, and in the second the island must be served.
 
 - Two current copies are cloned with a gateway. `TestBothCopiesAreClonedWithAGateway` shows it. Such an island has a route.

@@ -1,17 +1,21 @@
 package copies
 
 import (
+	"context"
 	"log/slog"
 	"strings"
 	"testing"
 	"time"
 
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/gateway"
 	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
+	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
 
@@ -173,5 +177,33 @@ func TestAnOnlyCopyMendsUnaidedAfterAPowerCut(t *testing.T) {
 			}
 			s.Expect(s.Connect("w3", "g2"), '1')
 		})
+	})
+}
+
+// Two such answers in a row take longer than the lease lasts.
+func TestSlowRenewalsLeaveNoGapInTheLease(t *testing.T) {
+	tellOfAnOnlyCopy(t, func(s *sim.Story, c, _ *nbdclient.Client) {
+		delayGrants(s, 3500*time.Millisecond)
+		for range 100 {
+			s.Within(50*time.Millisecond, "a read", func() { s.Expect(c, '1') })
+			time.Sleep(4 * wire.LeaseTerm / 100)
+		}
+	})
+}
+
+func delayGrants(s *sim.Story, by time.Duration) {
+	for _, name := range append(s.Named("m"), s.Named("g")...) {
+		link.Answer(s.LinksOf(name), wire.KindLease, func(ctx context.Context, _ cluster.Identity, _ wire.Lease) (wire.Granted, wire.Code) {
+			wait.Sleep(ctx, by)
+			return wire.Granted{}, wire.OK
+		})
+	}
+}
+
+func TestAnOnlyCopyIsServedThoughEveryRenewalIsLate(t *testing.T) {
+	tellOfAnOnlyCopy(t, func(s *sim.Story, c, _ *nbdclient.Client) {
+		delayGrants(s, wire.LeaseWait)
+		time.Sleep(wire.LeaseWait)
+		known.Bug(s, known.Always, s.GaveEIO(c.Read(sim.BlockOf(0), 0)), "an only copy gives EIO though a quorum answers, slowly")
 	})
 }
