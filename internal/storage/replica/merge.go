@@ -28,7 +28,8 @@ func (r *Replica) mayNeedMerge(stale cluster.NodeID) bool {
 	e := r.clients.env
 	node := e.Host.Node(stale)
 	gone := node != nil && (node.Failed || node.Removed || node.Down && e.Store.Usage().Full)
-	return gone || r.clients.crowdedOut[stale] == e.rec.Epoch
+	keepsSpoils := e.Host.Level() >= 7 // an earlier release seeks a bad block in one layer, and its resync destroys the rest
+	return keepsSpoils && (gone || r.clients.crowdedOut[stale] == e.rec.Epoch)
 }
 
 // RefusedForRoom is Refused for a follower that had no room for a change.

@@ -9,7 +9,10 @@ import (
 )
 
 // Reconnect ends every connection, so that those which follow show a renewed certificate. No call is lost.
-func (n *Node) Reconnect() { n.hangUp(func(*conn) bool { return true }) }
+func (n *Node) Reconnect() {
+	n.renewals.Add(1)
+	n.hangUp(func(*conn) bool { return true })
+}
 
 // closeAtExpiry ends the connection when the other end's certificate expires, unless stop is called first.
 func (c *conn) closeAtExpiry() (stop func() bool) {
@@ -48,6 +51,7 @@ func (n *Node) hasExpired(p Proof) bool {
 
 // ReconnectToManagers is Reconnect for a node, whose other connections carry data. The leader must know which certificate it uses.
 func (n *Node) ReconnectToManagers() {
+	n.renewals.Add(1)
 	n.hangUp(func(c *conn) bool { return c.remote.Role == cluster.Manager })
 }
 

@@ -8,6 +8,8 @@
 
 **Fix.** It now connects to the managers again. Ending all its connections, as `attach` does, would disturb its clients for nothing.
 
+**What failed.** The test then failed once, on busy cores: three managers took up their files within 21 ms, and two stayed on their old certificates. By reading, a handshake that was under way escaped the hang-up. One that spans a renewal is now dropped, and 30 runs of 30 passed.
+
 **Test.** `TestANodeCountsByTheCertificateThatItHasTakenUp`, on real processes.
 
 **Cost.** A handshake with each manager at a renewal.

@@ -73,3 +73,5 @@ One lab alone on a core had just caught up, and ran out of time in reading its b
 **The thinner margin is the product's.** With two labs on a core, the later build served 1,300 to 1,400 writes where the release served 2,000.
 An idle lab takes 11% of a core in one and 12% in the other. That fits what the managers' witnessing costs each write, but we did not bisect it.
 If all the extra time of three labs on four cores is recovery, they have under 10 s of their 30 left. So these tests need more than a core each. Their limits and workload are unchanged.
+
+CI now runs one lab for every two cores. That restores the tests' margin, and mends nothing in the product.

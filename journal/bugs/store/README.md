@@ -12,6 +12,7 @@
 - [A deleted snapshot and a stale copy waited for each other](a-deletion-and-a-stale-copy-waited-for-each-other.md)
 - [Deleting a snapshot beside one full disk dropped the sound copies](a-deletion-beside-a-full-disk-dropped-sound-copies.md)
 - [A volume with many changed chunks could not be rolled back](a-large-volume-could-not-be-rolled-back.md)
+- [A merge beside a stale copy of c42e6f0d lost a block](a-merge-beside-an-old-stale-copy-lost-a-block.md)
 - [On a disk with no free byte, deleting a snapshot freed nothing](a-merge-was-refused-on-a-full-disk.md)
 - [A power loss brought back room that had been freed](a-power-loss-brought-back-freed-room.md)
 - [At level 6, the resync of a trimmed clone filled a server and never ended](a-resync-of-a-trimmed-clone-never-ended.md)
