@@ -17,6 +17,7 @@ func (e *export) Parting() {
 		return
 	}
 	if e.writer != nil {
+		e.writer.noteGoodbye(e.session)
 		e.writer.settleClosing(e)
 	}
 	if usual := e.usualDeadline(); e.timeout() > usual {

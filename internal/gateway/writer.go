@@ -66,10 +66,12 @@ type Writer struct {
 	listed        bool // the log may list it, and so must hear of its end
 	holds         bool // it may be the owner, or a shared volume's writer
 	claimedAtOpen bool
-	away          bool // its client has lost a connection, and has sent no write since
-	fenced        bool
-	refusal       wire.Refusal
-	writing       bool // the log has let it write under its generation
+	// unread has the connections whose goodbye lies behind requests that the front end has yet to take.
+	unread  map[frontend.Session]bool
+	away    bool // its client has lost a connection, and has sent no write since
+	fenced  bool
+	refusal wire.Refusal
+	writing bool // the log has let it write under its generation
 	// replaces is its first generation, for as long as it has yet to replace earlier connections to a shared volume.
 	replaces cluster.Generation
 	beside   []wire.Sibling     // those that could still write as it opened
@@ -173,6 +175,7 @@ func (w *Writer) Join(s frontend.Session) (joined bool, refusal wire.Refusal) {
 func (w *Writer) part(s frontend.Session, orderly bool) (last bool) {
 	w.mu.Lock()
 	w.sessions = slices.DeleteFunc(w.sessions, func(other frontend.Session) bool { return other == s })
+	delete(w.unread, s)
 	last = len(w.sessions) == 0
 	w.mu.Unlock()
 	if last {
@@ -242,7 +245,10 @@ func (w *Writer) Life(ctx context.Context, prove bool) wire.Life {
 		return wire.Unsure
 	}
 	for !wait.Happened(w.ended) {
-		if life, open := w.probe(ctx, prove); open {
+		life, open := w.probe(ctx, prove)
+		if w.hasUnreadGoodbye() && life != wire.Alive { // a fence would drop the writes before it
+			return wire.Unsure
+		} else if open {
 			return life
 		}
 		// Its last requests have yet to be read, and one may be a goodbye.

@@ -103,6 +103,9 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name gat
 			q.Fence = append(q.Fence, other.Identity().Generation)
 			break
 		}
+		if same && !other.AwaitClosed(ctx) {
+			return nil, gateway.Unsettled(v.Name)
+		}
 		if other.Life(ctx, true) == wire.Alive {
 			if !same { // only the log knows whether the volume has since been taken from it
 				q.Rival = other.Request().Writer.Token

@@ -113,6 +113,11 @@ func (c *Cluster) Attach(ctx context.Context, workstation, volume string) (load.
 	return c.attachWith(ctx, workstation, volume, 0, c.Logger.With("node", workstation))
 }
 
+// AttachPatiently is Attach with the deadline of the package's units.
+func (c *Cluster) AttachPatiently(ctx context.Context, workstation, volume string) (load.Dialer, error) {
+	return c.attachWith(ctx, workstation, volume, time.Hour, slog.New(slog.DiscardHandler))
+}
+
 func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, deadline time.Duration, log *slog.Logger) (load.Dialer, error) {
 	host := c.Net.Host(workstation)
 	identity, _, _ := strings.Cut(workstation, "+")

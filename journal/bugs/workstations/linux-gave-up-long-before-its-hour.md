@@ -12,3 +12,5 @@ It keeps one read waiting for each such unit, since the session's own commands e
 **Test.** `TestAnAttachTakesNoLoginWhileCommandsHaveNoRoute`. The tester's guest, with short time-outs, now waits out 100 s.
 
 **Cost.** Once the initiator has dropped its session, the volume's sound units wait too. A long time-out for commands avoids that, so the manual offers it.
+
+**Left.** Another tester (a model) showed that this misses a clone's parent, since the clone's own unit answers the read (`TestAnAttachTakesNoLoginWhileAParentHasNoRoute`).

@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/frontend/nbd"
+	"causeway/internal/testbed/iscsiclient"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -169,4 +172,29 @@ func TestABadBlockThatACloneHasOverwrittenFailsNoRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnAttachTakesNoLoginWhileAParentHasNoRoute(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		ctx, detach := context.WithCancel(s.Context())
+		defer detach()
+		clone := cloneElsewhere(s, "v")
+		_, err := s.AttachPatiently(ctx, "w2", clone)
+		s.Must(err)
+		logIn := func() (*iscsiclient.Client, error) {
+			conn, err := s.Net.Host("w2").Dial(ctx, "w2:iscsi")
+			s.Must(err)
+			s.Cleanup(func() { _ = conn.Close() })
+			return iscsiclient.Login(conn, "iqn.1993-08.org.debian:w2", iqn.Target{Volume: clone}.String())
+		}
+		c, err := logIn()
+		s.Must(err)
+		s.Must(s.Kill(s.A))
+		s.Must(s.Kill(s.B))
+		time.AfterFunc(10*time.Second, c.Drop)
+		_ = c.Read(0, 4096).Do()
+		time.Sleep(5 * time.Second)
+		_, err = logIn()
+		known.Bug(s, known.Always, err == nil, "a login succeeded in the outage")
+	})
 }

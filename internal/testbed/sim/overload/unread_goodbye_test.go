@@ -1,0 +1,60 @@
+package overload
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/load"
+	"causeway/internal/testbed/sim"
+)
+
+const blocksBeforeGoodbye = 24
+
+// leaveUnreadWrites has a client close behind its goodbye, while its writes wait in the socket behind one that waits for its limit.
+func leaveUnreadWrites(s *sim.Story, dial load.Dialer) {
+	for _, host := range []string{"", "w1"} {
+		setLimit(s, admin.Limit{Client: host + "/backup", Rate: 64 << 10})
+		setLimit(s, admin.Limit{Client: host + "/editor", IOPS: 3})
+	}
+	old := s.Tagged(dial, "editor")
+	s.Write(old, '0')
+	for range 5 {
+		c := s.Tagged(dial, "backup")
+		defer c.Close()
+		s.BeginRead(c, 0, 32*sim.MiB)
+		time.Sleep(time.Second)
+	}
+	for i := range int64(blocksBeforeGoodbye) {
+		s.BeginWrite(old, i*4096, 4096, '1')
+	}
+	hasty, cancel := context.WithTimeout(s.Context(), 300*time.Millisecond)
+	defer cancel()
+	old.Disconnect(hasty)
+	old.Close()
+}
+
+func TestUnreadWritesBeforeAGoodbyeComeBeforeTheNextConnections(t *testing.T) {
+	sim.EitherWay(t, admin.NewVolume{Size: 32 * sim.MiB}, func(s *sim.Story, dial load.Dialer) {
+		leaveUnreadWrites(s, dial)
+		next, got := s.Tagged(dial, "editor"), make([]byte, 2*4096)
+		s.Must(next.Write(sim.BlockOf('2'), (blocksBeforeGoodbye-1)*4096))
+		time.Sleep(15 * time.Second)
+		s.Must(next.Read(got, (blocksBeforeGoodbye-2)*4096))
+		if got[0] != '1' || got[4096] != '2' {
+			s.Fatalf("the last two blocks have %q and %q", got[0], got[4096])
+		}
+	})
+}
+
+// Linux resets a connection that gets a reply after its close.
+func TestUnreadWritesBeforeAGoodbyeOutlastAReset(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Size: 32 * sim.MiB}, func(s *sim.Story) {
+		leaveUnreadWrites(s, s.Dial("w1", "g1"))
+		s.Net.Reset("w1", "g1")
+		time.Sleep(15 * time.Second)
+		known.Bug(s, known.Always, s.ByteAt(s.Connect("w2", "g2"), (blocksBeforeGoodbye-1)*4096) == 0, "the last write was dropped")
+	})
+}
