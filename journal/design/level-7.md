@@ -27,3 +27,15 @@ That test builds the release from an archive of its source, of 1.4 MB. Taking it
 | Writes of 1 MiB | 364; 256; 244 | 233; 232; 248 | 0.91 |
 
 The host kept the machine waiting for about 5 s in two of the later commit's runs, and for 1 s in two of the earlier's. So writes may cost up to a tenth more, but these runs neither prove that nor say which fix it would be.
+
+## What the later fixes cost together
+
+The same command, in the same way, with the lease, the wait for the managers and the new lines of limits:
+
+| load | c42e6f0d | 91109a5d | ratio of medians |
+| --- | --- | --- | --- |
+| Reads of 4 KiB | 26,603; 27,237; 27,822 | 27,211; 24,156; 27,225 | 1.00 |
+| Writes of 4 KiB | 4,952; 5,283; 5,629 | 2,709; 2,643; 2,650 | 0.50 |
+| Writes of 1 MiB | 349; 325; 383 | 263; 269; 271 | 0.77 |
+
+[The wait for the managers](../../docs/performance.md#guarding-against-snapshots) had already given 0.53 and 0.80, so all that came after it costs a few percent at most. This load has no only copy, and so does not time the lease.

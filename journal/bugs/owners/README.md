@@ -135,6 +135,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [Two attaches shared a generation](two-attaches-one-generation.md)
 - [An old QEMU loses a write after a resize, and a saved guest cannot move back](two-finds-that-were-not-causeways-faults.md)
 - [An unforced change of access cut off an owner whose gateway was down](unforced-change-cut-off-an-owner.md)
+- [Unread writes before a goodbye undid a later one](unread-writes-undid-a-later-one.md)
 - [Ending a volume's sharing shut its guest out, and did not say so](unsharing-shut-a-guest-out-unsaid.md)
 - [Two clients with no tags were taken for one](untagged-clients-were-taken-for-one.md)
 - [An upgrade cleared a client that was outdated before its volume became shared](upgrade-clears-a-client-outdated-before-sharing.md)
