@@ -115,6 +115,7 @@
 - [A stalled log stopped failover](stalled-log-stops-failover.md)
 - [A starting `attach` believed a revoked gateway](starting-attach-believed-a-revoked-gateway.md)
 - [`status` worded all copies that were set aside alike](status-had-no-way-back.md)
+- [`status` offered to undo older acceptances as the way back](status-offered-to-undo-older-acceptances.md)
 - [A crawling resync had a second left](time-left-of-a-crawling-resync.md)
 - [The trash made gateways forget their receipts](trash-made-gateways-forget.md)
 - [A second gateway of one name hid the first one's clients](two-gateways-of-one-name.md)

@@ -13,7 +13,7 @@ func TestStatusNamesTheOneCopyThatUndoesAnAcceptance(t *testing.T) {
 		expectWayBack := func(server string) {
 			s.Helper()
 			notes := strings.Join(s.Status().Notes, "\n")
-			if strings.Count(notes, "To change back") != 1 || !strings.Contains(notes, "`causeway node use-aside "+server+" --volume v --units 0`") {
+			if strings.Count(notes, "Only to undo decision") != 1 || !strings.Contains(notes, "`causeway node use-aside "+server+" --volume v --units 0`") {
 				s.Fatalf("the way back is to %s, but status says:\n%s", server, notes)
 			}
 		}
