@@ -234,6 +234,7 @@ func (c *committer) loadIndex() error {
 // a later record staged in the same slot.
 //
 // A power loss can undo the freeing of the room that those records took. So what is free is found between the passes.
+// The second takes no room for blocks that were trimmed later.
 func (c *committer) replay() error {
 	var effects []effect
 	lastFreed, staged := map[slot]int{}, stagedRuns{}
@@ -268,7 +269,7 @@ func (c *committer) replay() error {
 	if err := c.punchAgain(effects); err != nil {
 		return err
 	}
-	n := -1
+	n, trimmed := -1, trimmedLater(effects)
 	return each(func(r *record) error {
 		if n++; n == len(effects) {
 			return damaged("the journal changed while it was read")
@@ -278,6 +279,9 @@ func (c *committer) replay() error {
 				return nil
 			}
 			staged.spare(n, r, &e)
+			if !r.staged() {
+				r.omit(trimmed[n])
+			}
 			return c.withRoom(func() error { return c.blocks.apply(r, e) })
 		})
 	})

@@ -1,0 +1,53 @@
+package store
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/storage/disk"
+)
+
+// trimOf undoes a write, and leaves holes.
+func trimOf(w Op) Op {
+	return Op{Kind: Zero, Unit: w.Unit, Offset: w.Offset, Length: int64(len(w.Data.B)), Version: w.Version + 1, Head: cluster.Head{Seq: w.Head.Seq + 1}}
+}
+
+func TestAStoreOpensOnAFullDiskAfterWritesThatWereTrimmedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunks, piece = 6, 32
+		m := disk.NewMem(1)
+		s := open(t, m, Options{})
+		var kept, trimmed []Op
+		for i := range int64(chunks) {
+			kept = append(kept, write(1, i*chunkSize, 1, uint64(i+1)<<16))
+			for off := i*chunkSize + piece*blockSize; off < (i+1)*chunkSize; off += piece * blockSize {
+				trimmed = append(trimmed, write(1, off, piece, uint64(off)<<16))
+			}
+		}
+		do(t, s, kept...)
+		for i := range uint64(256) { // so that the journal grows
+			do(t, s, write(2, 0, piece, (i+1)<<16))
+		}
+		time.Sleep(time.Minute)
+		do(t, s, trimmed...)
+		for _, op := range trimmed {
+			do(t, s, trimOf(op))
+		}
+		rewritten := write(1, trimmed[0].Offset+blockSize, 2, 1<<50)
+		do(t, s, rewritten)
+
+		killed := m.Clone()
+		killed.SetCapacity(killed.Used())
+		again := open(t, killed, Options{})
+
+		for _, op := range append(kept, rewritten) {
+			holds(t, again, op)
+		}
+		for _, op := range trimmed[1:] {
+			op.Data.B = make([]byte, len(op.Data.B))
+			holds(t, again, op)
+		}
+	})
+}
