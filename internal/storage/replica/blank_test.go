@@ -7,17 +7,40 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/disk"
 	"causeway/internal/storage/store"
+	"causeway/internal/testbed/known"
 )
 
 type level6 struct{ Host }
 
 func (level6) Level() cluster.Level { return 6 }
 
-type roomyStore struct{ Store }
+type storeWithUsage struct {
+	Store
+	usage store.Usage
+}
 
-func (roomyStore) Usage() store.Usage { return store.Usage{} }
+func (s storeWithUsage) Usage() store.Usage { return s.usage }
 
 func TestACopiedBlankChunkTakesNoSlotAtLevel6(t *testing.T) {
+	if pages := copyBlankChunks(t, store.Usage{}, &Record{}); pages > 0 {
+		t.Errorf("the chunks take %d pages of checksums", pages)
+	}
+}
+
+func TestACopiedBlankChunkTakesNoSlotOnAFullDiskAtLevel6(t *testing.T) {
+	pages := copyBlankChunks(t, store.Usage{Full: true}, &Record{})
+	known.Bug(t, known.Always, pages > 0, "each takes a slot, and its KiB of checksums")
+}
+
+func TestACopiedBlankChunkTakesNoSlotInAnIncompleteUnitAtLevel6(t *testing.T) {
+	var rec Record
+	rec.Incomplete = true
+	pages := copyBlankChunks(t, store.Usage{}, &rec)
+	known.Bug(t, known.Always, pages > 0, "each takes a slot, and its KiB of checksums")
+}
+
+// copyBlankChunks gives a learner at level 6 two blank chunks of a clone, and returns the pages of checksums that they take.
+func copyBlankChunks(t *testing.T, usage store.Usage, rec *Record) (pages int) {
 	const unit, version = 1, 7
 	folder := disk.NewMem(1)
 	s, err := store.Open(folder, store.Options{})
@@ -36,7 +59,7 @@ func TestACopiedBlankChunkTakesNoSlotAtLevel6(t *testing.T) {
 	}
 	table, _ := cluster.LayerTable{Inherited: cluster.ChunkSize}.Begin(1)
 	apply(store.Op{Kind: store.SetState, Layers: &table})
-	e := &env{Config: Config{Host: level6{}, Store: roomyStore{}}, rec: &Record{}}
+	e := &env{Config: Config{Self: 1, Host: level6{}, Store: storeWithUsage{usage: usage}}, rec: rec}
 	v, all := &receiver{env: e, local: &local{env: e, layers: table}}, store.Span(0, store.ChunkBlocks)
 	for _, offset := range []int64{table.Layers.Top().At(0), 0} {
 		var op store.Op
@@ -53,7 +76,5 @@ func TestACopiedBlankChunkTakesNoSlotAtLevel6(t *testing.T) {
 	if err := s.Close(); err != nil {
 		t.Fatal(err)
 	}
-	if pages := len(folder.Written("sums")); pages > 0 {
-		t.Errorf("the chunks take %d pages of checksums", pages)
-	}
+	return len(folder.Written("sums"))
 }

@@ -9,6 +9,7 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A deleted snapshot and a dead server's rebuild wait for each other](a-deletion-and-a-rebuild-wait-for-each-other.md)
 - [A deleted snapshot and a stale copy waited for each other](a-deletion-and-a-stale-copy-waited-for-each-other.md)
 - [Deleting a snapshot beside one full disk dropped the sound copies](a-deletion-beside-a-full-disk-dropped-sound-copies.md)
 - [A volume with many changed chunks could not be rolled back](a-large-volume-could-not-be-rolled-back.md)
@@ -23,7 +24,9 @@
 - [One bad block stopped a unit's merges for good](bad-block-stopped-every-merge.md)
 - [Bad blocks on both sides of a snapshot stopped its deletion for good](bad-blocks-on-both-sides-stopped-a-deletion.md)
 - [ext4 with bigalloc was accepted if it also had inline_data](bigalloc-with-inline-data.md)
+- [At level 6, some copied blank chunks still take slots](blank-chunks-still-take-slots-at-level-6.md)
 - [A stale copy's good block was refused once its chunk had been written](checksums-of-missing-blocks.md)
+- [A stale copy cannot repair a merged block whose checksum has rotted](checksums-that-rot-after-a-merge.md)
 - [A damaged store's files kept the room that its refill needed](damaged-files-kept-a-refills-room.md)
 - [A failed write-back served old data](failed-write-back.md)
 - [Two accepted file systems still filled up under a store](file-systems-that-take-more-room.md)
@@ -31,6 +34,7 @@
 - [A frozen file system could pause a whole server](frozen-file-system.md)
 - [Overwrites wedged a full server on btrfs](full-btrfs.md)
 - [A server that was just trimmed out of a full disk never started after a power cut](full-server-never-started-after-a-power-cut.md)
+- [After partial trims, a killed server on a full disk did not start](full-server-never-started-after-partial-trims.md)
 - [The check of the index called a large, sound one unreadable](index-check-false-alarm.md)
 - [A large writer table stalled a full disk](large-writer-table-stalled-a-full-disk.md)
 - [Lost blocks counted as stored, though they had no room](lost-blocks-counted-as-stored.md)
