@@ -32,6 +32,7 @@
 - [The check from outside blamed an old owner's last write during a release](check-blamed-a-last-write-during-a-release.md)
 - [`server --check` passed settings that the start refused](check-passed-a-refused-start.md)
 - [The check from outside ran out of moments, and blamed a release](check-ran-out-of-moments.md)
+- [A clone made after a loss is shown as well](clone-made-after-a-loss-looks-well.md)
 - [A clone was rolled back onto a lost parent](clone-was-rolled-back-onto-a-lost-parent.md)
 - [A new volume was open to every admitted client](closed-by-default.md)
 - [A process died when its log's reader went away](closed-log-kills-the-process.md)
@@ -54,6 +55,7 @@
 - [A crash left `kept-*.tmp` for good](half-written-kept-files.md)
 - [A move's target stopped a sound unit while the managers' disks hung](hung-log-passed-for-a-leader.md)
 - [Managers that could decide nothing looked healthy](hung-managers-looked-healthy.md)
+- [An incident puts other dead nodes in a lost rack](incident-puts-other-nodes-in-a-rack.md)
 - [Incidents left out moves, and did not say what they had missed](incidents-claimed-too-much.md)
 - [A key that a group could read was accepted](key-open-to-a-group.md)
 - [A key that was used again with other arguments ran both commands](key-used-with-other-arguments.md)
@@ -82,6 +84,7 @@
 - [A node listened on loopback, and `status` blamed a switch](own-name-on-loopback.md)
 - [Pages of the manual that disagreed](pages-that-disagreed.md)
 - [An HTTP handler's panic was logged only for debugging](panic-in-an-http-handler.md)
+- [A parent's lost client makes its clones unknown](parents-lost-client-makes-clones-unknown.md)
 - [A spent quota gave EIO](quotas.md)
 - [`attach` took an outdated refusal as final](refusal-from-a-gateway-that-was-behind.md)
 - [Refused commands stayed in every snapshot](refused-commands-grew-the-log.md)
@@ -124,6 +127,7 @@
 - [An upgrade during a drain stopped it](upgrade-during-a-drain.md)
 - [An upgrade accepted a command that the old release had refused](upgrade-replays-a-refused-command.md)
 - [`--volume` also took a namesake in the trash](volume-flag-took-a-trashed-namesake.md)
+- [`status` offers a way back to an emptied disk](way-back-to-an-emptied-disk.md)
 - [Tests that had been weakened after they failed](weakened-tests.md)
 - [`causeway web` ignored renewals](web-page-ignored-renewals.md)
 - [`causeway web` waited for its output](web-waited-for-its-output.md)
