@@ -8,6 +8,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
 
@@ -46,6 +47,7 @@ const (
 // Witnesses holds back what a server does until most managers have heard from it. One round of calls is in flight while the next gathers.
 type Witnesses struct {
 	managers audience
+	links    *link.Node
 	wake     chan struct{}
 
 	mu sync.Mutex
@@ -75,10 +77,8 @@ type waiter struct {
 }
 
 // NewWitnesses returns those of a server, which must Run them.
-func (m *Member) NewWitnesses() *Witnesses { return newWitnesses(newRounds(m)) }
-
-func newWitnesses(managers audience) *Witnesses {
-	return &Witnesses{managers: managers, wake: make(chan struct{}, 1), floors: map[cluster.UnitID]cluster.Head{}}
+func (m *Member) NewWitnesses() *Witnesses {
+	return &Witnesses{managers: newRounds(m), links: m.cfg.Link, wake: make(chan struct{}, 1), floors: map[cluster.UnitID]cluster.Head{}}
 }
 
 // Defer has done called once most managers have heard from this process, and of the floor unless that is zero, or once they are late.
@@ -125,7 +125,7 @@ func (w *Witnesses) Run(ctx context.Context) {
 func (w *Witnesses) round(ctx context.Context) (prompt bool) {
 	waiting, floors := w.take()
 	w.managers.tell(floors)
-	logLag, prompt := w.managers.heard(ctx, timing.QuorumRead)
+	logLag, prompt := w.hearBriefly(ctx)
 	if prompt {
 		release(ctx, w.holdForLog(append(waiting[Briefly], waiting[Patiently]...), logLag))
 		return true
@@ -135,6 +135,16 @@ func (w *Witnesses) round(ctx context.Context) (prompt bool) {
 	w.managers.heard(ctx, timing.Retry-timing.QuorumRead)
 	release(ctx, waiting[Patiently], w.giveUp(Patiently))
 	return false
+}
+
+// hearBriefly holds it against the managers that they are unheard only once the server hears somebody else, as it does
+// whoever waits for it. A deaf server that gave up would answer its callers so late that it passed for one with a full port.
+func (w *Witnesses) hearBriefly(ctx context.Context) (logLag time.Duration, prompt bool) {
+	logLag, prompt = w.managers.heard(ctx, timing.QuorumRead)
+	for waited := timing.QuorumRead; !prompt && waited < timing.Retry && w.links.DeafFor(waited-timing.Stall); waited += timing.Stall {
+		logLag, prompt = w.managers.heard(ctx, timing.Stall)
+	}
+	return logLag, prompt
 }
 
 func (w *Witnesses) take() (waiting [patiences][]waiter, floors []wire.Floor) {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"causeway/internal/cluster/wire"
@@ -74,6 +75,14 @@ func (n *Node) Heard(name string) wire.Heard {
 		h.Acknowledges = before != nil && now.at-before.at < timing.MaxPatience && now.count > before.count
 	}
 	return h
+}
+
+// DeafFor reports whether no packet has come from any node for that long.
+func (n *Node) DeafFor(d time.Duration) bool {
+	return !slices.ContainsFunc(n.directConns(""), func(c *conn) bool {
+		ago, _ := c.sock.lastPacket()
+		return ago < d
+	})
 }
 
 // lastPacket returns how long ago one came, and the socket's share of a taken's count.

@@ -15,6 +15,7 @@
 - [A dead rack with an empty server was rebuilt without approval](dead-rack-with-an-empty-server.md)
 - [`status` said that a dead server had just been heard from](dead-server-just-heard-from.md)
 - [A server that was cut off for good was "reached again"](dead-server-reached-again.md)
+- [A deaf server passed for one with a full port](deaf-server-passed-for-a-full-port.md)
 - [A detour's secret outlasted its certificate](detours-secret-outlasted-its-certificate.md)
 - [`flatten` gave up beside sound gateways](flatten-gave-up-beside-sound-gateways.md)
 - [A forwarded request earned its neighbours a whole deadline](forwarded-request-earned-a-whole-deadline.md)

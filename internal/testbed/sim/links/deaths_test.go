@@ -229,3 +229,22 @@ func starve(t *testing.T, pauses ...time.Duration) {
 		}
 	})
 }
+
+// A write that waits for the managers must not be answered in the middle of the server's trial.
+func TestStallOfAServerThatGoesDeafAsAWriteAwaitsTheManagers(t *testing.T) {
+	sim.Tell(t, busyVolume, func(s *sim.Story) {
+		c := s.Connect("w", "g1")
+		s.Write(c, 1)
+		stall := underLoad(s, func() {
+			for _, manager := range s.Named("m") {
+				s.Net.Cut(manager, s.A)
+			}
+			time.AfterFunc(5*time.Millisecond, func() { s.Deafen(s.A) })
+			s.Write(c, 2)
+			time.Sleep(time.Second)
+		})
+		if s.Log("the longest request took", stall); stall > 200*time.Millisecond {
+			s.Error("that is over 200 ms")
+		}
+	})
+}
