@@ -12,4 +12,7 @@
 
 **Cost.** Such a handshake is refused, and must be repeated, if that takes over 15 s. On a shared volume's socket it waits for other programs' closed connections too.
 
-**Left.** The tester's script still fails at a gateway. By reading, the first reply after a real close resets the connection, which counts as a lost one. Only unanswered writes are dropped (`TestUnreadWritesBeforeAGoodbyeOutlastAReset`).
+**A reset.** The tester's script still failed at a gateway. A TCP that is closed with replies unread, or gets one afterwards, sends a reset, and any reset counted as a lost connection.
+Linux leaves what arrived before a reset to be read. So now only the stream decides: if it has a goodbye, all before that has arrived too, and is carried out. Without one nothing more starts, as before.
+The script passes both ways. The simulated network drops a reset connection's bytes, so `TestUnreadWritesBeforeAGoodbyeOutlastAReset` now uses real sockets.
+What a client's own kernel discards at its close never reaches a gateway, and that includes the goodbye.

@@ -14,4 +14,4 @@ The suggestion for the first was to ignore the close once a goodbye has been fou
 
 **Tests.** `TestAWriteBeforeAHastyCloseLandsOnlyIfAGoodbyeFollows`, `TestAGoodbyeBehindAFullConnectionOutlastsAReplyThatCannotBeSent`, and both of the tester's scripts.
 
-**Cost.** None for a connection that is open. Over TCP a reset still counts as a lost connection, since it can destroy what the client had yet to send.
+**Cost.** None for a connection that is open. A reset over TCP was [mended later](../owners/unread-writes-undid-a-later-one.md).

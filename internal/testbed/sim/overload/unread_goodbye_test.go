@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/sim"
 )
@@ -46,15 +45,5 @@ func TestUnreadWritesBeforeAGoodbyeComeBeforeTheNextConnections(t *testing.T) {
 		if got[0] != '1' || got[4096] != '2' {
 			s.Fatalf("the last two blocks have %q and %q", got[0], got[4096])
 		}
-	})
-}
-
-// Linux resets a connection that gets a reply after its close.
-func TestUnreadWritesBeforeAGoodbyeOutlastAReset(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{Size: 32 * sim.MiB}, func(s *sim.Story) {
-		leaveUnreadWrites(s, s.Dial("w1", "g1"))
-		s.Net.Reset("w1", "g1")
-		time.Sleep(15 * time.Second)
-		known.Bug(s, known.Always, s.ByteAt(s.Connect("w2", "g2"), (blocksBeforeGoodbye-1)*4096) == 0, "the last write was dropped")
 	})
 }
