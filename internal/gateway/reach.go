@@ -43,12 +43,3 @@ func (e *export) Reach(offset, length int64) <-chan bool {
 	}
 	return reached
 }
-
-// AfterRoute calls f once a unit gives any answer, or at the deadline. f must not block.
-func (r *Remote) AfterRoute(unit cluster.UnitID, f func()) {
-	began := time.Now()
-	r.dispatcher.submit(&piece{
-		io:    wire.IO{Op: wire.Read, Unit: unit, Length: 1},
-		began: began, deadline: began.Add(r.Deadline()), seeksRoute: true, done: func(wire.Code, []byte, buf.Buf) { f() },
-	})
-}

@@ -18,27 +18,51 @@ type outage struct {
 	// concerns is set once an initiator has logged in under a deadline of this attach's own.
 	concerns atomic.Bool
 	awaited  atomic.Int32
-	// seen has the units that have been stuck since none was. Each is awaited once, so that logins wait only until the deadline.
-	seen map[cluster.UnitID]bool
+	// seen has all that has been waited for since nothing was. Each is awaited once, so that logins wait only until the deadline.
+	seen map[obstacle]bool
+}
+
+// obstacle is a unit, or the parent of a clone's unit.
+type obstacle struct {
+	unit   cluster.UnitID
+	parent bool
 }
 
 // note takes the units that are stuck now. Only one goroutine may call it.
 func (o *outage) note(r *gateway.Remote, stuck []cluster.UnitID) {
-	if len(stuck) == 0 || !o.concerns.Load() {
-		o.seen = nil
+	if !o.concerns.Load() {
 		return
 	}
-	if o.seen == nil {
-		o.seen = map[cluster.UnitID]bool{}
+	orphans := r.Orphans()
+	if len(stuck)+len(orphans) == 0 {
+		o.seen = nil
 	}
 	for _, unit := range stuck {
-		if !o.seen[unit] {
-			o.seen[unit] = true
-			o.awaited.Add(1)
-			r.AfterRoute(unit, func() { o.awaited.Add(-1) })
+		if o.begin(obstacle{unit: unit}) {
+			r.AfterRoute(unit, o.end)
+		}
+	}
+	for unit, orphan := range orphans {
+		if o.begin(obstacle{unit: unit, parent: true}) {
+			r.AfterParent(orphan, o.end)
 		}
 	}
 }
+
+// begin reports whether an obstacle is new. If so, logins wait until end is called.
+func (o *outage) begin(at obstacle) bool {
+	if o.seen[at] {
+		return false
+	}
+	if o.seen == nil {
+		o.seen = map[obstacle]bool{}
+	}
+	o.seen[at] = true
+	o.awaited.Add(1)
+	return true
+}
+
+func (o *outage) end() { o.awaited.Add(-1) }
 
 // admitLogin fails during an outage.
 func (o *outage) admitLogin() error {

@@ -13,4 +13,6 @@ It keeps one read waiting for each such unit, since the session's own commands e
 
 **Cost.** Once the initiator has dropped its session, the volume's sound units wait too. A long time-out for commands avoids that, so the manual offers it.
 
-**Left.** Another tester (a model) showed that this misses a clone's parent, since the clone's own unit answers the read (`TestAnAttachTakesNoLoginWhileAParentHasNoRoute`).
+**A clone's parent.** Another tester (a model) showed that this missed a clone's parent: the clone's own unit answers, and is never called stuck.
+Now `attach` also keeps a copy of one request that has waited for the parent, as a read. One byte would not do, since the request may begin in a block of the clone's own (`TestAnAttachTakesNoLoginWhileAParentHasNoRoute`).
+A refusal does not say which server is awaited, so on a clone a bad block whose other copy is away holds logins up too.

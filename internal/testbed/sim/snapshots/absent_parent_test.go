@@ -12,7 +12,6 @@ import (
 	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/iscsiclient"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -189,12 +188,22 @@ func TestAnAttachTakesNoLoginWhileAParentHasNoRoute(t *testing.T) {
 		}
 		c, err := logIn()
 		s.Must(err)
+		s.Must(c.Write(0, sim.BlockOf('c')).Do()) // so the read begins in a block of the clone's own
 		s.Must(s.Kill(s.A))
 		s.Must(s.Kill(s.B))
 		time.AfterFunc(10*time.Second, c.Drop)
-		_ = c.Read(0, 4096).Do()
-		time.Sleep(5 * time.Second)
-		_, err = logIn()
-		known.Bug(s, known.Always, err == nil, "a login succeeded in the outage")
+		_ = c.Read(0, 8192).Do()
+		for range 6 {
+			time.Sleep(5 * time.Second)
+			if _, err = logIn(); err == nil {
+				s.Fatal("a login succeeded in the outage")
+			}
+		}
+		s.Must(s.Start(s.A))
+		s.Must(s.Start(s.B))
+		time.Sleep(30 * time.Second)
+		c, err = logIn()
+		s.Must(err)
+		s.Must(c.Read(0, 8192).Do())
 	})
 }
