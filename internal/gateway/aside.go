@@ -14,11 +14,40 @@ import (
 //
 // So it gives its number up, as a write that fails does, and takes a new one once the block can be read. That is safe for the reason
 // that a displaced write may be repeated. Later writes to its bytes stay behind it, and the barrier keeps its first number from
-// landing on top of them. On a shared volume another client's write could come between the two, so there it stays open.
+// landing on top of them. On a shared volume another client's write could come between the two, so there its number is voided first.
+
+// void sends an empty write with a waiting write's number, and another mark. A unit lets only one of the two land. So if the empty
+// one is acknowledged, the waiting one has never landed and never will, and may take a new number. If not, it keeps this one.
+func (n *numbering) void(s *sequence, p *piece, done outcome, repeats int) {
+	empty := p.anew()
+	empty.io, empty.body = wire.IO{Op: wire.Write, Unit: p.io.Unit, Writer: p.io.Writer, Fence: p.io.Fence}, buf.Buf{}
+	empty.io.Writer.Mark++
+	empty.done = func(code wire.Code, header []byte, _ buf.Buf) {
+		switch code {
+		case wire.OK:
+			n.standAside(s, p, done)
+		case wire.Superseded:
+			again := p.anew()
+			n.await(s, again, done, repeats)
+			again.standsAside = false
+			n.dispatcher.submit(again)
+		default:
+			n.conclude(s, p, done, code, header, repeats)
+		}
+	}
+	n.dispatcher.admission.release(p)
+	n.dispatcher.submit(empty)
+}
+
+// anew returns a write's piece as it was before it was sent.
+func (p *piece) anew() *piece {
+	return &piece{io: p.io, body: p.body, opened: p.opened, givenUp: p.givenUp, began: p.began, deadline: p.deadline}
+}
 
 // standAside takes a write that has been told to await a copy.
 func (n *numbering) standAside(s *sequence, p *piece, done outcome) {
-	again := &piece{io: p.io, body: p.body, opened: p.opened, givenUp: p.givenUp, began: p.began, deadline: p.deadline, done: done}
+	again := p.anew()
+	again.done = done
 	n.dispatcher.admission.release(p)
 	n.mu.Lock()
 	s.barrier = s.last

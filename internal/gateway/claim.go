@@ -349,7 +349,7 @@ func (w *Writer) NoteFencedUpTo(ended cluster.Generation) {
 //
 // The writer may only have been cut off for a while, and fenced on suspicion. So it asks the log for a new
 // generation. It gets one if nobody else has owned the volume since, and then repeats the piece if
-// numbering finds that safe. On a shared volume it never is.
+// numbering finds that safe.
 //
 // The refusal shows that the piece had a route, however long it waited its turn. So its deadline starts again.
 func (w *Writer) displaced(p *piece, repeatable bool, resume func(wire.Code, time.Time)) {

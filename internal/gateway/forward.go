@@ -25,7 +25,7 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		if code == wire.NoRoute && g.member.HearsLeader() { // see handover.home
 			code = wire.Busy
 		}
-		if code != wire.OK && p.client != nil { // the access lists are not for clients
+		if code != wire.OK && code != wire.Displaced && p.client != nil { // the access lists are not for clients
 			header = nil
 		}
 		if code == wire.Busy && !p.watch.still.since.IsZero() {

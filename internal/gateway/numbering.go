@@ -142,19 +142,31 @@ func (n *numbering) number(s *sequence, p *piece) {
 
 // await takes the outcome of one attempt at a write.
 func (n *numbering) await(s *sequence, p *piece, done outcome, repeats int) {
-	p.standsAside = !n.shared && (p.io.Offset|p.io.Length)%cluster.BlockSize != 0 // only one with edges
+	p.standsAside = (p.io.Offset|p.io.Length)%cluster.BlockSize != 0 // only one with edges
 	p.done = func(code wire.Code, header []byte, _ buf.Buf) {
-		if code == wire.Busy && p.standsAside && time.Now().Before(p.deadline) {
+		switch awaitsCopy := code == wire.Busy && p.standsAside && time.Now().Before(p.deadline); {
+		case awaitsCopy && n.shared:
+			n.void(s, p, done, repeats)
+		case awaitsCopy:
 			n.standAside(s, p, done)
-		} else if code == wire.Displaced {
-			// On a shared volume another client may have written there since, or this one, on the connection that had it fenced.
-			n.displaced(p, !n.shared && repeats > 0, func(code wire.Code, began time.Time) { n.resume(s, p, done, code, began, repeats-1) })
-		} else if code == wire.Superseded && !p.givenUp.Load() { // so it is a unit's word
-			n.rewound()
-			n.finish(s, p, done, wire.Denied, nil)
-		} else {
-			n.finish(s, p, done, code, header)
+		default:
+			n.conclude(s, p, done, code, header, repeats)
 		}
+	}
+}
+
+// conclude ends a write, unless it has met a fence and may be repeated.
+func (n *numbering) conclude(s *sequence, p *piece, done outcome, code wire.Code, header []byte, repeats int) {
+	switch {
+	case code == wire.Displaced:
+		// If it has landed on a shared volume, another client may have written there since. If not, it is like a write that has yet to be sent.
+		safe := !n.shared || string(header) == wire.NeverLanded
+		n.displaced(p, safe && repeats > 0, func(code wire.Code, began time.Time) { n.resume(s, p, done, code, began, repeats-1) })
+	case code == wire.Superseded && !p.givenUp.Load(): // so it is a unit's word
+		n.rewound()
+		n.finish(s, p, done, wire.Denied, nil)
+	default:
+		n.finish(s, p, done, code, header)
 	}
 }
 

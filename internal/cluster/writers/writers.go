@@ -74,6 +74,8 @@ type Table struct {
 	Writers map[cluster.Generation]*Writer
 	// Written is the highest generation of a write, or of the Horizon at a write. A fence alone does not raise it. No ruling depends on it.
 	Written cluster.Generation `cbor:",omitempty"`
+	// Fenced, if set, has the numbers of writers that fences have shut out. It is never changed, only replaced. See fenced.go.
+	Fenced *Table `cbor:",omitempty"`
 }
 
 // Writer is what a Table knows of one generation.
@@ -83,6 +85,10 @@ type Writer struct {
 	LastUsed uint64
 	// Marks has the mark of each of Applied, or is empty if all are zero, as those of an earlier release are.
 	Marks []uint32 `cbor:",omitempty"`
+}
+
+func (w *Writer) clone() *Writer {
+	return &Writer{LowWater: w.LowWater, Applied: slices.Clone(w.Applied), LastUsed: w.LastUsed, Marks: slices.Clone(w.Marks)}
 }
 
 func (w *Writer) mark(at int) uint32 {
@@ -143,14 +149,14 @@ func (t *Table) Record(s Stamp) {
 
 func (t *Table) admit(s Stamp) *Writer {
 	if !s.Shared {
-		t.Writers, t.Horizon = nil, s.Generation-1
+		t.Writers, t.Horizon, t.Fenced = nil, s.Generation-1, nil
 	}
 	if len(t.Writers) >= MaxShared { // no primary orders such a write, but a journal from before there were fences may hold one
 		idlest := slices.MinFunc(slices.Collect(maps.Keys(t.Writers)), func(a, b cluster.Generation) int {
 			return int(t.Writers[a].LastUsed - t.Writers[b].LastUsed)
 		})
 		delete(t.Writers, idlest)
-		t.Horizon = max(t.Horizon, idlest)
+		t.Horizon, t.Fenced = max(t.Horizon, idlest), nil
 	}
 	if t.Writers == nil {
 		t.Writers = map[cluster.Generation]*Writer{}
@@ -169,6 +175,7 @@ func (t *Table) Crowds(g cluster.Generation) bool {
 // shuts out, and has forgotten their numbers.
 func (t *Table) Behind(f *cluster.Fence) Table {
 	c := t.Clone()
+	c.Fenced = nil
 	maps.DeleteFunc(c.Writers, func(g cluster.Generation, _ *Writer) bool { return f.Refuses(g) })
 	for _, g := range f.Spared {
 		if g > c.Horizon && c.Writers[g] == nil {
@@ -191,11 +198,11 @@ func (t *Table) Highest() cluster.Generation {
 	return highest
 }
 
-// Clone returns a copy that shares nothing with t.
+// Clone returns a copy that shares nothing with t that can change.
 func (t *Table) Clone() Table {
-	c := Table{Horizon: t.Horizon, Clock: t.Clock, Writers: maps.Clone(t.Writers), Written: t.Written}
+	c := Table{Horizon: t.Horizon, Clock: t.Clock, Writers: maps.Clone(t.Writers), Written: t.Written, Fenced: t.Fenced}
 	for g, w := range c.Writers {
-		c.Writers[g] = &Writer{LowWater: w.LowWater, Applied: slices.Clone(w.Applied), LastUsed: w.LastUsed, Marks: slices.Clone(w.Marks)}
+		c.Writers[g] = w.clone()
 	}
 	return c
 }
@@ -206,6 +213,9 @@ func (t *Table) Valid() bool {
 		if w == nil || !slices.IsSorted(w.Applied) || len(w.Marks) != 0 && len(w.Marks) != len(w.Applied) {
 			return false
 		}
+	}
+	if t.Fenced != nil && (t.Fenced.Fenced != nil || !t.Fenced.Valid()) {
+		return false
 	}
 	return len(t.Writers) <= 2*MaxShared // those that a fence spares, and those that came after it
 }

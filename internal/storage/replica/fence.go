@@ -6,6 +6,7 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
 	"causeway/internal/storage/store"
 )
 
@@ -65,7 +66,29 @@ func (p *primary) roomForWriter(g cluster.Generation) bool {
 }
 
 func (p *primary) orderFence(fence *cluster.Fence) wire.Code {
-	return p.orderState(store.Op{Writers: new(p.local.writers.Behind(fence))}, wire.ApplyFence, fence)
+	ordered := &wire.OrderedFence{Fence: *fence, KeepsNumbers: p.keepsFencedNumbers()}
+	return p.orderState(store.Op{Writers: p.local.writersBehind(ordered)}, wire.ApplyFence, ordered)
+}
+
+func (e *env) keepsFencedNumbers() bool { return e.rec.Shared && e.Host.Level() >= 7 }
+
+func (l *local) writersBehind(f *wire.OrderedFence) *writers.Table {
+	if f.KeepsNumbers {
+		return new(l.writers.BehindKeeping(&f.Fence))
+	}
+	return new(l.writers.Behind(&f.Fence))
+}
+
+// fateOfFenced puts the fence that refuses a write into the table, if it is not there, and looks the write up.
+// The finding is final once all that has been ordered is on every required copy: each later primary then has the same numbers.
+func (p *primary) fateOfFenced(io *wire.IO) writers.Fate {
+	if !p.keepsFencedNumbers() {
+		return writers.Unknown
+	}
+	if p.local.writers.Rule(io.Writer) != writers.Displaced {
+		_ = p.orderFence(p.fence()) // if that fails, the fate is unknown
+	}
+	return p.local.writers.Fate(io.Writer, io.Numbers())
 }
 
 // orderState gives a change of no data the next place in the unit's order, here and on the required followers.

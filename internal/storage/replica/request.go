@@ -63,6 +63,8 @@ type Result struct {
 	// Duplicate is set for a write that had already taken effect, and Alone for one that was acknowledged by the only current copy.
 	// OnOneDisk adds that no learner was sure to have it.
 	Duplicate, Alone, OnOneDisk bool
+	// NeverLanded may go with wire.Displaced. See wire.NeverLanded.
+	NeverLanded bool
 }
 
 // Range returns the whole blocks that the request touches.

@@ -70,6 +70,10 @@ func (c *clients) answerWrites() {
 	}
 	for c.committed.Len() > 0 {
 		q := c.committed.Pop()
+		if q.NeverLanded {
+			c.answer(q, wire.Displaced)
+			continue
+		}
 		q.Alone, q.OnOneDisk = p.alone, p.onOneDisk()
 		c.answer(q, wire.OK)
 	}

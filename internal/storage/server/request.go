@@ -92,6 +92,8 @@ func (s *Server) answer(u *unit, q *request) {
 		q.Code, header = wire.Rejudge, wire.Marshal(news)
 	case q.Code == wire.Stale:
 		header = wire.Marshal(q.Record)
+	case q.Code == wire.Displaced && q.NeverLanded:
+		header = append(header, wire.NeverLanded...)
 	case q.Code == wire.Busy && q.awaits:
 		header = append(header, wire.AwaitsCopy...)
 	case q.Code == wire.Busy && u.replica.Standstill().For > 0:

@@ -75,11 +75,14 @@ func appendTable(b []byte, t *writers.Table) []byte {
 	return b
 }
 
-// tableSize is at least what appendTable and appendMarks add.
+// tableSize is at least what appendTable, appendMarks and appendFenced add.
 func tableSize(t *writers.Table) int {
 	const perWriter, perMark = 5 * binary.MaxVarintLen64, 4
 	var room [binary.MaxVarintLen64]byte
 	size := perWriter
+	if t.Fenced != nil {
+		size += tableSize(t.Fenced)
+	}
 	for _, w := range t.Writers {
 		size += perWriter + len(w.Marks)*perMark
 		for _, n := range w.Applied {
@@ -108,6 +111,13 @@ func appendMarks(b []byte, t *writers.Table) []byte {
 		}
 	}
 	return b
+}
+
+// fencedFormat is the first that has the numbers of fenced writers.
+const fencedFormat = 5
+
+func appendFenced(b []byte, t *writers.Table) []byte {
+	return appendMarks(appendTable(b, t.Fenced), t.Fenced)
 }
 
 // The flags of a term. Formats before 4 have only the first.
@@ -235,6 +245,11 @@ func (d *decoder) marksInto(t *writers.Table) {
 			w.Marks = append(w.Marks, le.Uint32(d.bytes(4)))
 		}
 	}
+}
+
+func (d *decoder) fencedInto(t *writers.Table) {
+	t.Fenced = new(d.table())
+	d.marksInto(t.Fenced)
 }
 
 func (d *decoder) table() writers.Table {

@@ -235,12 +235,14 @@ const (
 	nomineesFlag
 	redirectedFlag
 	slotlessFlag
+	tableFencedFlag
 	allFlags = 1<<iota - 1
 )
 
 func (r *record) appendTo(b []byte) []byte {
 	tableMarks := r.Writers != nil && hasMarks(r.Writers)
 	tableWritten := r.Writers != nil && r.Writers.Written != 0
+	tableFenced := r.Writers != nil && r.Writers.Fenced != nil
 	zeroed := r.Kind == SetChunk && !r.Zeroed.Empty()
 	b = appendNumbers(b, uint64(r.Kind), uint64(r.Unit), uint64(r.Offset), uint64(r.Length), uint64(r.Version),
 		uint64(r.Head.Epoch), r.Head.Seq,
@@ -248,7 +250,7 @@ func (r *record) appendTo(b []byte) []byte {
 		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag|
 			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag|bit(len(r.Proofs) > 0)*proofsFlag|bit(r.Writer.Mark != 0)*markFlag|bit(tableMarks)*tableMarksFlag|
 			bit(tableWritten)*tableWrittenFlag|bit(r.Layers != nil)*layersFlag|bit(r.Leaves != Holes)*leavesFlag|bit(zeroed)*zeroedFlag|
-			bit(r.Nominees != nil)*nomineesFlag|bit(r.redirected)*redirectedFlag|bit(r.slotless)*slotlessFlag)
+			bit(r.Nominees != nil)*nomineesFlag|bit(r.redirected)*redirectedFlag|bit(r.slotless)*slotlessFlag|bit(tableFenced)*tableFencedFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
 	}
@@ -295,6 +297,9 @@ func (r *record) appendTo(b []byte) []byte {
 		}
 		if tableWritten {
 			b = appendNumbers(b, uint64(r.Writers.Written))
+		}
+		if tableFenced {
+			b = appendFenced(b, r.Writers)
 		}
 	}
 	if r.staged() {
@@ -370,6 +375,9 @@ func (d *decoder) record() *record {
 			}
 			if flags&tableWrittenFlag != 0 {
 				r.Writers.Written = cluster.Generation(d.number())
+			}
+			if flags&tableFencedFlag != 0 {
+				d.fencedInto(r.Writers)
 			}
 		}
 	}

@@ -122,6 +122,8 @@ const (
 	layersItem
 	// nomineesItem has the nominees, if there are any.
 	nomineesItem
+	// fencedItem has the numbers of fenced writers, if they are kept.
+	fencedItem
 )
 
 // The flags on an entry's index say which masks follow: that of its stored blocks, and that of its zeroed ones.
@@ -147,6 +149,9 @@ func (s snapshot) items() iter.Seq[[]byte] {
 			}
 			if u.writers.Written != 0 {
 				b = appendNumbers(b, writtenItem, uint64(u.id), uint64(u.writers.Written))
+			}
+			if u.writers.Fenced != nil {
+				b = appendFenced(appendNumbers(b, fencedItem, uint64(u.id)), &u.writers)
 			}
 			if u.reached != u.head {
 				b = appendNumbers(b, reachedItem, uint64(u.id), uint64(u.reached.Epoch), u.reached.Seq)
@@ -300,7 +305,7 @@ func (x *index) load(items []byte) error {
 	d := decoder{rest: items}
 	ignore := func(slot) {}
 	for d.more() {
-		switch kind, id := d.atMost(nomineesItem), cluster.UnitID(d.number()); kind {
+		switch kind, id := d.atMost(fencedItem), cluster.UnitID(d.number()); kind {
 		case unitItem:
 			f, head, table := fate(d.atMost(uint64(removed))), d.head(), d.table()
 			if f != amended {
@@ -335,6 +340,8 @@ func (x *index) load(items []byte) error {
 			x.touch(id).missing.set(chunk, m)
 		case marksItem:
 			d.marksInto(&x.touch(id).writers)
+		case fencedItem:
+			d.fencedInto(&x.touch(id).writers)
 		case writtenItem:
 			x.touch(id).writers.Written = cluster.Generation(d.number())
 		case termsItem:

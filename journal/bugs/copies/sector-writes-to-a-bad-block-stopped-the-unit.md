@@ -1,6 +1,6 @@
 # Writes to part of a bad block stopped their unit's other writes
 
-**Found by** an independent tester (a model), on real processes. Nothing was lost. It is fixed except on shared volumes.
+**Found by** an independent tester (a model), on real processes. Nothing was lost.
 
 **How it showed.** A block had rotted, and the other copy was away. A client wrote one sector of it twice. Its later writes to sound blocks then waited 15 s, and one got `EIO`. With a deadline of an hour they hung.
 
@@ -13,5 +13,11 @@
 
 **Cost.** Each such write sets one barrier. Through `attach` that can hold the unit's writes for a gateway's turn, 2 s.
 
-**What remains.** On a shared volume a write cannot take a new number: its first may have landed, and another client's write may come between the two. There it only leaves its flow.
-`TestWritesToPartOfABadBlockHoldUpNoOthersOnASharedVolume` is expected to fail.
+**Shared volumes.** There a write cannot simply take a new number: its first may have landed, and another client's write may come between the two.
+So the gateway first sends an empty write with the same number and another mark. A unit lets only one of the two land. If the empty one does, the write stands aside as on any volume. If not, it had landed, and keeps its number.
+That needs nothing new of a server, so it needs no level. It costs one more sync for each such write.
+
+A primary's word that the write has not landed would not have done, since another attempt may be on its way. Nor would keeping the number and letting others pass: the window ends after 16,384.
+
+`TestWritesToPartOfABadBlockHoldUpNoOthersOnASharedVolume` failed before, and the stories of order now run on shared volumes too. `TestAWriteThatLandedOnASharedVolumeDoesNotLandAgainAfterAwaitingACopy` is the guard.
+In its case, where a write lands unanswered and its block then rots, that write can still hold others up.

@@ -26,4 +26,4 @@ The first version yielded only in a review, and its tests still failed, for thre
 
 ## Cost
 
-One more check of each piece in a review. An `attach` may change gateways while a parent fails over. On a shared volume, a write to part of a block still keeps its number, since another client's write could come between two. `TestWritesThatWaitForAParentHoldUpNoOthersOnASharedClone` shows the wait behind it.
+One more check of each piece in a review. An `attach` may change gateways while a parent fails over. On a shared volume, a write to part of a block first [voids its number](../copies/sector-writes-to-a-bad-block-stopped-the-unit.md) (`TestWritesThatWaitForAParentHoldUpNoOthersOnASharedClone`).

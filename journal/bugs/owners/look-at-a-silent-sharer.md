@@ -12,7 +12,6 @@
 
 **Cost.** One entry in the log after each such silence, for a shared volume's socket only.
 
-**Open.** A write that is sent before the log has answered still gets `EIO` (`TestAWriteToASharedVolumeOutwaitsALookAtItsSilentAttach`). By the code, so does the next write of an `attach` that was fenced with no gap in its heartbeats.
-The fix above does not reach those. A repeat [was tried for restores](../restore/first-write-to-a-shared-volume-after-a-restore.md), and made a write land twice.
+A write that was sent before the log had answered still got `EIO`. That [has since been mended](../owners/fenced-sharers-could-not-repeat-a-write.md).
 
 **Not built.** Writes could wait for the answer, but would then need a leader after every pause. The fence could wait for the second `attach`'s first write, which would help only against a look, and make that write need a leader.

@@ -19,7 +19,6 @@ That takes the place of the [rule for restores alone](../restore/first-write-to-
 `TestAClientThatStaysThroughAReleaseWritesOnToASharedVolume` failed before, and `TestAClientThatStaysThroughABarWritesNoMoreToASharedVolume` is a guard.
 On real processes `release` and `readmit`, `release --no-bar`, and `delete` and `undelete` each gave `EIO` before, and succeed now. It costs a field in a gateway's delta and one in its answer, and a delta to every gateway when a shared volume is released.
 
-**What remains.** A write that comes before the next heartbeat still gets `EIO`. So does the first after a loss of access that was too short for the `attach` to notice, since that fences single writers.
-`TestAClientThatStaysThroughABriefLossOfAccessWritesOnToASharedVolume` is expected to fail. To send gateways every fence would cost them up to 4,096 generations whenever a sharer leaves.
+**What that left.** A write that came before the next heartbeat still got `EIO`. So did the first after a loss of access that was too short for the `attach` to notice. That [has since been mended](../owners/fenced-sharers-could-not-repeat-a-write.md).
 
-**Not built.** To repeat a write that the `attach` sent only once is not safe: the link and the gateway send it again unseen.
+**Not built.** To send gateways every fence would cost them up to 4,096 generations whenever a sharer leaves. To repeat a write that the `attach` sent only once is not safe: the link and the gateway send it again unseen.

@@ -14,10 +14,10 @@ The log's last gap, which gateways already knew, was considered and not used. A 
 
 **Cost.** One field in a gateway's delta, and one in its answer to `attach`. The renewal is the one that the refusal used to cause. Speed was not measured.
 
-**What remains.** A write that waits through the restore, or begins before the next heartbeat, still gets `EIO` (`TestAWriteToASharedVolumeOutwaitsARestore`).
-The unit forgets the numbers of a writer that it fences, so its refusal does not say whether the write had landed. To repeat it could make it take effect twice.
+**What that left.** A write that waited through the restore, or began before the next heartbeat, still got `EIO` (`TestAWriteToASharedVolumeOutwaitsARestore`).
+The unit forgot the numbers of a writer that it fenced, so its refusal did not say whether the write had landed. To repeat it could make it take effect twice.
 
 **What was tried.** `attach` repeated a refused write if a restore had come since its generation. That closed the test. But a write that had landed, and whose answer was lost, then landed again on top of another client's later write.
 `TestAWriteThatLandedOnASharedVolumeIsNotRepeatedAfterARestore` shows that, and stays as a guard. The attempt was dropped, so it has no cost.
 
-**Left to try.** A unit could keep the numbers of the writers that it fences, and say in its refusal that a write never landed. That changes the writer table on disk, and was not built.
+That gap [has since been mended](../owners/fenced-sharers-could-not-repeat-a-write.md): units keep those numbers.

@@ -9,7 +9,6 @@ import (
 	"causeway/internal/cluster/writers"
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -17,9 +16,14 @@ import (
 // These are stories of writes to part of a bad block, whose other copy is away.
 
 func tellOfSectorWrites(t *testing.T, script func(s *sim.Story, c *nbdclient.Client)) {
+	tellOfSectorWritesTo(t, admin.NewVolume{}, script)
+	t.Run("shared", func(t *testing.T) { tellOfSectorWritesTo(t, admin.NewVolume{Shared: true}, script) })
+}
+
+func tellOfSectorWritesTo(t *testing.T, v admin.NewVolume, script func(s *sim.Story, c *nbdclient.Client)) {
 	for _, way := range []string{"a gateway", "attach"} {
 		t.Run("through "+way, func(t *testing.T) {
-			sim.TellOn(t, sim.Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 2}, admin.NewVolume{}, func(s *sim.Story) {
+			sim.TellOn(t, sim.Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 2}, v, func(s *sim.Story) {
 				if way == "a gateway" {
 					c := s.Connect("w1", "g1")
 					rotWithTheOtherCopyAway(s, c)
@@ -107,10 +111,32 @@ func TestWritesToPartOfABadBlockHoldUpNoOthersOnASharedVolume(t *testing.T) {
 		rotWithTheOtherCopyAway(s, c)
 		first, second := s.BeginWrite(c, rottenAt, 512, 'x'), s.BeginWrite(c, rottenAt, 512, 'y')
 		time.Sleep(time.Second)
-		began := time.Now()
-		s.Write(c, '3')
-		known.Bug(s, known.Always, time.Since(began) > 3*time.Second, "a write of a sound block waited behind those of a bad one")
+		s.Within(3*time.Second, "a write of a sound block", func() { s.Write(c, '3') })
 		s.ExpectError("the first write", first(), nbd.EIO)
 		s.ExpectError("the second write", second(), nbd.EIO)
+	})
+}
+
+// Its answer is lost. By the time that it comes again, another client has written the block, and that has rotted.
+func TestAWriteThatLandedOnASharedVolumeDoesNotLandAgainAfterAwaitingACopy(t *testing.T) {
+	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 2}, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		c, _, detach := s.AttachWatched(time.Hour)
+		defer detach()
+		s.Write(c, '0')
+		other, answers := s.Connect("w2", "g2"), [][2]string{{"g1", "w1"}, {"g2", "w1"}}
+		s.Must(s.Cut(answers, true))
+		outcome := s.BeginWrite(c, rottenAt, 512, 'x')
+		time.Sleep(time.Second)
+		got := make([]byte, 1)
+		s.Must(other.Read(got, rottenAt))
+		if got[0] != 'x' {
+			s.Fatal("the write has not landed, so this test shows nothing")
+		}
+		rotWithTheOtherCopyAway(s, other)
+		s.Must(s.Cut(answers, false))
+		time.Sleep(20 * time.Second)
+		s.Must(s.Start(s.B))
+		s.Must(outcome())
+		s.ExpectAt(c, map[int64]byte{rottenAt: 'r'})
 	})
 }

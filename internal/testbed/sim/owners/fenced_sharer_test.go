@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -62,10 +61,10 @@ func TestAClientThatStaysThroughABriefLossOfAccessWritesOnToASharedVolume(t *tes
 			s.Must(err)
 		}
 		time.Sleep(time.Second)
-		failed := s.GaveEIO(s.BeginWrite(c, 0, 4096, '2')())
+		s.Write(c, '2')
+		s.Expect(c, '2')
 		s.Write(c, '3')
 		s.Expect(c, '3')
-		known.Bug(s, known.Sometimes, failed, "its first write got EIO")
 	})
 }
 
@@ -109,7 +108,6 @@ func TestAnIdleSharerThatWasFencedInItsSilenceWritesOn(t *testing.T) {
 	})
 }
 
-// A write that had landed before the silence would get the same refusal.
 func TestAWriteToASharedVolumeOutwaitsALookAtItsSilentAttach(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		c, _, detach := s.AttachWatched(time.Hour)
@@ -120,10 +118,10 @@ func TestAWriteToASharedVolumeOutwaitsALookAtItsSilentAttach(t *testing.T) {
 		outcome := s.BeginWrite(c, 0, 4096, '2')
 		time.Sleep(time.Second)
 		s.Isolate(false, "w1")
-		failed := s.GaveEIO(outcome())
+		s.Must(outcome())
+		s.Expect(c, '2')
 		s.Write(c, '3')
 		s.Expect(c, '3')
-		known.Bug(s, known.Always, failed, "a write got EIO long before its deadline")
 	})
 }
 
@@ -143,4 +141,32 @@ func TestAFirstWriteThroughAttachIsRefusedForLostAccess(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first write lands unanswered, and the second never arrives. Then the fence is stored, and the unit fails over.
+func TestOnlyAFencedWriteThatNeverLandedIsRepeatedOnASharedVolume(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		c, _, detach := s.AttachWatched(time.Hour)
+		defer detach()
+		s.Write(c, '1')
+		other := s.Connect("w2", "g2")
+		var answers [][2]string
+		for _, name := range s.Names {
+			answers = append(answers, [2]string{name, "w1"})
+		}
+		s.Must(s.Cut(answers, true))
+		landed := s.BeginWrite(c, 0, 4096, '2')
+		time.Sleep(time.Second)
+		s.Isolate(true, "w1")
+		unsent := s.BeginWrite(c, 4096, 4096, '2')
+		s.FenceAttach()
+		s.Expect(other, '2')
+		s.Write(s.Connect("w3", "g2"), '3')
+		s.Must(s.Kill(s.A))
+		s.Isolate(false, "w1")
+		s.Must(s.Cut(answers, false))
+		s.Must(landed())
+		s.Must(unsent())
+		s.ExpectAt(c, map[int64]byte{0: '3', 4096: '2'})
+	})
 }

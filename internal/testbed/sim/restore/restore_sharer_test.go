@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -29,7 +28,6 @@ func TestAnIdleAttachWritesToASharedVolumeAfterARestore(t *testing.T) {
 	})
 }
 
-// A write that had landed before the servers stopped would get the same refusal.
 func TestAWriteToASharedVolumeOutwaitsARestore(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		backup := s.BackUpManagers()
@@ -40,10 +38,10 @@ func TestAWriteToASharedVolumeOutwaitsARestore(t *testing.T) {
 		s.Must(s.Kill(s.B))
 		outcome := s.BeginWrite(c, 0, 4096, '2')
 		s.CrashAndRestore(backup)
-		failed := s.GaveEIO(outcome())
+		s.Must(outcome())
+		s.Expect(c, '2')
 		s.Write(c, '3')
 		s.Expect(c, '3')
-		known.Bug(s, known.Always, failed, "a write got EIO long before its deadline")
 	})
 }
 
@@ -65,7 +63,7 @@ func TestAWriteThatLandedOnASharedVolumeIsNotRepeatedAfterARestore(t *testing.T)
 		s.Write(other, '3')
 		s.CrashAndRestore(backup)
 		s.Must(s.Cut(answers, false))
-		s.GaveEIO(outcome())
+		s.Must(outcome())
 		s.Expect(c, '3')
 	})
 }

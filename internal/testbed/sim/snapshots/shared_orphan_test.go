@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -18,11 +17,13 @@ func TestWritesThatWaitForAParentHoldUpNoOthersOnASharedClone(t *testing.T) {
 		s.Must(err)
 		defer c.Close()
 		orphan(s, c)
-		s.BeginWrite(c, sim.MiB, 512, '1')
-		s.BeginWrite(c, sim.MiB, 512, '2')
+		first, second := s.BeginWrite(c, sim.MiB, 512, '1'), s.BeginWrite(c, sim.MiB, 512, '2')
 		time.Sleep(3 * time.Second)
-		began := time.Now()
-		s.GaveEIO(c.Write(sim.BlockOf('d'), 0)) // a long wait may end so
-		known.Bug(s, known.Always, time.Since(began) > sim.Prompt, "a write of a whole block waited")
+		s.Within(sim.Prompt, "a write of a whole block", func() { s.Write(c, 'd') })
+		s.Must(s.Start(s.A))
+		s.Must(s.Start(s.B))
+		s.Must(first())
+		s.Must(second())
+		expectBytes(s, c, sim.MiB+511, []byte{'2', 0})
 	})
 }
