@@ -35,10 +35,10 @@ func TestCommandsPastTheWindowAreIgnored(t *testing.T) {
 	withRig(t, func(r *rig) {
 		c := r.login()
 		r.hold()
-		for range 1500 {
+		for range 4200 {
 			c.Read(0, 512).Start()
 		}
-		if got := r.release() + r.release(); got != 1408 { // as wide as its memory lets it grow
+		if got := r.release() + r.release(); got != 4096 { // the widest window
 			r.Fatalf("%d were served", got)
 		}
 	})

@@ -13,7 +13,8 @@ type numbers struct {
 	// open counts the tasks that have taken a number and not ended. Each keeps the window from moving on.
 	open uint32
 	// further counts the places by which the window has been widened. See window.go.
-	further uint32
+	further  uint32
+	widening widening
 	// cancelled has the numbers, after expCmdSN, of commands that were aborted before they came.
 	cancelled []uint32
 }
@@ -72,7 +73,6 @@ func (s *session) number(q *pdu.Header) (due bool, _ error) {
 	s.passCancelled()
 	if q.Opcode() == pdu.Command {
 		s.open++
-		s.keepWindowOpen()
 	}
 	return true, nil
 }

@@ -34,7 +34,7 @@ func (t *task) end(status scsi.Status, sense scsi.Sense, parts ...buf.Buf) {
 	delete(s.tasks, t.tag)
 	s.stopAsking(t)
 	if t.numbered {
-		s.leaveWindow()
+		s.leaveWindow(t)
 	}
 	respond := func(out *stream.Batch) {
 		if !t.aborted.Load() {

@@ -55,7 +55,8 @@ type task struct {
 
 	// The session's mu guards these.
 	abortedBy []*abort
-	owes      bool // see questions
+	owes      bool  // see questions
+	unused    int64 // see widening
 }
 
 // command reads a SCSI command's immediate data, and answers, starts or queues it.
@@ -100,6 +101,9 @@ func (s *session) newTask(q *pdu.Header) (*task, error) {
 	taken, full := s.tasks[t.tag] != nil, !t.numbered && len(s.tasks)-int(s.open) >= maxTasks-window
 	if !taken && !full {
 		s.tasks[t.tag] = t
+	}
+	if !taken && t.numbered {
+		s.enterWindow(t, int64(q.DataLength()))
 	}
 	s.mu.Unlock()
 	if taken {

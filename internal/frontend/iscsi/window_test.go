@@ -28,7 +28,7 @@ func TestANumberedPingIsAnsweredBehindADeepQueue(t *testing.T) {
 	withRig(t, func(r *rig) {
 		for _, c := range []*iscsiclient.Client{r.login(), r.login()} {
 			r.hold()
-			for _, reads := range []int{100, 28, 896} {
+			for _, reads := range []int{100, 28, 896, 3000} {
 				if !answersPingBehind(c, reads) {
 					r.Errorf("a ping got no answer behind %d more reads", reads)
 				}
@@ -43,7 +43,23 @@ func TestANumberedPingIsAnsweredBehindAnyQueue(t *testing.T) {
 	withRig(t, func(r *rig) {
 		c := r.login()
 		r.hold()
-		known.Bug(r, known.Always, !answersPingBehind(c, 2000), "2,000 reads close the window to it")
+		known.Bug(r, known.Always, !answersPingBehind(c, 5000), "5,000 reads close the window to it")
+		r.release()
+	})
+}
+
+func TestADeepQueueOfLargeWritesLeavesRoomToWidenOtherSessions(t *testing.T) {
+	withRig(t, func(r *rig) {
+		greedy, other := r.login(), r.login()
+		r.hold()
+		data := make([]byte, 64<<10)
+		for range 1500 {
+			greedy.Write(0, data).Start()
+		}
+		synctest.Wait()
+		if !answersPingBehind(other, 256) {
+			r.Error("a ping got no answer behind 256 reads")
+		}
 		r.release()
 	})
 }
