@@ -69,6 +69,11 @@ type visit struct {
 	Process bool `cbor:",omitempty"`
 	// Sharer marks a visit to a shared volume.
 	Sharer bool `cbor:",omitempty"`
+	// Placeless marks a sharer that has returned to a full volume, and is not yet among its writers. See places.go.
+	Placeless bool `cbor:",omitempty" json:",omitempty"`
+	// Unclaimed marks a sharer that cannot write until it has asked the log. Watches marks one that was not told of such siblings. See siblings.go.
+	Unclaimed bool `cbor:",omitempty" json:",omitempty"`
+	Watches   bool `cbor:",omitempty" json:",omitempty"`
 	// Initiator marks the session of an iSCSI initiator that has a tag. Viewer marks one with a write-protected disk instead.
 	Initiator bool `cbor:",omitempty" json:",omitempty"`
 	Viewer    bool `cbor:",omitempty" json:",omitempty"`

@@ -5,7 +5,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/cluster/writers"
 )
 
 // A shared volume's writers are on the roster too. They do not outdate each other. But a release must bar
@@ -61,8 +60,7 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 			a.Refusal = wire.Crowded
 		}
 		if a.Refusal == 0 {
-			t.makeRoom(v, w)
-			a.Generation, a.Refusal = t.admitWriter(v, q)
+			a.Generation, a.Refusal = t.placeSharer(r, v, q)
 		}
 		if a.Refusal != 0 {
 			return r
@@ -73,26 +71,23 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 			r = append(r.forget(func(e visit) bool { return e.Is(w) }), own)
 		}
 		a.Follows = slices.ContainsFunc(r, own.replaces)
-		for _, e := range r {
-			open := q.Plain && own.replaces(e) && !t.lost(e) && !e.before(q.Boot)
-			switch {
-			case open && e.Ousted:
-				a.BesideFenced = true
-			case open && len(a.Beside) < wire.MaxBeside:
-				a.Beside = append(a.Beside, wire.Sibling{Writer: e.Writer})
+		watches := false
+		if q.Plain {
+			watches = t.listSiblings(r, own, q, &a)
+		}
+		if q.Plain && !t.before(7) {
+			if at < 0 {
+				at = len(r) - 1
+				r[at].Unclaimed = true
+			}
+			r[at].Placeless, r[at].Watches = v.Ownership.find(w) < 0, r[at].Watches || watches
+			if !a.Follows { // so it will write without asking
+				r.claim(at)
 			}
 		}
 		return r
 	})
 	return a
-}
-
-// makeRoom lets a client return to a full volume in place of its own connections to gateways that are down.
-// Its first write would fence those anyway. If the verdict is wrong they are refused, and none of their writes lands late.
-func (t *txn) makeRoom(v *volume, w cluster.Writer) {
-	if o := &v.Ownership; len(o.Writers) >= writers.MaxShared && o.find(w) < 0 {
-		t.endWriters(v, true, func(old cluster.Writer) bool { return old.Identity == w.Identity && !t.Connected(old) })
-	}
 }
 
 // replaces reports whether a sharer's first write takes the place of another visit.
@@ -109,6 +104,7 @@ func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation
 			refusal = wire.Replaced
 			return r
 		}
+		r.claim(at)
 		own := r[at]
 		own.Generation = began
 		for i, e := range r {
