@@ -355,9 +355,15 @@ func (w *Writer) NoteFencedUpTo(ended cluster.Generation) {
 func (w *Writer) displaced(p *piece, repeatable bool, resume func(wire.Code, time.Time)) {
 	w.NoteFenced(p.io.Writer.Generation)
 	w.submit(waiter{began: time.Now(), timeout: p.timeout(), givenUp: p.givenUp, resume: func(code wire.Code, began time.Time) {
-		if code == wire.OK && !repeatable {
+		if code == wire.OK && (!repeatable || w.wasOvertaken(p.io.Writer.Generation)) {
 			code = wire.Superseded // EIO and not EPERM, since its next write may succeed
 		}
 		resume(code, began)
 	}})
+}
+
+func (w *Writer) wasOvertaken(generation cluster.Generation) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return generation <= w.overtaken
 }

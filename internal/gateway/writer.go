@@ -72,6 +72,8 @@ type Writer struct {
 	fenced  bool
 	refusal wire.Refusal
 	writing bool // the log has let it write under its generation
+	// overtaken is the last generation whose writes its client may have given up, for another writer of its identity.
+	overtaken cluster.Generation
 	// replaces is its first generation, for as long as it has yet to replace earlier connections to a shared volume.
 	replaces cluster.Generation
 	beside   []wire.Sibling     // those that could still write as it opened
@@ -136,6 +138,9 @@ func (w *Writer) registered(granted wire.Registered) {
 	w.fence.Store(uint64(granted.Fence))
 	if w.record.Generation == 0 && granted.Follows {
 		w.replaces, w.beside, w.unfenced = granted.Generation, granted.Beside, granted.Unfenced
+	}
+	if granted.Overtaken {
+		w.overtaken = w.record.Generation
 	}
 	w.record.Generation, w.fenced = granted.Generation, false
 	w.holds = w.holds || granted.Generation != 0 && (w.volume.Shared || w.request.Since != 0)
@@ -215,7 +220,7 @@ func (w *Writer) leave() {
 		err = w.registry.Leave(w.ctx, wire.Leave{
 			Volume: w.volume.ID, Name: w.volume.Name, Identity: w.record.Identity, Token: w.record.Token, Incarnation: w.record.Incarnation,
 			Generation: w.record.Generation, Orderly: w.cleared && w.orderly, Parted: !w.cleared && w.orderly,
-			Unopened: w.cleared && (w.unopened || w.Cacheless), Drained: !w.doubtful.Load(),
+			Unopened: w.cleared && (w.unopened || w.Cacheless), Drained: !w.doubtful.Load(), Idle: w.volume.Shared && w.countWrites(false) == 0,
 		})
 	}
 	if err == nil || errors.Is(err, wire.NotFound) { // answerLife relies on this

@@ -63,6 +63,9 @@ type Registered struct {
 	// Beside lists up to MaxBeside earlier connections of the same identity that may still write to the shared volume.
 	// This one's first write may be one that its client has given up for one of those. A gateway takes out those that have ended.
 	Beside []Sibling `cbor:",omitempty"`
+	// Overtaken, from level 7, goes with the renewal of an attach's socket on a shared volume. Another writer
+	// of its identity has opened since its last generation, and may have written.
+	Overtaken bool `cbor:",omitempty" json:",omitempty"`
 	// BesideFenced means that the log has fenced another such connection, and has not heard of its end.
 	// Unfenced then lists, in order, the units that may still serve that one. With EndsSiblings it does so for those that have ended too.
 	BesideFenced bool             `cbor:",omitempty"`
@@ -189,4 +192,6 @@ type Leave struct {
 	Parted bool `cbor:",omitempty"`
 	// Drained means that a primary answered each of its writes, so none can still land.
 	Drained bool `cbor:",omitempty"`
+	// Idle means that its client never sent a write.
+	Idle bool `cbor:",omitempty" json:",omitempty"`
 }

@@ -182,6 +182,8 @@ type volume struct {
 	Series    cluster.Series `cbor:",omitempty"`
 	Records   []*Unit
 	Ownership Ownership
+	// Arrivals are explained in arrivals.go.
+	Arrivals []arrival `cbor:",omitempty" json:",omitempty"`
 	// LastWriter is the identity of the last owner, if it is known that the data under this name has not changed since.
 	LastWriter string `cbor:",omitempty"`
 	// FormerNames lists, in order, the names that renames took from it while they had clients.

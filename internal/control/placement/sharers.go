@@ -71,6 +71,10 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 			r = append(r.forget(func(e visit) bool { return e.Is(w) }), own)
 		}
 		a.Follows = slices.ContainsFunc(r, own.replaces)
+		if q.Since == 0 && !t.before(7) {
+			v.arrived(w, own.Socket)
+		}
+		a.Overtaken = own.Socket && q.Since != 0 && v.overtaken(q)
 		watches := false
 		if q.Plain {
 			watches = t.listSiblings(r, own, q, &a)

@@ -14,9 +14,14 @@ Counting only the tasks that hold staged data was rejected by arithmetic: it adm
 
 ## Tests
 
-`TestANumberedPingIsAnsweredBehindADeepQueue` failed at 128 reads without the fix. `TestCommandsPastTheWindowAreIgnored` now finds the window's end at 1,408.
+`TestANumberedPingIsAnsweredBehindADeepQueue` failed at 128 reads without the fix. `TestCommandsPastTheWindowAreIgnored` finds the window's end.
+
+## A second attempt
+
+That window ended at 1,408 commands of any kind, and one session could take all the memory for widening. Now what a command does not need for its immediate data pays for more places, so reads reach 4,096.
+A session also leaves others half as much as it holds (`TestADeepQueueOfLargeWritesLeavesRoomToWidenOtherSessions`). That costs a lone session of large writes some depth: by arithmetic it gets 896.
 
 ## What remains
 
-Any window has an end: 4,096 commands, or 1,408 for a lone session with 64 KiB of immediate data, and fewer beside others. `TestANumberedPingIsAnsweredBehindAnyQueue` shows that.
+Any window has an end, and a ping that waits behind it never reaches the target. `TestANumberedPingIsAnsweredBehindAnyQueue` shows that.
 While windows are wide, a new session may be offered less immediate data.

@@ -12,7 +12,8 @@
 | None of its numbers landed | is repeated, if the log gives a new generation |
 | Anything else | gets `EIO`, as before |
 
-A write that never landed is like one that has yet to be sent, so the log's rules for those keep it from undoing its own client's later write.
+A plain connection that has been replaced gets no new generation, so a repeat cannot undo its own client's later write. An `attach`'s socket is never replaced, though, and behind a relay its client may have moved to another `attach` with the credential.
+We had overlooked that, and `TestAFencedAttachRepeatsNothingOnASharedVolume` caught it. So the log keeps each such identity's last arrival, and nothing is repeated if another has come since, unless it left with no write (`TestAFencedWriteIsNotRepeatedAfterATwinHasWrittenAndLeft`).
 
 **Tests.** `TestAWriteToASharedVolumeOutwaitsARestore`, `TestAWriteToASharedVolumeOutwaitsALookAtItsSilentAttach` and `TestAClientThatStaysThroughABriefLossOfAccessWritesOnToASharedVolume` were expected to fail, and now pass.
 `TestOnlyAFencedWriteThatNeverLandedIsRepeatedOnASharedVolume` has one write of each kind, and a failover. `TestAWriteThatLandedOnASharedVolumeIsNotRepeatedAfterARestore` now demands success.
@@ -22,3 +23,5 @@ And the index's reader refused the new item, so the store would have been called
 
 **Cost.** Store format 5 has one more table for a shared unit, which each fence writes. A refusal waits for a sync. Other writes are as before.
 A unit keeps the writers of its last fence, earlier ones up to 256 in all, and 32,768 numbers. A writer that it has forgotten gets `EIO`. So does one at level 6, and an unlanded write of an `attach` of c42e6f0d.
+
+**Left.** The log does not see whether a writer that stays has written, so a look that stays open still costs an `EIO` (`TestAWriteToASharedVolumeOutwaitsALookThatStays`).

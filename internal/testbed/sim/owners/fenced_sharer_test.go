@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -168,5 +169,42 @@ func TestOnlyAFencedWriteThatNeverLandedIsRepeatedOnASharedVolume(t *testing.T) 
 		s.Must(landed())
 		s.Must(unsent())
 		s.ExpectAt(c, map[int64]byte{0: '3', 4096: '2'})
+	})
+}
+
+// Behind a relay, its client may have given the write up. The later look must not hide the twin.
+func TestAFencedWriteIsNotRepeatedAfterATwinHasWrittenAndLeft(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		c, _, detach := s.AttachWatched(time.Hour)
+		defer detach()
+		s.Write(c, '1')
+		s.Isolate(true, "w1")
+		outcome := s.BeginWrite(c, 0, 4096, '2')
+		twin, detachTwin := s.ConnectByAttach("w1+c")
+		defer detachTwin()
+		s.Write(twin, '3')
+		twin.Disconnect(s.Context())
+		s.FenceAttach()
+		s.Isolate(false, "w1")
+		if !s.GaveEIO(outcome()) {
+			s.Error("the write was repeated")
+		}
+		s.Expect(c, '3')
+	})
+}
+
+func TestAWriteToASharedVolumeOutwaitsALookThatStays(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		c, _, detach := s.AttachWatched(time.Hour)
+		defer detach()
+		s.Write(c, '1')
+		s.Isolate(true, "w1")
+		outcome := s.BeginWrite(c, 0, 4096, '2')
+		_, detachTwin := s.ConnectByAttach("w1+b")
+		defer detachTwin()
+		s.Isolate(false, "w1")
+		known.Bug(s, known.Always, s.GaveEIO(outcome()), "a write got EIO, though the other attach never wrote")
+		s.Write(c, '3')
+		s.Expect(c, '3')
 	})
 }
