@@ -77,6 +77,9 @@ func (t *task) recycle() {
 
 func (s *Store) enqueue(t *task) error {
 	t.slotless = t.needsNoSlot() && s.hasRuns()
+	if t.Writers != nil && s.format.Load() < fencedFormat {
+		t.Writers.Fenced = nil // so after a restart their writes' fates are unknown
+	}
 	if t.Blocks.Empty() { // before the lock, since a long range takes a while
 		t.cost = s.costOf(&t.record)
 	}

@@ -19,7 +19,7 @@ Counting only the tasks that hold staged data was rejected by arithmetic: it adm
 ## A second attempt
 
 That window ended at 1,408 commands of any kind, and one session could take all the memory for widening. Now what a command does not need for its immediate data pays for more places, so reads reach 4,096.
-A session also leaves others half as much as it holds (`TestADeepQueueOfLargeWritesLeavesRoomToWidenOtherSessions`). That costs a lone session of large writes some depth: by arithmetic it gets 896.
+A session also leaves others half as much as it holds (`TestADeepQueueOfLargeWritesLeavesRoomToWidenOtherSessions`). That costs a lone session of large writes some depth: by arithmetic it gets 1,024.
 
 ## What remains
 
