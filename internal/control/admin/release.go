@@ -85,12 +85,29 @@ func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume,
 				"bring those servers back, or stop that workstation and add --force", someOf(away), r.Name)
 		}
 	}
+	if r.NoBar {
+		cmd.Release.Connected, cmd.Release.AllAnswered = s.connectedPrincipals(ctx, r.Name)
+	}
 	v, err := s.commitVolume(ctx, c, cmd)
 	committed, released := err == nil || IsPending(err), releasedPrincipals(before)
 	if committed && !repeated && len(released) > 0 {
 		s.manager.ForgetSilentAttaches(ctx, v.ID, released...)
 	}
 	return v, err
+}
+
+// connectedPrincipals asks the gateways who has a volume open. Below level 7 the log cannot take their answer.
+func (s *Service) connectedPrincipals(ctx context.Context, volume string) (principals []string, allAnswered bool) {
+	var level cluster.Level
+	s.manager.View(func(state *placement.State) { level = state.Level() })
+	if level < 7 {
+		return nil, false
+	}
+	byGateway, silent := s.manager.Activities(ctx)
+	top := TopFilter{Volume: volume, By: "client", Sort: "iops"}.arrange(byGateway)
+	principals = each(top.Connected(), cluster.Principal)
+	slices.Sort(principals)
+	return slices.Compact(principals), len(silent) == 0
 }
 
 // releasedPrincipals names the credentials that a release takes a volume from. It says nothing of other readers.

@@ -96,7 +96,8 @@ func (r roster) listOwnersTags(v *volume, tags []string) roster {
 
 // mayBeConnected reports whether a cache that is listed as lost from the start may still have its connection.
 // The log does not know which process of a socket has a tag. So any counts. Nor does it know when the last of a viewer's many sessions ends.
-func (t *txn) mayBeConnected(v *volume) func(visit) bool {
+// A process that lives can lose its visit, so the gateways' word for its host counts too.
+func (t *txn) mayBeConnected(v *volume, c *Release) func(visit) bool {
 	hosts := map[string]bool{}
 	for _, e := range t.p.Rosters[v.Name] {
 		if e.Process && !t.lost(e) {
@@ -105,7 +106,8 @@ func (t *txn) mayBeConnected(v *volume) func(visit) bool {
 	}
 	return func(e visit) bool {
 		viewing := e.Viewer && (e.Token == 0 || !e.Dropped && (e.Attach || t.runs(e.Writer)))
-		return v.openedBy(e) && (viewing || e.OnSocket && hosts[cluster.Principal(e.Identity)])
+		host := cluster.Principal(e.Identity)
+		return v.openedBy(e) && (viewing || e.OnSocket && (hosts[host] || c.sees(host)))
 	}
 }
 

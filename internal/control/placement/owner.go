@@ -67,6 +67,10 @@ type Release struct {
 	// With Checked, Shown has all the identities that the operator was shown. Any other writer is refused.
 	Checked bool     `cbor:",omitempty"`
 	Shown   []string `cbor:",omitempty"`
+	// From level 7, Connected has the principals that the gateways saw connected just before, in order.
+	// Unless AllAnswered there may be more.
+	Connected   []string `cbor:",omitempty"`
+	AllAnswered bool     `cbor:",omitempty"`
 }
 
 // Readmit lets an identity that is barred or outdated write again.
@@ -430,7 +434,7 @@ func (t *txn) release(c *Release) error {
 	}
 	t.noteReleased(o)
 	if c.NoBar {
-		t.forgetClients(v, from)
+		t.forgetClients(v, c, from)
 	} else {
 		t.releaseUnlisted(v)
 	}
@@ -459,7 +463,7 @@ func (t *txn) release(c *Release) error {
 //
 // To take a volume from its owner is how a crashed guest is started again, and how a tool that sends no goodbye
 // is ended. That says nothing of a guest that is saved or only frozen, so guests and hashed tags stay then.
-func (t *txn) forgetClients(v *volume, from []string) {
+func (t *txn) forgetClients(v *volume, c *Release, from []string) {
 	if d := t.describeClients(v); d.Restricted || len(d.Listed) > 0 || d.Hashed != 0 {
 		open := t.epoch()
 		open.owners = append(open.owners, v.ID) // or a restore would keep those clients out again
@@ -469,9 +473,9 @@ func (t *txn) forgetClients(v *volume, from []string) {
 	if !owned {
 		delete(t.p.Hashed, v.Name)
 	}
-	connected := t.mayBeConnected(v) // none is, before level 7
+	connected := t.mayBeConnected(v, c) // none is, before level 7
 	t.editRoster(v.Name, func(r roster) roster {
-		tagged := slices.DeleteFunc(slices.Clone(from), func(host string) bool { return !r.hasTagsOf(host, nil) })
+		tagged := slices.DeleteFunc(slices.Clone(from), func(host string) bool { return !r.hasTagsOf(host, nil) || c.AllAnswered && !c.sees(host) })
 		return r.forget(func(e visit) bool {
 			neighbour := e.Process && !t.lost(e) && !v.Ownership.ownedBy(e.Writer) && slices.Contains(tagged, e.Identity)
 			gone := t.lost(e) && !connected(e) || slices.Contains(from, e.Identity) && !neighbour

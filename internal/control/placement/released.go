@@ -29,3 +29,8 @@ func (t *txn) noteReleased(o *Ownership) {
 		o.Released = slices.Concat(o.Released[max(0, len(o.Released)+1-keptReleased):], []string{o.Owner.Identity})
 	}
 }
+
+func (c *Release) sees(principal string) bool {
+	_, found := slices.BinarySearch(c.Connected, principal)
+	return found
+}
