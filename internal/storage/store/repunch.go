@@ -5,7 +5,8 @@ import "causeway/internal/storage/disk"
 // punchAgain frees the holes of the chunks that got their slots since the last checkpoint. Such a slot may have been
 // punched just before, and a power loss can undo that: nothing would count its old blocks, or free them.
 //
-// It goes by the index as the whole replay has left it, and what a hole contains is never read.
+// It goes by the index as the whole replay has left it, and what a hole contains is never read. Nor is a block that is not at home.
+// A first slot keeps the room of those, since a join on a full disk needs it.
 func (c *committer) punchAgain(replayed []effect) error {
 	placed := map[slot]bool{}
 	for _, e := range replayed {
@@ -23,6 +24,14 @@ func (c *committer) punchAgain(replayed []effect) error {
 					continue
 				}
 				if err := c.blocks.punchBlocks(e.slot, r.expand(e).blocks.not()); err != nil {
+					return err
+				}
+			}
+			for index, second := range r.splits {
+				if !placed[second.slot] {
+					continue
+				}
+				if err := c.blocks.punchBlocks(second.slot, r.get(index).blocks.And(second.homed).not()); err != nil {
 					return err
 				}
 			}

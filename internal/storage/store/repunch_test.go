@@ -52,3 +52,35 @@ func dataFileBytes(m *disk.Mem) (bytes int) {
 	}
 	return bytes
 }
+
+func TestAStartFreesWhatAPowerLossBringsBackInASecondSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunks = 8
+		m := disk.NewMem(1)
+		s := open(t, m, Options{})
+		for i := range int64(chunks) {
+			do(t, s, write(1, i*chunkSize, ChunkBlocks, 1<<16), write(2, i*chunkSize, ChunkBlocks, 2<<16))
+		}
+		time.Sleep(time.Minute)
+		do(t, s, Op{Kind: Drop, Unit: 2})
+		var ops []Op
+		for i := range int64(chunks) { // these slots were never punched, which looks the same
+			ops = append(ops, write(1, i*chunkSize, stagedBlocks, 3<<16))
+		}
+		do(t, s, ops...)
+
+		cut := m.Crash()
+		again := open(t, cut, Options{})
+
+		if pages, want := dataPages(cut), chunks*(ChunkBlocks+stagedBlocks); pages != want {
+			t.Errorf("the data takes %d pages, not %d", pages, want)
+		}
+		for range 2 { // before the joins, and after
+			for _, op := range ops {
+				holds(t, again, op)
+				holds(t, again, write(1, op.Offset+minStaged, ChunkBlocks-stagedBlocks, 1<<16+stagedBlocks))
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}

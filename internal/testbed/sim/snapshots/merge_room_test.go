@@ -2,7 +2,6 @@ package snapshots
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -39,16 +38,10 @@ func TestADeletionBesideADiskThatIsKeptFullCostsNoCopy(t *testing.T) {
 		keepFull(s, s.B, time.Second)
 		s.Must(o.beginDelete(name))
 		keepFull(s, s.B, 20*time.Second)
-		placed, err := s.Admin().Placement(s.Context(), "v")
-		s.Must(err)
-		for _, u := range placed {
-			if !slices.Contains(u.Copies[:u.Current], s.A) {
-				s.Fatalf("the roomy copy of unit %d was dropped", u.Index)
-			}
+		if n := s.Decided("degrade"); n > 0 {
+			s.Fatalf("copies were dropped %d times", n)
 		}
-		dropped := s.Decided("degrade") > 0
-		known.Bug(s, known.Sometimes, dropped, "the other program took the ballast that was cut for a merge, so the full copy was dropped")
-		if !dropped && !s.Noted("have a little room") {
+		if !s.Noted("have a little room") {
 			s.Error("status does not say why the deletion waits")
 		}
 		s.ExpectAt(c, want)
