@@ -3,11 +3,11 @@ package wire
 import "causeway/internal/cluster"
 
 // FlagTrimsFit goes with FlagFull, and says that the follower still has room for trims that take some.
-// An earlier release neither sends nor reads it, so such trims are refused as soon as its disk is full.
+// It is sent from level 7. Until then such trims are refused as soon as its disk is full.
 const FlagTrimsFit = 4
 
 // A reply to KindApply has no FlagsWork. With FlagFull, those bits count the steps by which the follower's room
-// for merges falls short of ample. An earlier release does not read them, and leaves them zero.
+// for merges falls short of ample. They are zero before level 7.
 const (
 	reserveStep  = 17 * cluster.BlockSize
 	reserveSteps = 31

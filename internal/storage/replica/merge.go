@@ -49,13 +49,6 @@ func (r *Replica) MergeChunk(epoch cluster.Epoch, ops []store.Op, waiter any) wi
 	if !r.primary.serving() || r.env.rec.Epoch != epoch || r.primary.realigns() {
 		return wire.Busy
 	}
-	var copied int
-	for i := range ops {
-		copied += len(ops[i].Data.B)
-	}
-	if !r.HasRoomToCopy(copied) {
-		return wire.NoSpace
-	}
 	code := r.orderUpkeep(waiter, ops...)
 	r.clients.mergedAt = r.primary.lastOrdered
 	return code
@@ -80,6 +73,19 @@ func (r *Replica) HasRoomToCopy(bytes int) bool {
 	need, own := 2*int64(bytes), r.env.Store.Usage()
 	lacks := func(s Space) bool { return s.Full && s.Reserve < need }
 	return !lacks(Space{Full: own.Full, Reserve: own.Reserve}) && !r.primary.anyRequired(lacks)
+}
+
+// MustClaim returns the sessions of the required followers that are to take a merge's room before it is ordered.
+func (r *Replica) MustClaim() (sessions []wire.Session) {
+	if r.env.Host.Level() < 7 {
+		return nil
+	}
+	for _, f := range r.primary.followers {
+		if f.required && f.state == streaming && f.peer.Space().Full {
+			sessions = append(sessions, f.session)
+		}
+	}
+	return sessions
 }
 
 // SomeDiskIsFull reports whether that of a required copy is.

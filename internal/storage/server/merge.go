@@ -272,6 +272,9 @@ func (u *unit) mergeAsPlanned(epoch cluster.Epoch, m *store.Merge, givesUp bool)
 	if !bad.Blocks.And(m.Copy).Without(lost).Empty() {
 		return 0, &bad.CorruptError
 	}
+	if err := u.claimRoom(m.Into(), m.Copy.Without(lost)); err != nil {
+		return 0, err
+	}
 	ops := m.Ops(data, lost)
 	return m.Read.Size, u.commit(func(r *replica.Replica, waiter any) wire.Code { return r.MergeChunk(epoch, ops, waiter) })
 }

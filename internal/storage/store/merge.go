@@ -78,6 +78,9 @@ func copying(from int64, blocks, zeroed Mask) mergeWay {
 // Reverse has the merge go the other way.
 func (m *Merge) Reverse() { m.mergeWay, m.other = m.other, m.mergeWay }
 
+// Into returns the number of the chunk that takes Copy.
+func (m *Merge) Into() int64 { return m.other.from / chunkSize }
+
 // Ops returns the ops to submit in order, each with a new Version and Head. They borrow data,
 // which is what was read. Those of Copy that are in lost stay unreadable.
 func (m *Merge) Ops(data buf.Buf, lost Mask) (ops []Op) {

@@ -49,6 +49,7 @@ type queue struct {
 	passing passing
 	ahead   readAhead
 	joins   joins
+	claims  map[chunkKey]claim
 }
 
 // Submit queues an op. It never blocks and never calls Done. An error means
@@ -168,7 +169,8 @@ func (s *Store) admit(t *task) error {
 		if c.version == 0 && t.chunk() >= layerChunks {
 			charge += blockSize
 		}
-		if !s.space.admits(used, charge, t.Kind == Write && t.Head != cluster.Head{}) {
+		claimed := s.queue.useClaim(t.key(), c, t.Blocks)
+		if !s.space.admits(used, charge, claimed, t.Kind == Write && t.Head != cluster.Head{}) {
 			return ErrNoSpace
 		}
 		t.staging = t.whole() && t.creates() && (growth == chunkSize || s.space.lends(chunkSize))

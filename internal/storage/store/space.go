@@ -109,15 +109,16 @@ func (sp *space) lends(size int64) bool { return sp.aboveMargin() > sp.borrowed.
 // admits reports whether an op may add growth bytes to the data. An ordered op is one that a primary has
 // already put in a unit's order. The other copy may have applied it, so a refusal would leave the two
 // unequal. It may therefore use the headroom, and all the ballast that overwrites do not need. Primaries
-// order no more such ops once they hear of Usage.Full.
-func (sp *space) admits(used, growth int64, ordered bool) bool {
+// order no more such ops once they hear of Usage.Full. claimed is the part of growth that has its room already.
+func (sp *space) admits(used, growth, claimed int64, ordered bool) bool {
 	switch {
 	case growth == 0:
 		return true
 	case sp.capacity > 0 && used+sp.promised.Load()+growth > sp.capacity:
 		return false
 	}
-	return growth <= sp.available() || ordered && growth <= sp.utmost()-lastRoom
+	need := growth - claimed
+	return need == 0 || need <= sp.available() || ordered && need <= sp.utmost()-lastRoom
 }
 
 // reserve returns the most growth that admits allows an ordered op.
