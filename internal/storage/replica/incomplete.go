@@ -48,6 +48,8 @@ func (c *clients) answerLost(q *Request) bool {
 	switch {
 	case !c.rec.Incomplete, q.IO.Op == wire.Map && q.IO.Snapshot == cluster.Bottom: // that one only says where to Fill
 		return false
+	case q.IO.Op == wire.Map && c.comparesAfterLoss(q): // the layers since the loss have every change
+		return false
 	case q.IO.Op == wire.Map: // a hole would promise zeros
 		q.Extents = []wire.Extent{{Length: q.IO.Length, Dirty: true}}
 		c.answer(q, wire.OK)
@@ -57,6 +59,12 @@ func (c *clients) answerLost(q *Request) bool {
 		return false
 	}
 	return true
+}
+
+// comparesAfterLoss reports whether a Map asks what has changed since a snapshot that was not lost.
+func (c *clients) comparesAfterLoss(q *Request) bool {
+	since, _ := wire.ParseSince(q.Data.B)
+	return since != 0 && !c.rec.LostSnapshot(since)
 }
 
 // inHigherLayers reports whether those have every block that a request reads. Layer 0 lacks its chunk.
@@ -72,7 +80,7 @@ func (c *clients) inHigherLayers(q *Request) bool {
 
 // makePresent runs before each op of an Incomplete unit is submitted.
 func (l *local) makePresent(op *store.Op) wire.Code {
-	changes := op.Kind == store.Zero || op.Kind == store.Write && len(op.Data.B) > 0
+	changes := op.Kind == store.Zero && !op.Copied || op.Kind == store.Write && len(op.Data.B) > 0
 	if !changes || op.Offset >= cluster.MaxUnitSize {
 		return wire.OK
 	}
@@ -89,7 +97,8 @@ func (l *local) makePresent(op *store.Op) wire.Code {
 // noteSetChunk runs after each op has been submitted.
 func (l *local) noteSetChunk(op *store.Op) {
 	const sweepEvery = 1024
-	if op.Kind != store.SetChunk || !l.rec.Incomplete {
+	setsChunk := op.Kind == store.SetChunk || op.Copied
+	if !setsChunk || !l.rec.Incomplete {
 		return
 	}
 	if l.setChunks == nil {

@@ -6,10 +6,14 @@ import (
 	"causeway/internal/storage/store"
 )
 
-// mapper returns the work of a Map. That may outlast the request's body.
+// mapper runs under the unit's lock, and returns the work of a Map. That may outlast the request's body.
 func (u *unit) mapper(q *request) func() ([]wire.Extent, error) {
 	since, wantsDirty := wire.ParseSince(q.Data.B)
+	incomplete := u.replica.Incomplete()
 	return func() ([]wire.Extent, error) {
+		if incomplete && wantsDirty { // a hole would promise zeros
+			return u.markDirty([]wire.Extent{{Length: q.IO.Length}}, q.IO.Offset, since, q.IO.Snapshot)
+		}
 		extents, err := u.extents(q.IO.Snapshot, q.IO.Offset, q.IO.Offset+q.IO.Length)
 		if err != nil || !wantsDirty {
 			return extents, err

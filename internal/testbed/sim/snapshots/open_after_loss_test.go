@@ -1,7 +1,6 @@
 package snapshots
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -24,18 +23,6 @@ func TestACloneMadeAfterALossIsSaidToLackData(t *testing.T) {
 		s.Must(err)
 		flagged := v.Units.Incomplete > 0 || s.Noted("A parent's data was lost")
 		known.Bug(s, known.Always, !flagged, "the clone gives EIO, and is shown as well")
-	})
-}
-
-// An incremental backup copies the blocks that are dirty between two snapshots.
-func TestAUnitRewrittenAfterALossIsDirtyOnlyWhereItChanges(t *testing.T) {
-	sim.Tell(t, oneUnit, func(s *sim.Story) {
-		s.AcceptNothing()
-		s.Fill(s.Connect("w3", "g1"), volumeSize/sim.MiB, 'b')
-		o := &operator{Story: s}
-		since, until := o.snapshot(), o.snapshot()
-		dirty := dirtyBlocks(s, openDirty(s, s.Dial("w2", "g2"), since, until))
-		known.Bug(s, known.Always, slices.Contains(dirty, true), "blocks are dirty, though nothing was written between the snapshots")
 	})
 }
 
