@@ -7,11 +7,10 @@ import (
 
 // asTrim returns the op by which a learner stores a SetChunk. Before level 7 each takes a slot and its checksums, even if it only
 // zeroes. Over a parent, a trim leaves the same chunk at the same version, and takes none.
-// A full disk gets the SetChunk, since a trim may use room that is kept from resyncs. So does an Incomplete unit, where a trim makes a slot first.
 func (l *local) asTrim(op store.Op) store.Op {
 	blankOverParent := op.Version != 0 && op.Zeroed.Count() == store.ChunkBlocks && op.Offset%cluster.MaxUnitSize < l.layers.Inherited
-	if !blankOverParent || l.Host.Level() >= 7 || l.rec.Incomplete || l.Store.Usage().Full {
+	if !blankOverParent || l.Host.Level() >= 7 {
 		return op
 	}
-	return store.Op{Kind: store.Zero, Offset: op.Offset, Length: cluster.ChunkSize, Leaves: store.Zeroed, Version: op.Version, Head: l.head}
+	return store.Op{Kind: store.Zero, Offset: op.Offset, Length: cluster.ChunkSize, Leaves: store.Zeroed, Version: op.Version, Head: l.head, Copied: true}
 }

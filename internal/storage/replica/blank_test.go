@@ -7,7 +7,6 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/disk"
 	"causeway/internal/storage/store"
-	"causeway/internal/testbed/known"
 )
 
 type level6 struct{ Host }
@@ -28,15 +27,17 @@ func TestACopiedBlankChunkTakesNoSlotAtLevel6(t *testing.T) {
 }
 
 func TestACopiedBlankChunkTakesNoSlotOnAFullDiskAtLevel6(t *testing.T) {
-	pages := copyBlankChunks(t, store.Usage{Full: true}, &Record{})
-	known.Bug(t, known.Always, pages > 0, "each takes a slot, and its KiB of checksums")
+	if pages := copyBlankChunks(t, store.Usage{Full: true}, &Record{}); pages > 0 {
+		t.Errorf("the chunks take %d pages of checksums", pages)
+	}
 }
 
 func TestACopiedBlankChunkTakesNoSlotInAnIncompleteUnitAtLevel6(t *testing.T) {
 	var rec Record
 	rec.Incomplete = true
-	pages := copyBlankChunks(t, store.Usage{}, &rec)
-	known.Bug(t, known.Always, pages > 0, "each takes a slot, and its KiB of checksums")
+	if pages := copyBlankChunks(t, store.Usage{}, &rec); pages > 0 {
+		t.Errorf("the chunks take %d pages of checksums", pages)
+	}
 }
 
 // copyBlankChunks gives a learner at level 6 two blank chunks of a clone, and returns the pages of checksums that they take.
