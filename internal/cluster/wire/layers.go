@@ -60,6 +60,8 @@ type Prune struct {
 	NoFormerCopies bool
 	// WantsBegan, from level 7, asks for Pruned.Began.
 	WantsBegan bool `cbor:",omitempty"`
+	// Cramped, from level 7, has the servers with stale copies that are due to be replaced, and fit nowhere.
+	Cramped []cluster.NodeID `cbor:",omitempty"`
 }
 
 // Pruned answers a Prune, for all its units together.

@@ -199,6 +199,9 @@ func (p *plan) chooseTarget(d *departure, u *placement.Unit, leaving cluster.Nod
 			o.unsized++
 		default:
 			o.tooBig, o.bytes = o.tooBig+1, o.bytes+size
+			if u.Stale(leaving) && !slices.Contains(p.cramped, leaving) {
+				p.cramped = append(p.cramped, leaving)
+			}
 		}
 	}
 	return 0

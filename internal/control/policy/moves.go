@@ -32,7 +32,7 @@ type plan struct {
 }
 
 func (b *Planner) moves() []placement.Reaction {
-	b.notes = nil
+	b.notes, b.cramped = nil, nil
 	b.noteReplacedCopies()
 	b.watchRebuilds()
 	departures := b.departures()
@@ -173,7 +173,7 @@ func (p *plan) tend() {
 		case p.stalled(u, u.Target):
 			p.setBack(u, true)
 			pause("Moves to %s pause, because they have made no progress for %s.", target.Name, p.patience())
-		case sized && spare <= 0:
+		case sized && spare <= 0 && !p.freesTarget(u):
 			p.setBack(u, false)
 			pause("Moves to %s pause, because its disk is %d%% full.", target.Name, p.settings.FullPercent)
 		case !p.state.Node(u.Primary).Down:
@@ -187,7 +187,8 @@ func (p *plan) tend() {
 		if d == nil || !d.due || !p.sends(u) {
 			continue
 		}
-		if !p.receives(u, target) {
+		fits := p.receives(u, target) || p.reaches(u, target) && p.freesTarget(u)
+		if !fits {
 			if p.reaches(u, target) && p.awaitsSizes(u) {
 				p.taken[u.ID] = true // it may fit after all
 			} else if d.Node == nil {

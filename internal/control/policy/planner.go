@@ -67,6 +67,7 @@ type Planner struct {
 	// notes and movesIn are by-products of the last plan, for Status.
 	notes   []string
 	movesIn map[cluster.NodeID]time.Duration
+	cramped []cluster.NodeID // see Cramped
 	volumes volumeCache
 	// stranded has, for each gateway that has fallen silent, its clients that have not been seen at another.
 	stranded map[cluster.NodeID][]wire.User

@@ -1,6 +1,10 @@
 package policy
 
-import "causeway/internal/cluster"
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
 
 // RoomFor returns how many more bytes a volume needs to have so many copies, and the most of that which the
 // servers could take. sizes has what each unit holds. A rack's room is of use only to the units with no copy there.
@@ -32,3 +36,6 @@ func (b *Planner) RoomFor(volume cluster.VolumeID, copies int, sizes map[cluster
 	}
 	return need, min(room, need)
 }
+
+// Cramped returns the servers with stale copies that the last plan found no room to replace.
+func (b *Planner) Cramped() []cluster.NodeID { return slices.Clone(b.cramped) }

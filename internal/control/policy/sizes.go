@@ -98,6 +98,16 @@ func (b *Planner) awaitsSizes(u *placement.Unit) bool {
 	return !known || b.measurement(u.Target).bytes == nil
 }
 
+// freesTarget reports whether a unit on one copy holds less than its move's target has of it, as after a snapshot's deletion.
+// Only the move itself gives that room back.
+func (b *Planner) freesTarget(u *placement.Unit) bool {
+	if !u.Degraded {
+		return false
+	}
+	size, known := b.size(u)
+	return known && size < b.measurement(u.Target).bytes[u.ID]
+}
+
 // toCopy returns how many more bytes a server needs to hold all of a unit. A replaced copy that it has yet to delete is filled in place.
 func (b *Planner) toCopy(u *placement.Unit, target cluster.NodeID) int64 {
 	size, _ := b.size(u)

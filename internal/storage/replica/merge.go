@@ -9,6 +9,12 @@ import (
 	"causeway/internal/storage/store"
 )
 
+// MergeTerms is what the leader said of the other copies in its last wire.Prune.
+type MergeTerms struct {
+	NoFormerCopies bool
+	Cramped        []cluster.NodeID
+}
+
 // MayMerge is asked under HoldToMerge, before the chunk is read. So no op on that chunk is unfinished.
 //
 // A copy that is not current may have the last good content of a block. After a merge only a checksum can show that, and the
@@ -16,10 +22,11 @@ import (
 // the chunk to be checked: its blocks have just been read from the disks, and no copy may yet give one that is bad.
 //
 // It also waits while a block is missing, unless the leader has said that no former copy is left: no write may ever reach that block.
-func (r *Replica) MayMerge(noFormerCopies, checked bool) bool {
+func (r *Replica) MayMerge(terms MergeTerms, checked bool) bool {
 	p := &r.primary
-	mayBeSupplied := !noFormerCopies || len(p.rec.Retained()) > 0
-	awaitsStale := slices.ContainsFunc(p.rec.Stale, func(id cluster.NodeID) bool { return !checked || !r.mayNeedMerge(id) })
+	mayBeSupplied := !terms.NoFormerCopies || len(p.rec.Retained()) > 0
+	needsMerge := func(id cluster.NodeID) bool { return r.mayNeedMerge(id) || slices.Contains(terms.Cramped, id) }
+	awaitsStale := slices.ContainsFunc(p.rec.Stale, func(id cluster.NodeID) bool { return !checked || !needsMerge(id) })
 	return p.serving() && !awaitsStale && !p.realigns() && (!p.wantsFetch() || !mayBeSupplied)
 }
 

@@ -16,8 +16,7 @@ import (
 type merge struct {
 	running bool
 	waits   wire.Code
-	// noFormerCopies is as in the last wire.Prune.
-	noFormerCopies bool
+	terms   replica.MergeTerms
 }
 
 // startMerge runs under the unit's lock. A pass that leaves chunks behind is made again at the leader's next call.
@@ -105,7 +104,7 @@ func (u *unit) checkBeforeMerge(chunks []int64) (checked bool, _ error) {
 	if len(u.record().Stale) == 0 {
 		return false, nil
 	}
-	if !look(u, func(r *replica.Replica) bool { return r.MayMerge(u.merge.noFormerCopies, true) }) {
+	if !look(u, func(r *replica.Replica) bool { return r.MayMerge(u.merge.terms, true) }) {
 		return false, wire.Busy
 	}
 	if len(chunks) > 1 { // they copy nothing, and hide all that is below
@@ -193,7 +192,7 @@ func (u *unit) askForRoomToMerge(bytes int) error {
 func (u *unit) mergeHeld(chunks []int64, checked bool) (read int, _ error) {
 	var rec *replica.Record
 	var may bool
-	u.do(func(r *replica.Replica) { rec, may = r.Record(), r.MayMerge(u.merge.noFormerCopies, checked) })
+	u.do(func(r *replica.Replica) { rec, may = r.Record(), r.MayMerge(u.merge.terms, checked) })
 	if !may {
 		return 0, wire.Busy
 	}

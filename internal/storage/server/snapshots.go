@@ -76,7 +76,7 @@ func (s *Server) answerPrune(ctx context.Context, _ cluster.Identity, q wire.Pru
 			undeleted := func(id cluster.SnapshotID) bool { return !r.Layers().Deleted(id) }
 			if merging := r.Layers().Layers.Merging(); merging != 0 && slices.ContainsFunc(q.Delete, undeleted) {
 				a.Waits[u.merge.waits]++
-				u.merge.noFormerCopies = q.NoFormerCopies
+				u.merge.terms = replica.MergeTerms{NoFormerCopies: q.NoFormerCopies, Cramped: q.Cramped}
 				u.startMerge(merging)
 			}
 		})
