@@ -47,6 +47,12 @@ func uncheckedContent(own *store.CorruptError) *store.Sums {
 	return &unchecked
 }
 
+// sameAsMerged reports whether another copy's block has the very bytes that a merge left here, under a checksum that is now erased.
+// No dropped write can have left those: beside a stale copy the merge checked the block on the disk, and it has not been written since.
+func (m *readRepair) sameAsMerged(b unprovenBlock) bool {
+	return m.unchecked.Match(b.number, b.data) && m.u.s.store.Merged(m.u.id, b.chunk, m.chunk()).Has(b.number)
+}
+
 func sumAt(sums *[store.ChunkBlocks]uint32, block int) uint32 {
 	if sums == nil {
 		return 0

@@ -138,6 +138,7 @@ func (x *index) apply(r *record, free func(slot)) effect {
 	case r.Kind == Relink:
 		x.relink(x.touch(r.Unit), r, free)
 	case r.removes():
+		x.touch(r.Unit).noteCopiedDown(r)
 		x.remove(x.touch(r.Unit), r.chunk(), r.chunk()+r.Length/chunkSize, free)
 	case r.zeroesChunks():
 		x.zeroChunks(x.touch(r.Unit), r, free)

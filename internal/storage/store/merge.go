@@ -130,4 +130,7 @@ func (x *index) relink(u *unit, r *record, free func(slot)) {
 	u.missing.set(from, Missing{})
 	x.replace(u, to, c, free)
 	x.set(u, from, chunk{})
+	if !c.blocks.Empty() {
+		u.noteMerge(from, to, fullMask)
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
 
@@ -91,7 +92,10 @@ func TestAMergeThatFindsNoRoomCostsNotTheRoomyCopy(t *testing.T) {
 
 // crowdOut leaves B's copy stale, with room for the volume but not for its snapshot too. Only the block of 'x' is in both.
 func crowdOut(o *operator) (snapshot string, want map[int64]byte) {
-	c := o.Connect("w1", "g1")
+	return crowdOutWith(o, o.Connect("w1", "g1"))
+}
+
+func crowdOutWith(o *operator, c *nbdclient.Client) (snapshot string, want map[int64]byte) {
 	o.Fill(c, 16, '1')
 	o.Must(c.Write(sim.BlockOf('x'), 15*sim.MiB))
 	snapshot = o.snapshot()

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -45,19 +44,14 @@ func TestADeletionAfterAServerDiesMakesRoomForItsRebuild(t *testing.T) {
 					o.DiskLost(o.B)
 				}
 				o.Must(o.beginDelete(snapshot))
-				time.Sleep(2 * time.Minute)
-				bothWait := o.Unit().Degraded && o.Noted("until all their copies are current")
-				known.Bug(o, known.Always, bothWait, "the deletion and the rebuild wait for each other")
+				o.AwaitWithin(2*time.Minute, "the deletion and the rebuild", func() bool { return o.pruned() && !o.Unit().Degraded })
 			})
 		})
 	}
 }
 
-// readAfterErasedChecksums erases A's checksums while B is crowded out, resyncs B, and reads the blocks that B had all along.
-func readAfterErasedChecksums(o *operator, meanwhile func(snapshot string)) (failing int) {
-	snapshot, want := crowdOut(o)
-	meanwhile(snapshot)
-	awaitCheckpoint()
+func stopAndEraseChecksums(o *operator) {
+	time.Sleep(time.Minute) // so that no replay writes them again
 	o.Must(o.Kill(o.A))
 	sums, err := o.Disk(o.A).Open("sums")
 	o.Must(err)
@@ -66,10 +60,21 @@ func readAfterErasedChecksums(o *operator, meanwhile func(snapshot string)) (fai
 	_, err = sums.WriteAt(make([]byte, size), 0)
 	o.Must(err)
 	o.Must(sums.Sync())
+}
+
+func startBothWithRoom(o *operator) {
 	o.Must(o.Start(o.A))
 	o.Disk(o.B).SetCapacity(1 << 40)
 	o.Must(o.Start(o.B))
 	time.Sleep(time.Minute)
+}
+
+// readAfterErasedChecksums erases A's checksums while B is crowded out, resyncs B, and reads the blocks that B had all along.
+func readAfterErasedChecksums(o *operator, meanwhile func(snapshot string)) (failing int) {
+	snapshot, want := crowdOut(o)
+	meanwhile(snapshot)
+	stopAndEraseChecksums(o)
+	startBothWithRoom(o)
 	c := o.Connect("w2", "g1")
 	for _, offset := range []int64{15 * sim.MiB, 15*sim.MiB + block} {
 		if got := o.ByteAt(c, offset); got == sim.Failing {
@@ -99,6 +104,8 @@ func TestAStaleCopyRepairsBlocksWhoseChecksumsAreErasedAfterAMerge(t *testing.T)
 			s.Must(o.beginDelete(snapshot))
 			s.Await("the deletion", o.pruned)
 		})
-		known.Bug(s, known.Always, failing > 0, "a merged block gives EIO, and only a kept file has it")
+		if failing > 0 {
+			s.Errorf("%d blocks give EIO", failing)
+		}
 	})
 }

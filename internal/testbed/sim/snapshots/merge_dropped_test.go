@@ -1,0 +1,101 @@
+package snapshots
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/sim"
+)
+
+// dropWrite has a stopped server's disk hold a block's earlier content.
+func dropWrite(s *sim.Story, server string, written, earlier byte) {
+	d, page, dropped := s.Disk(server), make([]byte, block), false
+	names, err := d.List()
+	s.Must(err)
+	for _, name := range names {
+		if !strings.HasPrefix(name, "data") {
+			continue
+		}
+		f, err := d.Open(name)
+		s.Must(err)
+		for _, at := range d.Written(name) {
+			_, err := f.ReadAt(page, at)
+			s.Must(err)
+			if bytes.Equal(page, sim.BlockOf(written)) {
+				_, err = f.WriteAt(sim.BlockOf(earlier), at)
+				s.Must(err)
+				dropped = true
+			}
+		}
+		s.Must(f.Sync())
+	}
+	if !dropped {
+		s.Fatalf("%s has no such block", server)
+	}
+}
+
+// The only copy then has the very bytes of the stale one, and no checksum to refute them.
+func TestAStaleCopyDoesNotUndoADroppedWriteWhoseChecksumIsErased(t *testing.T) {
+	const at = 15*sim.MiB + block
+	for name, c := range map[string]struct {
+		merges           bool
+		written, earlier byte
+	}{"a client's": {false, 'z', 'y'}, "a client's after a merge": {true, 'z', 'y'}, "a merge's": {true, 'y', '1'}} {
+		t.Run(name, func(t *testing.T) {
+			sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
+				o := &operator{Story: s}
+				writer := s.Connect("w1", "g1")
+				snapshot, _ := crowdOutWith(o, writer)
+				s.Must(s.Kill(s.B))
+				if c.merges {
+					o.delete(snapshot)
+				}
+				if c.written == 'z' {
+					s.Must(writer.Write(sim.BlockOf('z'), at))
+				}
+				stopAndEraseChecksums(o)
+				dropWrite(s, s.A, c.written, c.earlier)
+				startBothWithRoom(o)
+				s.ExpectAt(s.Connect("w2", "g1"), map[int64]byte{at: sim.Failing})
+			})
+		})
+	}
+}
+
+func TestAStaleCopyRepairsBlocksWhoseChecksumsAreErasedAfterARelink(t *testing.T) {
+	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
+		o, c := &operator{Story: s}, s.Connect("w1", "g1")
+		snapshot, _ := crowdOutWith(o, c)
+		s.Must(s.Kill(s.B))
+		s.Must(c.Write(bytes.Repeat([]byte{'z'}, 200*block), 15*sim.MiB+2*block)) // so the merge goes upwards
+		o.delete(snapshot)
+		stopAndEraseChecksums(o)
+		startBothWithRoom(o)
+		s.ExpectAt(s.Connect("w2", "g1"), map[int64]byte{15 * sim.MiB: 'x', 15*sim.MiB + block: 'y', 15*sim.MiB + 2*block: sim.Failing})
+	})
+}
+
+func TestAStaleCopyRepairsMergedBlocksThoughOthersOfTheirChunkWereWrittenSince(t *testing.T) {
+	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
+		o, c := &operator{Story: s}, s.Connect("w1", "g1")
+		snapshot, _ := crowdOutWith(o, c)
+		s.Must(s.Kill(s.B))
+		o.delete(snapshot)
+		for range 8 { // so that the latest writes no longer reach back to the merge
+			s.Must(c.Write(sim.BlockOf('z'), 15*sim.MiB+2*block))
+			time.Sleep(time.Second)
+		}
+		stopAndEraseChecksums(o)
+		startBothWithRoom(o)
+		got := s.ByteAt(s.Connect("w2", "g1"), 15*sim.MiB+block)
+		if got == sim.Failing {
+			expectKept(s, sim.BlockOf('y'))
+		} else if got != 'y' {
+			s.Fatalf("the block reads as %q", got)
+		}
+		known.Bug(s, known.Always, got == sim.Failing, "a merged block gives EIO, and only a kept file has it")
+	})
+}
