@@ -1,15 +1,21 @@
-# A deleted snapshot and a dead server's rebuild wait for each other
+# A deleted snapshot and a dead server's rebuild waited for each other
 
-**Open.** **Found by** an independent tester (a model), on real processes in 5 runs of 5, as a twin of [the same with a stale copy](a-deletion-and-a-stale-copy-waited-for-each-other.md). c42e6f0d has it too.
+**Found by** an independent tester (a model), on real processes in 5 runs of 5, as a twin of [the same with a stale copy](a-deletion-and-a-stale-copy-waited-for-each-other.md). c42e6f0d has it too.
 
-**How it shows.** Three servers were 75% full, half of it a snapshot, and one died. Its units fitted nowhere, so the operator deleted the snapshot. That freed nothing, and the units stayed on one copy, even after `disk-lost` and `drain`.
+**How it showed.** Three servers were 75% full, half of it a snapshot, and one died. Its units fitted nowhere, so the operator deleted the snapshot. That freed nothing, and the units stayed on one copy, even after `disk-lost` and `drain`.
 
-**Cause.** A merge goes on beside a server that is down only while the primary is full. But a rebuild stops when its target would pass 85%, which the primary does not know.
-Nor does the merge look at a disk that is declared lost. And a full primary stops merging as soon as it is no longer full: in one of the tester's runs it freed 1 MiB of about 19.
+**Cause.** A merge went on beside a server that is down only while the primary was full. But a rebuild stops when its target would pass 85%, which the primary does not know.
 
-**What was tried.** Merging beside every server that is down ends the wait in the simulation. It fails `TestADeletionWaitsForAStaleCopyAndSaysSo`, and rightly so.
-Each merge beside a stale copy [gives up the proof of its blocks](checksums-that-rot-after-a-merge.md), and every reboot would then pay that.
+**What failed.** Merging beside every server that is down fails `TestADeletionWaitsForAStaleCopyAndSaysSo`, and rightly so.
+Each merge beside a stale copy [weakens the proof of its blocks](checksums-that-rot-after-a-merge.md), and every reboot would then pay that.
 
-**The next step.** The leader could say in `wire.Prune`, from level 7, that a unit's rebuild lacks room. That was not built. It too widens the merges that can cost a block, and no tester was left to attack it.
+**Fix.** From level 7 the leader names, in `wire.Prune`, the servers whose stale copies are due to be replaced and fit nowhere. Merges go on beside those.
 
-**Tests.** `TestADeletionAfterAServerDiesMakesRoomForItsRebuild` is expected to fail, with the server down and with its disk declared lost. `TestADeletionBeforeAServerDiesMakesRoomForItsRebuild` is its control.
+**A second cause.** In the simulation the deletion then ended, and the rebuild still did not. Until a unit is measured the leader goes by its size, which leaves out snapshots.
+So the move had begun, and had paused with 24 MiB of a unit that now held 16. Its own copy kept its target full.
+Cancelling the move freed nothing, since a server deletes no copy of a unit that has only one.
+So such a move now goes on, and a full target takes the chunks that only overwrite, after which the merged layer is removed.
+
+**Tests.** `TestADeletionAfterAServerDiesMakesRoomForItsRebuild` failed with the first cause mended and not the second. The tester's script passes.
+
+**Cost.** More merges run beside a stale copy. They begin only when the rebuild is due, so after `rebuild-after` and any `cooldown`. Until `upgrade finish` the two still wait.

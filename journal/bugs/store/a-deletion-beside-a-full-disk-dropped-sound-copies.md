@@ -26,5 +26,16 @@ That one then passed with a fix that was not whole. Its decisions showed that th
 **Cost.** At most one more round trip for each chunk that is copied. With no free byte and a ballast under about 1.5 MiB, the largest such chunks wait for room, and `status` says so.
 Many primaries together can still ask more of one follower than it has, and an earlier release's follower does not say that it lacks room. That costs a copy until its resync.
 
-**Left.** The first test then failed in CI, and in 15 of 298 runs. In the one whose log we read, the full server accepted a merge, waited for room, and was dropped as slow. Probably the other program took the ballast between its cut and the write.
-No fix has been tried. The test now expects that failure, and still demands that the roomy copy stays current, that reads are right, and that the deletion ends.
+## Room that was free a moment ago
+
+The first test then failed in CI, and in 15 of 298 runs: the full server accepted a merge, waited for room, and was dropped as slow.
+We guessed that the other program took the ballast between its cut and the write. A trace of every cut did not bear that out: a write's cuts all fell in one instant.
+Instead further merges were accepted with 256 KiB of ballast or less. The store must have counted what the last merge had just freed, which the other program took within 5 ms. Twice, two merges were under way at once.
+
+**Fix.** No figure can be fresh enough, so each full copy now takes the room first. It allocates the holes that the merge will write, cuts its ballast for that down to 512 KiB, and otherwise refuses. Only then are the ops ordered.
+The figures are still asked first, so that one copy seldom takes room for a merge that another refuses. A follower is asked [from level 7](replies-had-new-bits-before-their-level.md).
+
+**Tests.** The first test is strict again. It dropped the copy in 5 runs of 90 before, and in none of 200 after. The tester's script dropped none.
+`TestAClaimedWriteEndsThoughAnotherProgramThenFillsTheDisk` and `TestAClaimIsRefusedIfAnotherProgramTakesTheBallastThatIsCut` check the store's part.
+
+**Cost.** On a full disk, one more round trip for each chunk that is copied, while clients of that MiB wait. A disk that fills between the question and the write still costs its copy, and an allocation holds nothing on a file system that always copies on write.

@@ -1,13 +1,21 @@
-# A stale copy cannot repair a merged block whose checksum has rotted
+# A stale copy could not repair a merged block whose checksum was erased
 
-**Open.** **Found by** the developer (a model) of [merges beside a stale copy](a-deletion-and-a-stale-copy-waited-for-each-other.md), as their cost. An independent tester (a model) then showed it on real processes.
+**Partly open.** **Found by** the developer (a model) of [merges beside a stale copy](a-deletion-and-a-stale-copy-waited-for-each-other.md), as their cost. An independent tester (a model) then showed it on real processes.
 
-**How it shows.** A snapshot is deleted on a full server whose partner is down, and the full server's checksums are then erased. The partner returns with the right bytes, but the block gives `EIO`, and the bytes go to a kept file. With no deletion the block is repaired.
+**How it showed.** A snapshot was deleted on a full server whose partner was down, and the full server's checksums were then erased. The partner returned with the right bytes, but the block gave `EIO`, and the bytes went to a kept file. With no deletion the block was repaired.
 
-**Cause.** Before a merge, the chunk's version proves the stale copy's block right. The merge changes that version, and then only the primary's checksum can.
-c42e6f0d never merged beside a stale copy, so this is new.
+**Cause.** Before a merge, the chunk's version proves the stale copy's block right. The merge changes that version, and then only the primary's checksum could.
+c42e6f0d never merged beside a stale copy, so this was new.
 
-**Why it stays.** No fix was built. Taking the block without proof could serve older data as current. Waiting for the stale copy brings back a wait that never ends, with the unit on one copy.
-A fix would have the merge record from which layer and version each block came, until the resync.
+**What failed.** One line made the test pass: take the block whenever the stale copy has the very bytes that the primary cannot check.
+But a disk that has dropped a write has those bytes too. That version served old data in all three cases of `TestAStaleCopyDoesNotUndoADroppedWriteWhoseChecksumIsErased`: a client's write, one after a merge, and the merge's own.
 
-**Tests.** `TestAStaleCopyRepairsBlocksWhoseChecksumsAreErasedAfterAMerge` is expected to fail. It excuses only the `EIO`, and requires the kept file to have the bytes. `TestAStaleCopyRepairsBlocksWhoseChecksumsAreErasedWithoutAMerge` is its control.
+**Fix.** Equal bytes count only for a block that has not been written since its merge, which had checked it on the disk. If the merge copied it down, the stale copy's block must be from the upper layer.
+The change log notes the version at which the merge left the chunk. It does so under the number of the chunk that has gone, whose entry nothing else reads, so no format changes.
+
+**What stays open.** The note is one version for a whole MiB. Once more writes have reached that MiB than the store's list of recent ones keeps, its moved blocks give `EIO` as before (`TestAStaleCopyRepairsMergedBlocksThoughOthersOfTheirChunkWereWrittenSince`).
+So do those whose checksums turn into other numbers. Mending both needs each block's origin in the log, and a mark on the merge's writes.
+
+**Tests.** `TestAStaleCopyRepairsBlocksWhoseChecksumsAreErasedAfterAMerge` and `…AfterARelink` are simulations. The second at first read blocks that no copy had: 20 s had apparently not been enough for a checkpoint, so a replay wrote the erased checksums again. They now wait a minute.
+
+**Cost.** One more entry of the change log for each chunk that is merged while a copy is stale.
