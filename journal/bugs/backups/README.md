@@ -17,7 +17,7 @@
 - [A restore told its operator to delete a good volume](good-restore-was-to-be-deleted.md)
 - [A half-restored volume was open to others](half-restored-volume-was-open.md)
 - [Killed runs left files that no prune removed](half-written-records-stayed.md)
-- [Incremental backups copy a once lost unit whole](incrementals-recopy-a-once-lost-unit.md)
+- [Incremental backups copied a once lost unit whole](incrementals-recopy-a-once-lost-unit.md)
 - [An interrupted `delete` did not go on](interrupted-delete-did-not-go-on.md)
 - [A late manifest replaced a good one](late-manifest-replaced-a-good-one.md)
 - [A lost manifest had one witness, or none](lost-manifest-had-no-witness.md)

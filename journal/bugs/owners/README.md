@@ -54,6 +54,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A tag's open connection to `attach`'s port was forgotten](connection-to-a-port-was-forgotten.md)
 - [A covered connection wrote into a shared namesake](covered-connection-wrote-into-a-shared-namesake.md)
 - [An idle owner that a look had fenced got `EIO`](fenced-idle-owner.md)
+- [A fenced write to a shared volume got EIO, though it had never landed](fenced-sharers-could-not-repeat-a-write.md)
 - [A write that was fenced twice got `EPERM`](fenced-twice.md)
 - [A first write through attach got EIO for lost access](first-write-after-lost-access.md)
 - [A handshake that was given up kept a place on a shared volume](given-up-handshake-kept-its-place.md)
@@ -87,6 +88,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A tag's ninth idle connection was forgotten](ninth-connection-was-forgotten.md)
 - [A deleted volume's clients wrote to a new volume or clone of its name](old-caches-wrote-to-a-new-volume.md)
 - [An old run's goodbye made its successor read-only on a new volume of the name](old-runs-goodbye-on-the-namesake.md)
+- [The only writer among many connections of one identity was hung up on](only-writer-among-many-was-hung-up-on.md)
 - [An open connection was forgotten when its identity wrote on another](open-connection-was-forgotten.md)
 - [Readers that left a shared volume in order locked untagged tools out](orderly-readers-stayed-listed.md)
 - [A sign of life cleared an outdated client](outdated-behind-a-proxy.md)

@@ -9,13 +9,14 @@
 ## Entries
 
 <!-- generated: titles -->
-- [A deleted snapshot and a dead server's rebuild wait for each other](a-deletion-and-a-rebuild-wait-for-each-other.md)
+- [A deleted snapshot and a dead server's rebuild waited for each other](a-deletion-and-a-rebuild-wait-for-each-other.md)
 - [A deleted snapshot and a stale copy waited for each other](a-deletion-and-a-stale-copy-waited-for-each-other.md)
 - [Deleting a snapshot beside one full disk dropped the sound copies](a-deletion-beside-a-full-disk-dropped-sound-copies.md)
 - [A volume with many changed chunks could not be rolled back](a-large-volume-could-not-be-rolled-back.md)
 - [A merge beside a stale copy of c42e6f0d lost a block](a-merge-beside-an-old-stale-copy-lost-a-block.md)
 - [On a disk with no free byte, deleting a snapshot freed nothing](a-merge-was-refused-on-a-full-disk.md)
 - [A power loss brought back room that had been freed](a-power-loss-brought-back-freed-room.md)
+- [A power loss could revive old blocks in a second slot](a-power-loss-revived-blocks-in-a-second-slot.md)
 - [At level 6, the resync of a trimmed clone filled a server and never ended](a-resync-of-a-trimmed-clone-never-ended.md)
 - [A rollback stalled every volume on its servers](a-rollback-stalled-its-neighbours.md)
 - [Bytes added by `resize` gave errors in a unit that was once accepted empty](added-bytes-gave-errors.md)
@@ -24,9 +25,9 @@
 - [One bad block stopped a unit's merges for good](bad-block-stopped-every-merge.md)
 - [Bad blocks on both sides of a snapshot stopped its deletion for good](bad-blocks-on-both-sides-stopped-a-deletion.md)
 - [ext4 with bigalloc was accepted if it also had inline_data](bigalloc-with-inline-data.md)
-- [At level 6, some copied blank chunks still take slots](blank-chunks-still-take-slots-at-level-6.md)
+- [At level 6, some copied blank chunks still took slots](blank-chunks-still-take-slots-at-level-6.md)
 - [A stale copy's good block was refused once its chunk had been written](checksums-of-missing-blocks.md)
-- [A stale copy cannot repair a merged block whose checksum has rotted](checksums-that-rot-after-a-merge.md)
+- [A stale copy could not repair a merged block whose checksum was erased](checksums-that-rot-after-a-merge.md)
 - [A damaged store's files kept the room that its refill needed](damaged-files-kept-a-refills-room.md)
 - [A failed write-back served old data](failed-write-back.md)
 - [Two accepted file systems still filled up under a store](file-systems-that-take-more-room.md)
@@ -45,6 +46,7 @@
 - [The disk in memory reported a failed write-back to only one descriptor](one-report-of-a-failed-write-back.md)
 - [A busy disk was probed as if it had stopped](probe-of-a-busy-disk.md)
 - [Reads of a slow bad sector kept the disk busy for two minutes](reads-of-a-slow-bad-sector-kept-the-disk-busy.md)
+- [A full server's replies had new bits before their level](replies-had-new-bits-before-their-level.md)
 - [One bad bit in `boots` made a restore erase the disk](rotten-boots-erased-a-disk.md)
 - [The scrub kept the pace of an old count](scrub-kept-the-pace-of-an-old-count.md)
 - [The scrub never reached a unit's end](scrub-never-reached-a-units-end.md)
