@@ -88,8 +88,12 @@ type Export interface {
 	// Reach tells, once, whether a range answered before a request for it would have failed for want of a
 	// route. It changes nothing, and needs next to no memory. It is called as Submit is, and must not block.
 	Reach(offset, length int64) <-chan bool
-	// Parting may be called once, if a goodbye is known to follow requests that have yet to be submitted.
-	Parting()
+	// Parting may be called if a goodbye is known to follow requests that have yet to be submitted. It says
+	// whether any of those is a write. If so, it is called again once none is.
+	Parting(writesAhead bool)
+	// MayWrite reports whether the writes that have arrived may be submitted. They may not while
+	// a connection that their client has closed may have earlier ones unread.
+	MayWrite() bool
 	// Close is called once, as soon as the client is known to have left, and
 	// after the last Submit. Requests may still be unfinished, and replies are sent while it blocks.
 	// The socket is closed only after it. orderly means that the client said goodbye.

@@ -1,12 +1,7 @@
 package gateway
 
 import (
-	"context"
-	"slices"
 	"time"
-
-	"causeway/internal/base/wait"
-	"causeway/internal/frontend"
 )
 
 // A client that closes one of its connections may repeat that one's writes on another, and go on to newer ones. So a write
@@ -46,33 +41,4 @@ func (w *Writer) settleClosing(e *export) {
 	for _, next := range held {
 		w.submit(next)
 	}
-}
-
-// noteGoodbye is called once a connection is known to have one.
-func (w *Writer) noteGoodbye(s frontend.Session) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.unread == nil {
-		w.unread = map[frontend.Session]bool{}
-	}
-	if slices.Contains(w.sessions, s) {
-		w.unread[s] = true
-	}
-}
-
-func (w *Writer) hasUnreadGoodbye() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return len(w.unread) > 0
-}
-
-// AwaitClosed waits until the connections that its client has left have been read to their ends, and reports whether they were.
-// Their writes may wait in the socket for memory, where nothing can order a new connection's behind them.
-func (w *Writer) AwaitClosed(ctx context.Context) bool {
-	for w.hasUnreadGoodbye() || slices.ContainsFunc(w.Connections(), frontend.Session.Closed) {
-		if !wait.Sleep(ctx, 5*time.Millisecond) {
-			return false
-		}
-	}
-	return true
 }

@@ -51,6 +51,9 @@ type export struct {
 	judged wire.Judged
 	// identity is its client's, by which limits go.
 	identity string
+	// process is its client's, on a Unix socket. Its writer's mu guards the other two. See leftovers.go.
+	process                  frontend.Process
+	saidGoodbye, writesAhead bool
 	// patience is the least that its requests wait for a route.
 	patience time.Duration
 	// ended is set once the connection has ended, and its requests are given up.
@@ -80,8 +83,13 @@ func (p *pipeline) newExport(name ExportName, found wire.LookedUp, w *Writer, s 
 	info.Serial = Serial(p.dispatcher.origin.Cluster, v.ID, snapshot)
 	p.dispatcher.mu.Unlock()
 	e := &export{pipeline: p, volume: v, snapshot: snapshot, earlier: found.Earlier,
-		info: info, session: s, writer: w, patience: name.patience}
+		info: info, session: s, writer: w, patience: name.patience, process: name.process}
 	e.wanted, e.stopWaiting = context.WithCancel(context.Background())
+	if w != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.exports = append(w.exports, e)
+	}
 	return e
 }
 
@@ -123,7 +131,7 @@ func (e *export) Close(orderly bool) {
 	if !orderly {
 		e.giveUp()
 	} else {
-		e.Parting()
+		e.Parting(false)
 	}
 	if e.writer != nil && !orderly {
 		e.writer.lose()

@@ -12,12 +12,14 @@ import (
 // the usual time. As ever, that is no limit on those that wait their turn: it counts only while the connection stands still.
 
 // Parting implements frontend.Export.
-func (e *export) Parting() {
+func (e *export) Parting(writesAhead bool) {
+	if e.writer != nil { // last, so that no other connection's write overtakes those that are held back here
+		defer e.writer.noteGoodbye(e, writesAhead)
+	}
 	if e.parting.Swap(true) {
 		return
 	}
 	if e.writer != nil {
-		e.writer.noteGoodbye(e.session)
 		e.writer.settleClosing(e)
 	}
 	if usual := e.usualDeadline(); e.timeout() > usual {

@@ -13,7 +13,7 @@ func TestAGoodbyeIsStillWatchedIfThereWasNothingToGiveUp(t *testing.T) {
 		e := &export{pipeline: newPipeline(t.Context(), newDispatcher(nowhere{}), func() time.Duration { return usual }, nil), patience: time.Hour}
 		e.wanted, e.stopWaiting = context.WithCancel(t.Context())
 		e.writes.Add(1) // the watch counts this, and giveUp does not: as if it finished between the two
-		e.Parting()
+		e.Parting(false)
 		time.Sleep(usual + 2*beatEvery)
 		e.writes.Add(-1)
 		e.reads.Add(1)

@@ -179,10 +179,11 @@ func (r *Remote) NewWriter(v cluster.Volume, q wire.Register, log Registry, firs
 
 // ListReader returns a new export once the log lists it, if it is a reader's that needs that.
 func (r *Remote) ListReader(ctx context.Context, e frontend.Export, v *wire.LookedUp, name ExportName, log Lister) (frontend.Export, error) {
-	return r.pipeline.listReader(ctx, e, v, name, r.identityOf(name), log)
+	return r.pipeline.listReader(ctx, e, v, name, r.IdentityOf(name), log)
 }
 
-func (r *Remote) identityOf(name ExportName) string {
+// IdentityOf returns that of a plain client, which its limits go by too.
+func (r *Remote) IdentityOf(name ExportName) string {
 	if name.Tag == "" {
 		return r.cfg.Identity
 	}
@@ -194,6 +195,6 @@ func (r *Remote) identityOf(name ExportName) string {
 func (r *Remote) NewExport(name ExportName, v wire.LookedUp, w *Writer, s frontend.Session, joinable bool) frontend.Export {
 	e := r.pipeline.newExport(name, v, w, s, joinable)
 	e.traffic.Open(time.Now(), wire.Use{Volume: r.cfg.Volume}, &e.meter, e)
-	e.identity = r.identityOf(name)
+	e.identity = r.IdentityOf(name)
 	return e
 }

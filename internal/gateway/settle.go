@@ -36,7 +36,7 @@ func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registere
 		granted, err = g.reinstate(ctx, q, granted)
 	}
 	if err == nil && q.Since == 0 {
-		granted.Beside = g.mayStillWrite(ctx, q.Volume, granted.Beside)
+		granted.Beside, err = g.mayStillWrite(ctx, q.Volume, granted.Beside)
 	}
 	return granted, err
 }
@@ -196,10 +196,12 @@ func (g *Gateway) answerLife(ctx context.Context, _ cluster.Identity, q wire.Ask
 	switch {
 	case q.Writer.Attach:
 		return wire.LifeSign{Life: g.attached.ask(ctx, q)}, wire.OK
+	case w != nil && q.Passive && !q.Ousted && w.volume.Shared && w.hasLeftovers():
+		return wire.LifeSign{Life: wire.Unsure, Leftovers: true}, wire.OK
 	case w != nil && q.Passive && !wait.Happened(w.ended):
-		return wire.LifeSign{Life: wire.Alive, Writes: new(w.countWrites(q.Ousted))}, wire.OK
+		return wire.LifeSign{Life: wire.Alive, Writes: new(w.CountWrites(q.Ousted))}, wire.OK
 	case w != nil && q.Ousted:
-		return wire.LifeSign{Life: w.Life(ctx, q.Prove), Writes: new(w.countWrites(true))}, wire.OK
+		return wire.LifeSign{Life: w.Life(ctx, q.Prove), Writes: new(w.CountWrites(true))}, wire.OK
 	case w != nil:
 		return wire.LifeSign{Life: w.Life(ctx, q.Prove)}, wire.OK
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
@@ -40,17 +41,25 @@ func (g *Gateway) askSiblings(ctx context.Context, volume cluster.VolumeID, sibl
 	return signs
 }
 
-// mayStillWrite returns the siblings that are not known to have ended, with their counts.
-func (g *Gateway) mayStillWrite(ctx context.Context, volume cluster.VolumeID, siblings []wire.Sibling) (open []wire.Sibling) {
+// mayStillWrite returns the siblings that are not known to have ended, with their counts. It first waits for their leftovers.
+func (g *Gateway) mayStillWrite(ctx context.Context, volume cluster.VolumeID, siblings []wire.Sibling) (open []wire.Sibling, _ error) {
 	if len(siblings) >= wire.MaxBeside { // there may be more
-		return siblings
+		return siblings, nil
 	}
-	for i, sign := range g.askSiblings(ctx, volume, siblings, false) {
+	signs := g.askSiblings(ctx, volume, siblings, false)
+	for began := time.Now(); slices.ContainsFunc(signs, func(s wire.LifeSign) bool { return s.Leftovers }); {
+		wait.Sleep(ctx, min(lookEvery+time.Since(began), askAgainAfter))
+		signs = g.askSiblings(ctx, volume, siblings, false)
+		if err := ctx.Err(); err != nil {
+			return siblings, err
+		}
+	}
+	for i, sign := range signs {
 		if sign.Life != wire.Lost && sign.Life != wire.Left && sign.Life != wire.Unopened {
 			open = append(open, wire.Sibling{Writer: siblings[i].Writer, Writes: sign.Writes})
 		}
 	}
-	return open
+	return open, nil
 }
 
 // StayedIdle implements Registry.
@@ -66,8 +75,8 @@ func (d direct) StayedIdle(ctx context.Context, volume cluster.VolumeID, sibling
 	return true
 }
 
-// countWrites returns how many writes the client has sent. With oust, every later one is refused.
-func (w *Writer) countWrites(oust bool) uint64 {
+// CountWrites returns how many writes the client has sent. With oust, every later one is refused.
+func (w *Writer) CountWrites(oust bool) uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.ousted = w.ousted || oust
@@ -121,7 +130,7 @@ type departedSharer struct {
 
 // forget is called once the log knows of a writer's end. A sibling that opened before then may still ask for its count.
 func (c *connections) forget(w *Writer) {
-	last := departedSharer{w.request.Writer.Token, w.countWrites(true)}
+	last := departedSharer{w.request.Writer.Token, w.CountWrites(true)}
 	c.change(func() {
 		delete(c.writers, last.token)
 		if w.volume.Shared {

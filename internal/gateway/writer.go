@@ -66,8 +66,9 @@ type Writer struct {
 	listed        bool // the log may list it, and so must hear of its end
 	holds         bool // it may be the owner, or a shared volume's writer
 	claimedAtOpen bool
-	// unread has the connections whose goodbye lies behind requests that the front end has yet to take.
-	unread  map[frontend.Session]bool
+	// exports are those of the sessions, and closedExports those of them that were seen to have closed, in that order.
+	exports, closedExports []*export
+
 	away    bool // its client has lost a connection, and has sent no write since
 	fenced  bool
 	refusal wire.Refusal
@@ -180,7 +181,8 @@ func (w *Writer) Join(s frontend.Session) (joined bool, refusal wire.Refusal) {
 func (w *Writer) part(s frontend.Session, orderly bool) (last bool) {
 	w.mu.Lock()
 	w.sessions = slices.DeleteFunc(w.sessions, func(other frontend.Session) bool { return other == s })
-	delete(w.unread, s)
+	ofSession := func(e *export) bool { return e.session == s }
+	w.exports, w.closedExports = slices.DeleteFunc(w.exports, ofSession), slices.DeleteFunc(w.closedExports, ofSession)
 	last = len(w.sessions) == 0
 	w.mu.Unlock()
 	if last {
@@ -220,7 +222,7 @@ func (w *Writer) leave() {
 		err = w.registry.Leave(w.ctx, wire.Leave{
 			Volume: w.volume.ID, Name: w.volume.Name, Identity: w.record.Identity, Token: w.record.Token, Incarnation: w.record.Incarnation,
 			Generation: w.record.Generation, Orderly: w.cleared && w.orderly, Parted: !w.cleared && w.orderly,
-			Unopened: w.cleared && (w.unopened || w.Cacheless), Drained: !w.doubtful.Load(), Idle: w.volume.Shared && w.countWrites(false) == 0,
+			Unopened: w.cleared && (w.unopened || w.Cacheless), Drained: !w.doubtful.Load(), Idle: w.volume.Shared && w.CountWrites(false) == 0,
 		})
 	}
 	if err == nil || errors.Is(err, wire.NotFound) { // answerLife relies on this
@@ -250,8 +252,11 @@ func (w *Writer) Life(ctx context.Context, prove bool) wire.Life {
 		return wire.Unsure
 	}
 	for !wait.Happened(w.ended) {
+		before := w.goodbyeProgress()
 		life, open := w.probe(ctx, prove)
-		if w.hasUnreadGoodbye() && life != wire.Alive { // a fence would drop the writes before it
+		after := w.goodbyeProgress()
+		drains := after.any && (!open || after.busy || after.served != before.served)
+		if drains && life != wire.Alive { // a fence would drop the writes before its goodbye
 			return wire.Unsure
 		} else if open {
 			return life

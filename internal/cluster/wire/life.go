@@ -20,6 +20,8 @@ type LifeSign struct {
 	Life Life
 	// Writes, for a Passive question, counts the writes that a gateway's own client has sent. It is nil for any other.
 	Writes *uint64 `cbor:",omitempty"`
+	// Leftovers, for a Passive question, means that its client has gone, and may have left writes that are still to be carried out.
+	Leftovers bool `cbor:",omitempty"`
 }
 
 // Life is what became of a writer. The numbers are part of the format.

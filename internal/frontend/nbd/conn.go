@@ -26,6 +26,11 @@ type conn struct {
 
 	// parting is set once the client's stream is known to have a goodbye in it, and goodbyeAhead once that stream has ended too. Only the reader uses them.
 	parting, goodbyeAhead bool
+	// writesAhead counts the writes before that goodbye which have yet to be started, and present is the request that is being started.
+	writesAhead int
+	present     proto.Header
+	// openAt and clearAt are In's Fills as of the last look for the stream's end, and the last time that the export allowed writes.
+	openAt, clearAt uint64
 	// writtenTo is where the last write ended, and upcoming is for a look at the next header. Only the reader uses them.
 	writtenTo int64
 	upcoming  [proto.HeaderSize]byte

@@ -1,9 +1,11 @@
 package nbd
 
 import (
+	"context"
 	"io"
 	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/frontend/nbd/proto"
 	"causeway/internal/frontend/stream"
 )
@@ -29,42 +31,77 @@ func (c *conn) lookAhead(payload int64) func() error {
 // A client has left if its stream ends with no goodbye in it. One that says goodbye may close at once, and is still served. Its TCP
 // then answers any reply with a reset, which on Linux leaves what has arrived to be read. payload is how much of the present request is unread.
 func (c *conn) checkEnd(payload int64) error {
-	switch {
-	case c.goodbyeAhead || !stream.Ended(c.Socket):
+	if c.goodbyeAhead || !stream.Ended(c.Socket) {
 		return nil
-	case !hasGoodbye(c.In.ReadAhead(), payload):
+	}
+	c.goodbyeAhead = c.findGoodbye(c.In.ReadAhead(), payload)
+	if !c.goodbyeAhead {
 		return io.EOF
 	}
-	c.goodbyeAhead = true
-	c.part()
 	return nil
 }
 
 // lookForGoodbye finds one that has arrived on a stream that has not ended. That only shortens the wait
 // of the requests before it. Whether they may start is still for checkEnd to say.
 func (c *conn) lookForGoodbye(payload int64) {
-	if !c.parting && hasGoodbye(c.peek(), payload) {
-		c.part()
-	}
-}
-
-func (c *conn) part() {
 	if !c.parting {
-		c.parting = true
-		c.export.Parting()
+		c.findGoodbye(c.peek(), payload)
 	}
 }
 
-// hasGoodbye looks through the requests in a stream, from an offset.
-func hasGoodbye(unread []byte, at int64) bool {
-	for at+proto.HeaderSize <= int64(len(unread)) {
-		h, ok := proto.ParseHeader((*[proto.HeaderSize]byte)(unread[at:]))
-		if !ok || h.Command == proto.CmdDisconnect {
-			return ok
+// findGoodbye looks through the requests in a stream, from an offset. It tells the export of the first that it finds.
+func (c *conn) findGoodbye(unread []byte, at int64) (found bool) {
+	writes := 0
+	for h, ok := c.present, true; h.Command != proto.CmdDisconnect; at += proto.HeaderSize + payloadOf(h) {
+		if isWrite(h) {
+			writes++
 		}
-		at += proto.HeaderSize + payloadOf(h)
+		if at+proto.HeaderSize > int64(len(unread)) {
+			return false
+		}
+		h, ok = proto.ParseHeader((*[proto.HeaderSize]byte)(unread[at:]))
+		if !ok {
+			return false
+		}
 	}
-	return false
+	if !c.parting {
+		c.parting, c.writesAhead = true, writes
+		c.export.Parting(writes > 0)
+	}
+	return true
+}
+
+// noteStarted tells the export if the present request was the last write before a goodbye.
+func (c *conn) noteStarted() {
+	if c.writesAhead == 0 || !isWrite(c.present) {
+		return
+	}
+	c.writesAhead--
+	if c.writesAhead == 0 {
+		c.export.Parting(false)
+	}
+}
+
+// awaitClosed holds a write back behind those of the connections that its client has closed. It comes before the
+// write takes memory, which they may need. Nobody takes their replies, so they end by themselves.
+func (c *conn) awaitClosed(ctx context.Context) error {
+	if !isWrite(c.present) || c.clearAt == c.In.Fills() { // one look serves all the writes that were read together
+		return nil
+	}
+	c.clearAt = c.In.Fills()
+	for !c.export.MayWrite() {
+		if err := c.checkEnd(payloadOf(c.present)); err != nil {
+			return err
+		}
+		if !wait.Sleep(ctx, 5*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func isWrite(h proto.Header) bool {
+	return h.Command == proto.CmdWrite || h.Command == proto.CmdTrim || h.Command == proto.CmdWriteZeroes
 }
 
 func payloadOf(h proto.Header) int64 {

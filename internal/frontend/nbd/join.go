@@ -67,7 +67,7 @@ func (c *conn) continuation(r *request) (next *request, err error) {
 	arrived := int64(c.In.Arrived(raw[:])) - proto.HeaderSize
 	h, ok := proto.ParseHeader(raw)
 	continues := ok && joinable(h) && int64(h.Offset) == r.Offset+r.Length && c.check(h) == OK
-	if !continues || int64(h.Length) > min(arrived, room) {
+	if !continues || int64(h.Length) > min(arrived, room) || !c.export.MayWrite() {
 		return next, nil
 	}
 	taken, ok := c.Try(core.Need{Op: frontend.OpWrite, Length: int64(h.Length)})

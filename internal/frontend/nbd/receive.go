@@ -35,9 +35,11 @@ func (c *conn) receive(ctx context.Context) error {
 			c.endEarlyReply(ctx, h)
 			return nil
 		}
+		c.present = h
 		if err := c.start(ctx, h); err != nil {
 			return err
 		}
+		c.noteStarted()
 	}
 }
 
@@ -45,6 +47,9 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 	length := int64(h.Length)
 	if errno := c.check(h); errno != OK || length == 0 || h.Command == proto.CmdFlush {
 		return c.answerAtOnce(ctx, h, errno)
+	}
+	if err := c.awaitClosed(ctx); err != nil {
+		return err
 	}
 	if length <= procs.Small {
 		c.Procs.NoteSmall()
@@ -91,7 +96,8 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 }
 
 func (c *conn) submit(r *request) error {
-	if r.Op.Writes() && c.In.Refilled() { // one look serves all the writes that were read together
+	if r.Op.Writes() && c.openAt != c.In.Fills() { // one look serves all the writes that were read together
+		c.openAt = c.In.Fills()
 		if err := c.checkEnd(0); err != nil {
 			r.answer(EIO)
 			return err

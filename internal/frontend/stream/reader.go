@@ -40,8 +40,8 @@ type Reader struct {
 	err    error
 	// bypass counts the reads of the socket that are yet to bypass mem.
 	bypass int
-	// refilled is set by each read from conn.
-	refilled bool
+	// fills counts the reads from conn.
+	fills uint64
 }
 
 // NewReader returns a Reader, which must be released.
@@ -57,7 +57,7 @@ func (r *Reader) Read(p []byte) (int, error) {
 	}
 	for len(r.unread) == 0 {
 		r.Release()
-		r.refilled = true
+		r.fills++
 		switch {
 		case r.err != nil:
 			return 0, r.err
@@ -79,12 +79,8 @@ func (r *Reader) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// Refilled reports whether anything has been read from the connection since the last call.
-func (r *Reader) Refilled() bool {
-	refilled := r.refilled
-	r.refilled = false
-	return refilled
-}
+// Fills returns a count that changes whenever anything is read from the connection.
+func (r *Reader) Fills() uint64 { return r.fills }
 
 // ReadAhead returns the rest of a stream whose end has arrived, and leaves it to be read. That is no more than the socket held.
 func (r *Reader) ReadAhead() []byte {
@@ -136,7 +132,8 @@ func (r *Reader) decryptAhead(room int) {
 		filled += n
 	}
 	r.Release()
-	r.mem, r.unread, r.refilled = mem, mem.B[:filled], true
+	r.mem, r.unread = mem, mem.B[:filled]
+	r.fills++
 	if r.err == nil || errors.Is(r.err, os.ErrDeadlineExceeded) {
 		r.err = r.conn.SetReadDeadline(time.Time{})
 	}

@@ -40,6 +40,8 @@ type program struct {
 	restored atomic.Uint64
 	// tags are as in wire.Own. The attachment's mu guards them.
 	tags []string
+	// siblings are those of its wire.Registered.Beside that are behind this attach. They are set in its handshake.
+	siblings map[cluster.Nonce]*gateway.Writer
 }
 
 // watchExits runs until ctx ends. Where /proc hides other users' processes and Linux is older than 6.9, a process
@@ -62,7 +64,7 @@ func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, name gatew
 func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name gateway.ExportName, client frontend.ClientInfo) (*gateway.Writer, error) {
 	ctx, cancel := context.WithTimeout(ctx, gateway.OpenWait)
 	defer cancel()
-	if a.turn.Acquire(ctx, 1) != nil {
+	if !a.awaitSiblings(ctx, &v, name, client) || a.turn.Acquire(ctx, 1) != nil {
 		return nil, gateway.Unsettled(v.Name)
 	}
 	defer a.turn.Release(1)
@@ -82,8 +84,8 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name gat
 		q.Plain = true
 		name.Describe(&q)
 	}
-	if q.Plain && name.Tag != "" {
-		q.Writer.Identity = cluster.Tagged(a.cfg.Identity, name.Tag)
+	if q.Plain {
+		q.Writer.Identity = a.remote.IdentityOf(name)
 	}
 	if q.Plain && client.Local && name.Tag == "" {
 		return a.readOnly(client, errUnknownProcess)
@@ -201,7 +203,10 @@ func (a *Attachment) readOnly(client frontend.ClientInfo, why error) (*gateway.W
 
 func (a *Attachment) addProgram(v cluster.Volume, s frontend.Session, p *program, q wire.Register) {
 	p.Writer = a.remote.NewWriter(v, q, p, s)
-	p.Forget = a.forgetPrograms
+	p.Forget = func() {
+		p.siblings = nil // or each would keep all the earlier ones in memory
+		a.forgetPrograms()
+	}
 	if !q.Plain {
 		p.Uncached, p.Cached = p.dropToken, p.mayBeCached
 	}
@@ -245,6 +250,9 @@ func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registere
 		err = p.hangUpIfRestored(q, found)
 		p.restored.Store(uint64(found.Restored))
 	}
+	if err == nil && q.Since == 0 {
+		p.countSiblings(found.Registered.Beside)
+	}
 	if err != nil || q.Plain || found.Registered.Generation == 0 {
 		return found.Registered, err
 	}
@@ -279,7 +287,7 @@ func (p *program) hangUpIfRestored(q wire.Register, found wire.Attached) error {
 }
 
 // noteEnded makes a shared volume's socket ask for a new generation before its next write, if a release, a restore or the like has fenced its last.
-// That write would be refused otherwise, and on a shared volume a refused write cannot be repeated. The log still decides whether it goes on.
+// That write would be refused otherwise, and on a shared volume not every refused write can be repeated. The log still decides whether it goes on.
 func (p *program) noteEnded(volume cluster.VolumeID, ended cluster.Generation) {
 	if p.isSharedSocket() && volume == p.Request().Volume {
 		p.NoteFencedUpTo(ended)
@@ -316,11 +324,6 @@ func (p *program) Own(ctx context.Context, q wire.Own) (wire.Owning, error) {
 
 // Leave implements gateway.Registry.
 func (p *program) Leave(ctx context.Context, q wire.Leave) error { return p.a.Leave(ctx, q) }
-
-// StayedIdle implements gateway.Registry. An attach does not ask.
-func (*program) StayedIdle(_ context.Context, _ cluster.VolumeID, siblings []wire.Sibling) bool {
-	return len(siblings) == 0
-}
 
 func (a *Attachment) connected(token cluster.Nonce) bool {
 	p := a.program(token)

@@ -65,7 +65,7 @@ func (a *Attachment) record(ctx context.Context, programs []*program) {
 
 // doubtSharers has the heartbeat record a shared volume's socket again, which shows whether it has been fenced. It returns those writers.
 //
-// On a shared volume a write that meets a fence cannot be repeated, so it is better to hear of the fence first. That only
+// On a shared volume a write that meets a fence cannot always be repeated, so it is better to hear of the fence first. That only
 // spares an error: no write is sent again, and the log still decides whether the writer gets another generation.
 func (a *Attachment) doubtSharers() []*program {
 	programs := slices.DeleteFunc(a.writingPrograms(), func(p *program) bool { return !p.isSharedSocket() })

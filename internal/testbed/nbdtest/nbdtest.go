@@ -46,6 +46,7 @@ type Disk struct {
 	Unreachable time.Duration
 	// OnParting, if set, is called when a goodbye is found ahead.
 	OnParting func()
+	parting   sync.Once
 
 	mu     sync.Mutex
 	blocks map[int64]*[blockSize]byte
@@ -73,9 +74,9 @@ func (d *Disk) Limited() bool { return false }
 func (d *Disk) AskPermit(frontend.Op, int64) frontend.Permit { panic("nbdtest: a disk has no limits") }
 
 // Parting implements frontend.Export.
-func (d *Disk) Parting() {
+func (d *Disk) Parting(bool) {
 	if d.OnParting != nil {
-		d.OnParting()
+		d.parting.Do(d.OnParting)
 	}
 }
 
@@ -205,3 +206,6 @@ func (p *Pipes) Close() error {
 
 // Addr implements net.Listener.
 func (p *Pipes) Addr() net.Addr { return &net.UnixAddr{Name: "pipes", Net: "unix"} }
+
+// MayWrite implements frontend.Export.
+func (*Disk) MayWrite() bool { return true }

@@ -1,7 +1,6 @@
 package overload
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -29,10 +28,7 @@ func leaveUnreadWrites(s *sim.Story, dial load.Dialer) {
 	for i := range int64(blocksBeforeGoodbye) {
 		s.BeginWrite(old, i*4096, 4096, '1')
 	}
-	hasty, cancel := context.WithTimeout(s.Context(), 300*time.Millisecond)
-	defer cancel()
-	old.Disconnect(hasty)
-	old.Close()
+	leaveInHaste(s, old)
 }
 
 func TestUnreadWritesBeforeAGoodbyeComeBeforeTheNextConnections(t *testing.T) {

@@ -1,0 +1,47 @@
+package attach
+
+import (
+	"context"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/frontend"
+	"causeway/internal/gateway"
+)
+
+// An attach does for the siblings on its own port what gateways ask each other. See gateway/siblings.go. Any other sibling is in doubt.
+
+// awaitSiblings reports whether the leftovers of a plain connection's siblings ended before ctx did.
+func (a *Attachment) awaitSiblings(ctx context.Context, v *cluster.Volume, name gateway.ExportName, client frontend.ClientInfo) bool {
+	if !v.Shared || client.Local {
+		return true
+	}
+	for _, p := range a.allPrograms() {
+		q := p.Request()
+		sibling := q.Plain && q.Volume == v.ID && q.Writer.Identity == a.remote.IdentityOf(name)
+		if sibling && !p.AwaitLeftovers(ctx) {
+			return false
+		}
+	}
+	return true
+}
+
+// countSiblings fills in their writes so far.
+func (p *program) countSiblings(siblings []wire.Sibling) {
+	p.siblings = map[cluster.Nonce]*gateway.Writer{}
+	for i, s := range siblings {
+		if other := p.a.program(s.Writer.Token); other != nil {
+			p.siblings[s.Writer.Token], siblings[i].Writes = other.Writer, new(other.CountWrites(false))
+		}
+	}
+}
+
+// StayedIdle implements gateway.Registry.
+func (p *program) StayedIdle(_ context.Context, _ cluster.VolumeID, siblings []wire.Sibling) bool {
+	for _, s := range siblings {
+		if other := p.siblings[s.Writer.Token]; other == nil || other.CountWrites(true) != *s.Writes {
+			return false
+		}
+	}
+	return true
+}
