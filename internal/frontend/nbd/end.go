@@ -52,13 +52,14 @@ func (c *conn) lookForGoodbye(payload int64) {
 // findGoodbye looks through the requests in a stream, from an offset. It tells the export of the first that it finds.
 func (c *conn) findGoodbye(unread []byte, at int64) (found bool) {
 	writes := 0
-	for h, ok := c.present, true; h.Command != proto.CmdDisconnect; at += proto.HeaderSize + payloadOf(h) {
+	for h := c.present; h.Command != proto.CmdDisconnect; at += proto.HeaderSize + payloadOf(h) {
 		if isWrite(h) {
 			writes++
 		}
 		if at+proto.HeaderSize > int64(len(unread)) {
 			return false
 		}
+		var ok bool
 		h, ok = proto.ParseHeader((*[proto.HeaderSize]byte)(unread[at:]))
 		if !ok {
 			return false

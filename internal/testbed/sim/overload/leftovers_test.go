@@ -19,15 +19,22 @@ func leaveInHaste(s *sim.Story, c *nbdclient.Client) {
 	c.Close()
 }
 
+// The zeroing is more than a connection may have under way.
 func TestUnreadWritesBeforeAGoodbyeComeBeforeThoseOfAConnectionThatWasOpen(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{Size: 32 * sim.MiB}, func(s *sim.Story) {
+	const size, last = 96 * sim.MiB, 96*sim.MiB - 4096
+	sim.Tell(t, admin.NewVolume{Size: size}, func(s *sim.Story) {
 		dial, detach := s.Socket("w1")
 		defer detach()
-		other, last := s.Tagged(dial, "editor"), int64(blocksBeforeGoodbye-1)*4096
-		leaveUnreadWrites(s, dial)
+		old, other := s.Tagged(dial, "editor"), s.Tagged(dial, "editor")
+		s.Must(old.Write(sim.BlockOf('1'), last-4096))
+		s.Begin(old, nbdclient.Request{Command: proto.CmdWriteZeroes, Flags: proto.FlagNoHole, Length: size})
+		hasty, cancel := context.WithTimeout(s.Context(), time.Millisecond)
+		defer cancel()
+		old.Disconnect(hasty)
+		old.Close()
 		s.Must(other.Write(sim.BlockOf('2'), last))
 		time.Sleep(15 * time.Second)
-		s.ExpectAt(other, map[int64]byte{last - 4096: '1', last: '2'})
+		s.ExpectAt(other, map[int64]byte{last - 4096: 0, last: '2'})
 	})
 }
 

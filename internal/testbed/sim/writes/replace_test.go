@@ -29,13 +29,7 @@ func TestAWriteOfAnEarlierConnectionNeverLandsOnALaterOnes(t *testing.T) {
 					late := s.Begin(old, nbdclient.Request{Command: load.Write, Data: sim.BlockOf('x')})
 					time.Sleep(time.Millisecond)
 					next := s.Connect("w9", front)
-					s.Within(100*time.Millisecond, "the first write", func() {
-						if front == "w1" { // an attach does not ask whether the old one has written
-							next = s.TakeOver(next, '2')
-							return
-						}
-						s.Write(next, '2')
-					})
+					s.Within(100*time.Millisecond, "the first write", func() { s.Write(next, '2') })
 					next.Disconnect(s.Context())
 					if !hasWritten {
 						s.ExpectHungUpOn(old, late())

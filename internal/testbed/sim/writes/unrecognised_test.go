@@ -183,7 +183,9 @@ func TestAWriteGivenUpOnAThirdConnectionNeverLandsOnAFencedOnes(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		_, detach := s.Socket("w1")
 		defer detach()
-		earliest := s.Connect("w9", "w1")
+		_, detachTwin := s.Socket("w1+b")
+		defer detachTwin()
+		earliest := s.Connect("w9", "w1+b")
 		s.Write(earliest, '0')
 		s.Isolate(true, "g1", s.A, s.B)
 		second := s.Connect("w9", "w1")
