@@ -71,3 +71,20 @@ func TestASourceSuppliesBlocksWhoseChecksumsTurnIntoOthersOnAnOnlyCopy(t *testin
 		known.Bug(s, known.Always, got == sim.Failing, "a block gives EIO, though the source has it")
 	})
 }
+
+// A whole sector's blocks then fail their checks and equal the source's, just as if that sector had turned into other numbers.
+func TestASourceDoesNotUndoWritesThatAnOnlyCopyHasDropped(t *testing.T) {
+	tellOfASource(t, func(s *sim.Story, c *nbdclient.Client) {
+		for at := int64(sim.MiB / 2); at < sim.MiB; at += 4096 {
+			s.Must(c.Write(sim.BlockOf('w'), at))
+		}
+		drop := func(s *sim.Story, server string) {
+			for _, written := range []byte("wzy") {
+				s.ReplaceBlocks(server, written, 'a')
+			}
+		}
+		if got := readAfterSpoilingAnOnlyCopy(s, c, drop); got != sim.Failing {
+			s.Errorf("a block whose write was dropped reads as %q", got)
+		}
+	})
+}

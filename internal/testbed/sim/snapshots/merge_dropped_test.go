@@ -2,40 +2,12 @@ package snapshots
 
 import (
 	"bytes"
-	"strings"
 	"testing"
 	"time"
 
 	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
-
-// dropWrite has a stopped server's disk hold a block's earlier content.
-func dropWrite(s *sim.Story, server string, written, earlier byte) {
-	d, page, dropped := s.Disk(server), make([]byte, block), false
-	names, err := d.List()
-	s.Must(err)
-	for _, name := range names {
-		if !strings.HasPrefix(name, "data") {
-			continue
-		}
-		f, err := d.Open(name)
-		s.Must(err)
-		for _, at := range d.Written(name) {
-			_, err := f.ReadAt(page, at)
-			s.Must(err)
-			if bytes.Equal(page, sim.BlockOf(written)) {
-				_, err = f.WriteAt(sim.BlockOf(earlier), at)
-				s.Must(err)
-				dropped = true
-			}
-		}
-		s.Must(f.Sync())
-	}
-	if !dropped {
-		s.Fatalf("%s has no such block", server)
-	}
-}
 
 // The only copy then has the very bytes of the stale one, and no checksum to refute them.
 func TestAStaleCopyDoesNotUndoADroppedWriteWhoseChecksumIsErased(t *testing.T) {
@@ -57,7 +29,7 @@ func TestAStaleCopyDoesNotUndoADroppedWriteWhoseChecksumIsErased(t *testing.T) {
 					s.Must(writer.Write(sim.BlockOf('z'), at))
 				}
 				stopAndEraseChecksums(o)
-				dropWrite(s, s.A, c.written, c.earlier)
+				s.ReplaceBlocks(s.A, c.written, c.earlier)
 				startBothWithRoom(o)
 				s.ExpectAt(s.Connect("w2", "g1"), map[int64]byte{at: sim.Failing})
 			})

@@ -202,3 +202,24 @@ func TestRottenBlocksThatAKeptSnapshotShowsStopNoDeletion(t *testing.T) {
 		known.Bug(s, known.Always, !o.pruned(), "the deletion waits for that of the next snapshot")
 	})
 }
+
+func TestAMergeGivesUpNoShownBlockThatIsMisreadForAWhile(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		for i, b := range []byte("xy") {
+			e.edit(change{int64(i) * block, block, b})
+			o.snapshot()
+		}
+		time.Sleep(time.Minute) // for a checkpoint
+		for _, server := range []string{s.A, s.B} {
+			s.ReplaceBlocks(server, 'x', 'X')
+			s.ReplaceBlocks(server, 'y', 'Y')
+		}
+		s.Must(o.beginDelete("s1"))
+		time.Sleep(time.Minute / 3)
+		s.ReplaceBlocks(s.B, 'X', 'x')
+		s.ReplaceBlocks(s.B, 'Y', 'y')
+		s.Await("the deletion", o.pruned)
+		s.ExpectAt(o.open("s2"), map[int64]byte{0: 'x', block: 'y'})
+	})
+}
