@@ -17,3 +17,6 @@ By reading, a block that a resync made bad can leave a stale copy's bytes in its
 
 **What cannot be mended.** A sector that turns into other numbers looks just like the checksums of a write whose data the disk dropped. The source has the same old bytes then too, so serving them would be a wrong answer.
 With no change log to tell the two apart, `EIO` is all that is safe (`TestASourceSuppliesBlocksWhoseChecksumsTurnIntoOthersOnAnOnlyCopy`, expected to fail). A checksum over each sector would tell, but needs a new format.
+
+**An attempt at it.** We took the source's blocks if all 128 of one sector failed their checks. That test then read the right data.
+But after 128 small writes that the disk had dropped, it served the old data as current (`TestASourceDoesNotUndoWritesThatAnOnlyCopyHasDropped`, which stays as a guard). So it was not kept.

@@ -16,3 +16,8 @@ Moving the block itself would need a chunk with two slots from different layers.
 **Tests.** `TestRottenBlocksOnBothSidesOfASnapshotStopNoDeletion` fails without the fix. `TestAMergeGivesUpNoBlockThatASnapshotShows` guards the other side. Both are simulations.
 
 **Cost.** A chunk that cannot be merged is read four times in each pass, in place of twice.
+
+**A second attempt, which failed.** The merge also gave up the shown blocks that fail their checks on every copy with no I/O error. The deletion then ended.
+But wrong bytes can pass too, as after a bad cable is replaced, and the merge had freed the slot by then. `TestAMergeGivesUpNoShownBlockThatIsMisreadForAWhile` fails with that change, and stays as a guard.
+
+A chunk with two slots would lose nothing, and the store has those for large overwrites. It was not built: it needs a new record, and a copy on which either chunk is split already could not carry it out.
