@@ -60,6 +60,8 @@ type Config struct {
 	Lead func(ctx context.Context, term Term)
 	// Inert, unless nil, picks the commands that CatchUp need not wait for. It must be quick.
 	Inert func(command []byte) bool
+	// Subject, unless nil, says what a command is about, for Settled, or returns "". It must be quick.
+	Subject func(command []byte) string
 	// SnapshotBytes is how much log is kept before it is compacted. Zero means 4 MiB.
 	SnapshotBytes int
 }
@@ -100,6 +102,7 @@ type Node struct {
 	confirmations chan *proposal
 	status        atomic.Pointer[Status]
 	quorumReads   quorumReads
+	pending       pendingEntries
 
 	store    *store   // owned by storing
 	applier  *applier // owned by applying
@@ -175,6 +178,7 @@ func (n *Node) load() error {
 		return err
 	}
 	n.applier.foresee(entries)
+	n.notePending(entries)
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        idOf(n.cfg.Self.Name),
 		ElectionTick:              electionTicks,

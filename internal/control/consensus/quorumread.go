@@ -76,6 +76,7 @@ func (n *Node) noteAppended(m *pb.Message) {
 		}
 	}
 	n.quorumReads.needed.Store(needed)
+	n.notePending(m.GetEntries())
 }
 
 func (n *Node) publishReached() {
@@ -83,10 +84,13 @@ func (n *Node) publishReached() {
 	if i := n.roster.find(n.cfg.Self.Name); i >= 0 {
 		me = n.roster.Members[i]
 	}
-	votes := n.recovery.done && me.Name != "" && !me.Learner
+	quorum, isVoter := Quorum{n.roster.Index, len(n.roster.voters())}, me.Name != "" && !me.Learner
+	votes := isVoter && n.recovery.done
+	lacksEntries := !n.recovery.done && (n.recovery.damaged || n.recovery.point != nil) || n.applied.Index < n.restored
+	n.pending.advance(n.applied.Index, quorum, isVoter && !lacksEntries)
 	if old := q.reached.Load(); old != nil && old.applied == n.applied.Index && old.votes == votes {
 		return
 	}
-	q.reached.Store(&reached{Quorum{n.roster.Index, len(n.roster.voters())}, n.applied.Index, votes})
+	q.reached.Store(&reached{quorum, n.applied.Index, votes})
 	q.advanced.Fire()
 }

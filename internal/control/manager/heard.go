@@ -39,25 +39,12 @@ func (l *leader) noteHeard() error {
 		for _, g := range s.Gateways() {
 			all = min(all, l.planner.Applied(g))
 		}
-		if all < contest {
-			return
-		}
-		h.Gateways = all
-		if s.Level() >= 7 {
-			h.Lapsed = l.lapses.lapsed(s, all)
-			if !s.EndsAContest(&h) {
-				h.Gateways, h.Lapsed = 0, 0
-			}
+		if all >= contest {
+			h.Gateways = all
 		}
 	})
 	if len(h.Servers) == 0 && len(h.Informed) == 0 && h.Gateways == 0 {
 		return nil
-	}
-	if h.Lapsed != 0 { // the successor's records must have the receipts that managers took as it joined
-		l.askForFloors()
-		if err := l.commitFloors(); err != nil {
-			return err
-		}
 	}
 	_, err := l.propose(l.ctx, &placement.Command{Heard: &h})
 	return err

@@ -59,7 +59,7 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 	if errors.Is(result.Err, placement.ErrRestoring) {
 		err = wire.Busy
 	}
-	result.Joined.FloorsAwaited = floorsAwaited
+	l.View(func(s *placement.State) { result.Joined.FloorsAwaited = floorsAwaited || mayHaveWrittenAlone(s, from) })
 	return result.Joined, err
 }
 

@@ -60,9 +60,9 @@ type Member struct {
 	newLeader wait.Broadcast
 
 	secondOpinions Share
-	// managersLate is set if gateways were the last to grant a lease.
-	managersLate atomic.Bool
-	admission    admission
+	// slowQuorums is AskQuorum's.
+	slowQuorums slowRounds
+	admission   admission
 	// ledAt is when the leader last answered.
 	ledAt atomic.Pointer[time.Time]
 	// granted is the leader's last wire.Reported.CopyRate.

@@ -8,18 +8,15 @@ import (
 	"causeway/internal/control/fact"
 )
 
-// Why two processes in one server's name do not both serve a unit.
+// Why two processes in one server's name do not both serve a unit, as long as each gateway has only one.
 //
-// An only copy asks no partner before it answers. If a second process joins in its
+// An only copy asks nobody before it answers. If a second process joins in its
 // server's name, say from a clone of the machine, the first goes on answering
 // any gateway that is cut off with it. So unless the first is known to have
 // ended, the unit is contested: nobody else serves it until every gateway has
 // heard of the second process. A gateway then takes no more answers from the
 // first, and names the second in its requests, which the first refuses. Only
 // then does the second ask the gateways for writes that it lacks.
-//
-// A gateway may have two processes too, of which only the later has heard. So from level 7 an only copy stays
-// contested until the first process's lease has run out as well (replica/lease.go).
 //
 // Only the first process's own record of its stop shows that it has ended. A clone can have
 // the same address, folder, machine ID and firmware UUID, so none of those tells it from a reboot.
@@ -36,8 +33,6 @@ type Heard struct {
 	GapEnd  cluster.Epoch    `cbor:"Leap,omitempty"`
 	// Gateways is an epoch that every gateway has applied.
 	Gateways cluster.Epoch `cbor:",omitempty"`
-	// Lapsed, from level 7, is one that they had all applied wire.LeaseWait ago.
-	Lapsed cluster.Epoch `cbor:",omitempty"`
 	// Informed servers have applied the epoch Overlap. Entries before format 5 have neither.
 	Informed []cluster.NodeID `cbor:",omitempty"`
 	Overlap  cluster.Epoch    `cbor:",omitempty"`
@@ -60,7 +55,7 @@ func (t *txn) heard(h *Heard) error {
 	}
 	for _, n := range t.p.Nodes {
 		if n.Contests && n.Overlap <= h.Gateways {
-			t.endContest(n, *h)
+			t.endContest(n, h.Gateways)
 		}
 	}
 	return nil
@@ -98,35 +93,13 @@ func (t *txn) contest(n *Node, known cluster.Epoch) (contested int) {
 	return contested
 }
 
-// frees reports whether a unit is contested, and no earlier process can be serving it any more.
-func (h *Heard) frees(u *Unit) bool {
-	return u.Contested() && u.Rival <= h.Gateways && (!u.Degraded || u.Rival <= h.Lapsed)
-}
-
-// holdsBack reports whether a unit's contest is no later than the server's.
-func (n *Node) holdsBack(u *Unit) bool { return u.Contested() && u.Rival <= n.Overlap }
-
-// EndsAContest reports whether, at level 7, the news would free a unit or end a server's contest.
-func (s *State) EndsAContest(h *Heard) bool {
-	return slices.ContainsFunc(s.p.Nodes, func(n *Node) bool {
-		if !n.Contests || n.Overlap > h.Gateways {
-			return false
-		}
-		held := s.Held(n.ID)
-		return slices.ContainsFunc(held, h.frees) || !slices.ContainsFunc(held, n.holdsBack)
-	})
-}
-
-func (t *txn) endContest(n *Node, h Heard) {
-	if t.before(7) { // no server had a lease
-		h.Lapsed = h.Gateways
-	}
+func (t *txn) endContest(n *Node, heard cluster.Epoch) {
+	n.Contests = false
 	for _, u := range t.Held(n.ID) {
-		if h.frees(u) {
+		if u.Contested() && u.Rival <= heard {
 			t.edit(u, func() { u.Rival = 0 })
 		}
 	}
-	n.Contests = slices.ContainsFunc(t.Held(n.ID), n.holdsBack)
 	t.decideAbout(n, ActionJoin, fact.Fact{Kind: fact.HeardByAll, Count: len(t.touched)})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
 
@@ -20,4 +21,13 @@ func (s *State) Stands(at wire.UnitAt) bool {
 func OnlyRaisesFloors(entry []byte) bool {
 	var c struct{ Floors cbor.RawMessage }
 	return decode("log entry", entry, &c) == nil && c.Floors != nil
+}
+
+// Joiner returns the name of the node that joins by an entry of the log, or "".
+func Joiner(entry []byte) string {
+	var c struct {
+		Join struct{ From cluster.Identity }
+	}
+	_ = decode("log entry", entry, &c) // applying such an entry stops the manager
+	return c.Join.From.Name
 }

@@ -58,12 +58,7 @@ func (b *Planner) waitsForGateways(groups waitGroups, n *placement.Node) {
 		}
 	}
 	for _, u := range b.state.Held(n.ID) {
-		switch {
-		case !u.Contested() || !u.Current(n.ID):
-		case len(behind) == 0 && u.Degraded:
-			groups.add(u, Wait{Server: n.ID, For: n.ID},
-				"After a crash, %s waits %v before it serves an only copy, in case its earlier process still runs elsewhere: this ends by itself.", n.Name, wire.LeaseWait)
-		default:
+		if u.Contested() && u.Current(n.ID) {
 			b.addForGateways(groups, u, n, behind)
 		}
 	}

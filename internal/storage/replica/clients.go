@@ -87,7 +87,7 @@ func (c *clients) admit(q *Request) bool {
 		c.answer(q, wire.Rejudge)
 	case !c.primary.serving() && (q.IO.Op.Writes() || !c.primary.reading()):
 		c.park(q)
-	case q.IO.Op.Writes() && c.parksWrites(), !c.conformed(), c.primary.lapsed():
+	case q.IO.Op.Writes() && c.parksWrites(), !c.conformed(), c.primary.lacksQuorum():
 		c.park(q)
 	default:
 		return true
@@ -117,7 +117,7 @@ func (c *clients) park(q *Request) {
 }
 
 func (c *clients) unpark() {
-	if len(c.parked) == 0 || !c.primary.serving() || c.parksWrites() || !c.conformed() || c.primary.lapsed() {
+	if len(c.parked) == 0 || !c.primary.serving() || c.parksWrites() || !c.conformed() || c.primary.lacksQuorum() {
 		return
 	}
 	parked := c.parked
@@ -150,12 +150,12 @@ func (c *clients) finish() {
 	if !p.complete {
 		return
 	}
-	lease := p.lease()
-	if lease == LeaseLapsed && c.inFlight() {
-		c.wantTick()
-		return
-	}
 	committed, confirmed := p.consent()
+	needsQuorum := p.needsQuorum()
+	if needsQuorum {
+		c.askQuorum(committed)
+		confirmed = min(confirmed, p.quorum.confirmed)
+	}
 	if c.local.horizonAt <= committed {
 		p.fenced = c.local.writers.Horizon
 	}
@@ -163,8 +163,7 @@ func (c *clients) finish() {
 		c.local.agreed.reach(c.local.head)
 	}
 	for c.writes.Len() > 0 && c.writes.Peek().op <= committed {
-		if lease != NoLease && c.writes.Peek().head.Compare(p.quorum.keeps) > 0 {
-			c.tellQuorum(committed)
+		if needsQuorum && c.writes.Peek().head.Compare(p.quorum.keeps) > 0 {
 			break
 		}
 		c.settle(c.writes.Pop())

@@ -35,8 +35,9 @@ type Host interface {
 	Peer(cluster.NodeID) Peer
 	// HearsLeader reports whether the log's leader answered a moment ago. Asking has the server find out.
 	HearsLeader() bool
-	// Lease says whether the server may serve its only copies. Asking has it seek one that has lapsed.
-	Lease() Lease
+	// HasQuorums is false at level 6, where nobody would answer an AskQuorum. QuorumTook is how long the last answer took.
+	HasQuorums() bool
+	QuorumTook() time.Duration
 	// HoldBack adds to the bytes that this server's copies keep for want of room, and reports whether they are too many.
 	HoldBack(bytes int) (tooMany bool)
 	// HoldTail is the same for the bytes in their tails.

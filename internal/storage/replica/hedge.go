@@ -94,11 +94,11 @@ func (c *clients) finishHedge(q *Request) {
 //
 // A read is left to its gateway where that has offered to confirm it. A primary that was put back with its memory has broken
 // its own connections to the followers, and the managers may not know. The gateway's still work, and so it hears the truth.
-// No gateway knows of a learner, so while one is required, reads wait for the followers.
+// No gateway knows of a learner or a quorum, so while one is required, reads wait for it.
 func (r *Replica) FollowerIsLate() {
 	c := &r.clients
 	secondaries, learners := c.primary.required()
-	if learners {
+	if learners || c.primary.needsQuorum() {
 		return
 	}
 	for range c.reads.Len() {

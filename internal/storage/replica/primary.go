@@ -36,7 +36,7 @@ type primary struct {
 	complete bool
 	// alone is set while the primary uses its approval to acknowledge writes by itself.
 	alone bool
-	// quorum stands in for a partner meanwhile. See lease.go.
+	// quorum stands in for a partner meanwhile. See quorum.go.
 	quorum quorum
 	// reserveUntil is the latest that it then waits for its reserve.
 	reserveUntil time.Time

@@ -6,6 +6,10 @@ import "causeway/internal/cluster/wire"
 // may do the asking instead if only secondaries are required, since it knows of no learner.
 func (c *clients) startRead(q *Request) {
 	switch secondaries, learners := c.primary.required(); {
+	case c.primary.needsQuorum():
+		q.number = c.primary.confirmRead()
+		c.reads.Push(q)
+		c.askQuorum(0)
 	case !learners && q.IO.Op == wire.ReadParallel && q.IO.Length <= wire.ParallelLimit:
 		q.Sessions = secondaries
 	case learners || secondaries != wire.Sessions{}:

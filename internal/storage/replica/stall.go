@@ -30,7 +30,7 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 	limit := min(e.Host.Patience(false), cluster.StallsAtMost*e.Host.Settings().StallAfter)
 	wasStalled, waited, worked := p.stalled, p.longestWait(), diskWaited < p.diskWaited
 	p.stalled, p.diskWaited = p.leading && e.Host.DiskStalled(), diskWaited
-	waiting := len(c.parked) > 0 || len(c.ranges.holds) > 0
+	waiting := len(c.parked) > 0 || len(c.ranges.holds) > 0 || c.reads.Len() > 0 && p.needsQuorum()
 	for _, f := range p.followers {
 		answered := f.tick(p.lastRead, diskWaited, limit)
 		worked = worked || answered && f.required
@@ -40,7 +40,7 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 	if wasStalled && worked && p.longestWait() < waited {
 		r.standstillsEnded++
 	}
-	lacksConsent := p.isPrimary() && (!p.inStep() || p.lapsed()) // a follower with no session may still work for other units
+	lacksConsent := p.isPrimary() && (!p.inStep() || p.lacksQuorum()) // a follower with no session may still work for other units
 	if len(c.parked) > 0 || lacksConsent && c.writeIsUnanswered() {
 		c.parkedFor += TickEvery
 	} else {
@@ -52,8 +52,8 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 	c.limitThrottle()
 	c.tellAwaited()
 	r.Step(now)
-	quorumIsSilent := c.tickQuorum()
-	if p.stalled || quorumIsSilent || c.parkedFor >= e.Host.Settings().StallAfter {
+	quorumFellSilent := p.tickQuorum()
+	if p.stalled || quorumFellSilent || c.parkedFor >= e.Host.Settings().StallAfter {
 		c.shed(p.reading())
 	}
 	if waiting || p.stalled {

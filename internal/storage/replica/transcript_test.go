@@ -28,7 +28,7 @@ import (
 //	wait DURATION                lets time pass
 //	cut X Y..., heal [X Y]       X and Y are servers, gateway or log
 //	leaderless, leader           whether servers know that no leader answers
-//	lease held|lapsed            puts only copies under one; the log stands for their quorum
+//	quorums DURATION             has only copies need one, whose last answer took that long; the log stands for it
 //	crash S, start S             a crash loses what is not durable
 //	lose S                       its messages that are on their way never arrive
 //	save S, restore S            puts a disk back while its server is down
@@ -119,8 +119,9 @@ func (s *script) do(words []string, verbose bool) {
 		}
 	case "leaderless", "leader":
 		s.leaderless = words[0] == "leaderless"
-	case "lease":
-		s.lease = map[string]replica.Lease{"held": replica.LeaseHeld, "lapsed": replica.LeaseLapsed}[words[1]]
+	case "quorums":
+		s.quorums = true
+		s.quorumTook, _ = time.ParseDuration(words[1])
 	case "crash":
 		server().crash()
 	case "start":

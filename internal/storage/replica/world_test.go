@@ -29,8 +29,9 @@ var (
 type world struct {
 	// leaderless is whether the servers know that no leader answers. A cut from the log alone leaves them believing in one.
 	leaderless bool
-	// lease is every server's.
-	lease replica.Lease
+	// quorums is whether only copies need one, and quorumTook how long the servers expect it to take.
+	quorums    bool
+	quorumTook time.Duration
 
 	now      time.Time
 	settings cluster.Settings

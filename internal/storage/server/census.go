@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -27,8 +26,6 @@ type census struct {
 	byVolume groups[cluster.VolumeID, *unit]
 	// unsaved is explained in catalog_edit.go.
 	unsaved map[cluster.UnitID]bool
-	// onlyCopies counts the units of which this server has the only current copy.
-	onlyCopies atomic.Int64
 
 	generation cluster.Generation // the highest so far; only report uses it
 	stalls     resync.Stalls      // only the server's status uses it
@@ -85,12 +82,6 @@ func (c *census) enter(u *unit, record *replica.Record) {
 		e.partners, e.dependencies = u.replica.Partners(), u.replica.Dependencies()
 	}
 	u.entry, c.unsaved[u.id] = e, true
-	if isOnlyCopy(was.record, u.s.id) {
-		c.onlyCopies.Add(-1)
-	}
-	if isOnlyCopy(record, u.s.id) {
-		c.onlyCopies.Add(1)
-	}
 	c.count(was.partners, -1)
 	c.count(e.partners, 1)
 	c.byVolume.set(u.id.Volume(), u, record != nil)
@@ -105,10 +96,6 @@ func (c *census) enter(u *unit, record *replica.Record) {
 			u.watch() // news of that server may have come during this event
 		}
 	}
-}
-
-func isOnlyCopy(record *replica.Record, server cluster.NodeID) bool {
-	return record != nil && record.Alone() && record.Current(server)
 }
 
 // dependingOn lists the units that need a step when the word about a server changes.

@@ -8,8 +8,8 @@ import (
 	"causeway/internal/cluster"
 )
 
-// lateFloors is for a server that joined while a manager was silent. Its records may then lack
-// floors that only that manager knows (manager/floors_awaited.go).
+// lateFloors is for a server that joined while a manager was silent, or while its last process may have written alone.
+// Its records may then lack floors that only some managers know (manager/floors_awaited.go).
 type lateFloors struct {
 	once    sync.Once
 	done    chan struct{} // closed once floors is set

@@ -107,8 +107,8 @@ func (u *unit) perform(out replica.Output) {
 		u.propose(out)
 	case replica.AskManagers:
 		u.wantManagers()
-	case replica.TellQuorum:
-		s.lease.owe(u.id, out.Receipt)
+	case replica.AskQuorum:
+		s.quorum.add(u, out)
 	case replica.AskGateways:
 		u.doubt = out.Round
 		wait.Signal(s.doubts)

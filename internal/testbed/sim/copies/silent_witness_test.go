@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/sim"
 )
@@ -77,14 +76,11 @@ func TestTheWaitForAGatewayEnds(t *testing.T) {
 				expectGatewayWait(s, "g3")
 				release(s)
 				began := time.Now()
-				var lease time.Duration // that of an only copy's earlier process must run out
 				if s.Record().Accepted != 0 {
 					c = s.Remount(c)
-				} else if alone {
-					lease = wire.LeaseWait
 				}
 				s.Expect(c, '1')
-				if took := time.Since(began); took > lease+3*time.Second {
+				if took := time.Since(began); took > 3*time.Second {
 					s.Errorf("the unit was served after %v", took)
 				}
 			})

@@ -3,7 +3,6 @@ package copies
 import (
 	"context"
 	"log/slog"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
 	"causeway/internal/gateway"
 	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
@@ -84,7 +84,7 @@ func TestAnOnlyCopyStopsBeforeItsCloneServesThoughAGatewayIsClonedToo(t *testing
 	}
 }
 
-// The clone's disk is copied at the cut, when the original's lease has seconds left.
+// The clone's disk is copied at the cut.
 func TestAnOnlyCopyAcknowledgesAndShowsNoWriteThatItsCloneLacks(t *testing.T) {
 	tellOfAnOnlyCopy(t, func(s *sim.Story, inside, outside *nbdclient.Client) {
 		reader := s.Connect("w3", "g1")
@@ -146,7 +146,7 @@ func TestAnOnlyCopyServesWithEitherQuorum(t *testing.T) {
 						s.Write(c, '3')
 						s.Expect(c, '3')
 					})
-					time.Sleep(4 * wire.LeaseTerm / 100)
+					time.Sleep(200 * time.Millisecond)
 				}
 			})
 		})
@@ -172,38 +172,99 @@ func TestAnOnlyCopyMendsUnaidedAfterAPowerCut(t *testing.T) {
 	tellOfAnOnlyCopy(t, func(s *sim.Story, _, _ *nbdclient.Client) {
 		s.Within(sim.Recovery, "the recovery", func() {
 			s.Restart(s.Besides("", s.B)...)
-			if waits := s.Status().Waits; len(waits) != 1 || !strings.Contains(waits[0].Reason, "ends by itself") {
-				s.Errorf("the waits are %+v, want one that ends by itself", waits)
-			}
 			s.Expect(s.Connect("w3", "g2"), '1')
 		})
 	})
 }
 
-// Two such answers in a row take longer than the lease lasts.
-func TestSlowRenewalsLeaveNoGapInTheLease(t *testing.T) {
-	tellOfAnOnlyCopy(t, func(s *sim.Story, c, _ *nbdclient.Client) {
-		delayGrants(s, 3500*time.Millisecond)
-		for range 100 {
-			s.Within(50*time.Millisecond, "a read", func() { s.Expect(c, '1') })
-			time.Sleep(4 * wire.LeaseTerm / 100)
-		}
+// The read comes at once, as it would at any time by a clock that had stood still.
+func TestAnOnlyCopyAnswersNoReadOnAQuorumsEarlierWord(t *testing.T) {
+	tellOfAnOnlyCopy(t, func(s *sim.Story, inside, _ *nbdclient.Client) {
+		s.Isolate(true, s.A, "g1")
+		s.ExpectUnavailable(inside)
 	})
 }
 
 func delayGrants(s *sim.Story, by time.Duration) {
 	for _, name := range append(s.Named("m"), s.Named("g")...) {
-		link.Answer(s.LinksOf(name), wire.KindLease, func(ctx context.Context, _ cluster.Identity, _ wire.Lease) (wire.Granted, wire.Code) {
+		link.Answer(s.LinksOf(name), wire.KindLatest, func(ctx context.Context, _ cluster.Identity, _ wire.Latest) (wire.Granted, wire.Code) {
 			wait.Sleep(ctx, by)
 			return wire.Granted{}, wire.OK
 		})
 	}
 }
 
-func TestAnOnlyCopyIsServedThoughEveryRenewalIsLate(t *testing.T) {
+func TestAnOnlyCopyIsServedThoughEveryQuorumIsLate(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{3500 * time.Millisecond, 6 * time.Second, 9 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			tellOfAnOnlyCopy(t, func(s *sim.Story, c, _ *nbdclient.Client) {
+				delayGrants(s, delay)
+				time.Sleep(delay)
+				s.Expect(c, '1')
+				for _, b := range []byte("234") {
+					s.Write(c, b)
+					s.Expect(c, b)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOnlyCopyServesOnTheWordOfManagersThatCommitNothing(t *testing.T) {
+	t.Parallel()
+	for name, stopLog := range map[string]func(s *sim.Story){
+		"one is dead and one has restarted": func(s *sim.Story) {
+			s.Must(s.Kill("m3"))
+			s.Must(s.Stop("m2", false))
+			s.Must(s.Start("m2"))
+		},
+		"their disks hang": func(s *sim.Story) {
+			s.HangLog(true)
+			ctx, cancel := context.WithTimeout(s.Context(), time.Second)
+			defer cancel()
+			_, _ = s.Admin().Set(ctx, map[string]string{"cooldown": "11m"}) // its entry is never applied
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfAnOnlyCopy(t, func(s *sim.Story, c, _ *nbdclient.Client) {
+				s.Must(s.Kill("g2"))
+				s.Must(s.Kill("g3"))
+				stopLog(s)
+				defer s.HangLog(false)
+				time.Sleep(10 * time.Second)
+				s.Write(c, '2')
+				s.Expect(c, '2')
+			})
+		})
+	}
+}
+
+// One manager has never heard of the clone. The other has it only on its disk, and does not vote.
+func TestARestartedManagerStillRefusesAnOnlyCopyThatHasAClone(t *testing.T) {
+	tellOfAnOnlyCopy(t, func(s *sim.Story, _, _ *nbdclient.Client) {
+		var original wire.Latest
+		s.View(func(p *placement.State) { original = wire.Latest{Cluster: p.Cluster(), Joined: p.Named(s.A).Joined} })
+		s.Must(s.Kill("m3"))
+		s.Restart(s.A)
+		s.Must(s.Stop("m1", true))
+		s.Must(s.Stop("m2", true))
+		s.Must(s.Start("m2"))
+		s.Must(s.Start("m3"))
+		time.Sleep(3 * time.Second)
+		for manager, agrees := range map[string]bool{"m2": false, "m3": true} {
+			_, err := link.Ask[wire.Latest, wire.Granted](s.Context(), s.LinksOf(s.A).Peer(manager, link.Main), wire.KindLatest, original)
+			if (err == nil) != agrees {
+				s.Errorf("%s answered %v", manager, err)
+			}
+		}
+	})
+}
+
+// The two get the same messages as they would beside their clones, and then they must not serve.
+func TestAnOnlyCopyIsServedThoughItReachesOnlyItsGateway(t *testing.T) {
 	tellOfAnOnlyCopy(t, func(s *sim.Story, c, _ *nbdclient.Client) {
-		delayGrants(s, wire.LeaseWait)
-		time.Sleep(wire.LeaseWait)
-		known.Bug(s, known.Always, s.GaveEIO(c.Read(sim.BlockOf(0), 0)), "an only copy gives EIO though a quorum answers, slowly")
+		s.Isolate(true, s.A, "g1")
+		known.Bug(s, known.Always, s.GaveEIO(c.Write(sim.BlockOf('2'), 0)), "an only copy gives EIO though its gateway reaches it")
 	})
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -17,13 +18,21 @@ type electorate struct {
 	wire.Granted
 }
 
-// AskQuorum reports whether most managers, or most gateways, grant a wire.Lease before ctx ends. It also returns how
-// many gateways it asked. Those are many, so they are asked only if the managers are late, or were the last time.
+// AskQuorum reports whether most managers, or most gateways, agree to a wire.Latest before ctx ends. It also returns how many
+// gateways it asked. Those are many, so they are asked only if the managers are late, or have been. Calls must not overlap.
 func (m *Member) AskQuorum(ctx context.Context, receipts wire.Receipts) (granted bool, gatewaysAsked int) {
+	for !granted && ctx.Err() == nil {
+		granted, gatewaysAsked = m.askQuorumOf(ctx, m.View(), receipts)
+	}
+	return granted, gatewaysAsked
+}
+
+// askQuorumOf gives up once the managers or the gateways are no longer those of the view.
+func (m *Member) askQuorumOf(ctx context.Context, view *View, receipts wire.Receipts) (granted bool, gatewaysAsked int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	view, grants := m.View(), make(chan electorate)
-	question := wire.Lease{Cluster: m.joined.Cluster, Joined: m.joined.Epoch, Receipts: receipts}
+	began, grants := time.Now(), make(chan electorate)
+	question := wire.Latest{Cluster: m.joined.Cluster, Joined: m.joined.Epoch, Receipts: receipts}
 	askEach := func(role cluster.Role, names []string) {
 		for _, name := range names {
 			go m.seekGrant(ctx, name, question, electorate{role, wire.Granted{Voters: len(names)}}, grants)
@@ -32,32 +41,42 @@ func (m *Member) AskQuorum(ctx context.Context, receipts wire.Receipts) (granted
 	askEach(cluster.Manager, view.managerNames())
 	headStart := time.NewTimer(timing.QuorumRead)
 	defer headStart.Stop()
-	if m.managersLate.Load() {
+	if m.slowQuorums.steady() {
 		headStart.Reset(0)
 	}
+	review := time.NewTicker(timing.Retry)
+	defer review.Stop()
 	votes := map[electorate]int{}
 	for {
 		select {
 		case <-ctx.Done():
 			return false, gatewaysAsked
+		case <-review.C:
+			if !view.hasVotersOf(m.View()) {
+				return false, gatewaysAsked
+			}
 		case <-headStart.C:
 			gateways := view.gatewayNames()
 			gatewaysAsked = len(gateways)
 			askEach(cluster.Gateway, gateways)
 		case among := <-grants:
 			votes[among]++
-			if votes[among] > among.Voters/2 {
-				m.managersLate.Store(among.role != cluster.Manager)
-				return true, gatewaysAsked
+			if votes[among] <= among.Voters/2 {
+				continue
 			}
+			m.slowQuorums.note(time.Since(began))
+			if among.role == cluster.Gateway {
+				m.slowQuorums = steadyRounds
+			}
+			return true, gatewaysAsked
 		}
 	}
 }
 
 // seekGrant asks one node until it agrees or ctx ends. One that refuses may only be starting, or behind the log.
-func (m *Member) seekGrant(ctx context.Context, name string, question wire.Lease, among electorate, grants chan<- electorate) {
+func (m *Member) seekGrant(ctx context.Context, name string, question wire.Latest, among electorate, grants chan<- electorate) {
 	for pause := timing.Tick; ; pause = min(2*pause, timing.Retry) {
-		answer, err := link.Ask[wire.Lease, wire.Granted](ctx, m.peer(name), wire.KindLease, question)
+		answer, err := link.Ask[wire.Latest, wire.Granted](ctx, m.peer(name), wire.KindLatest, question)
 		if err == nil {
 			if answer.Voters > 0 && among.role == cluster.Manager {
 				among.Granted = answer
@@ -72,6 +91,10 @@ func (m *Member) seekGrant(ctx context.Context, name string, question wire.Lease
 	case grants <- among:
 	case <-ctx.Done():
 	}
+}
+
+func (v *View) hasVotersOf(other *View) bool {
+	return slices.Equal(v.managerNames(), other.managerNames()) && slices.Equal(v.gatewayNames(), other.gatewayNames())
 }
 
 func (v *View) managerNames() (names []string) {
