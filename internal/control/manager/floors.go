@@ -26,6 +26,7 @@ const (
 type floorBatch struct {
 	mu     sync.Mutex
 	floors map[cluster.UnitID]wire.Floor
+	early  earlyFloors
 	// left is how many there were after the last prune.
 	left int
 }
@@ -34,7 +35,10 @@ type floorBatch struct {
 func (m *Manager) takeFloors(s *placement.State, from cluster.NodeID, floors []wire.Floor) (logged []wire.Floor) {
 	for _, f := range floors {
 		switch u := s.Unit(f.Unit); {
-		case u == nil || s.Restoring() || !u.HasCopy(from):
+		case s.Restoring():
+		case f.Epoch > s.Epoch():
+			m.floors.addEarly(earlyFloor{from, f})
+		case u == nil || !u.HasCopy(from):
 		case f.Head().Compare(u.Floor) <= 0:
 			logged = append(logged, f)
 		case u.Raises(f.Head()) && s.Knows(f.Epoch):
@@ -50,6 +54,26 @@ func (m *Manager) takeFloors(s *placement.State, from cluster.NodeID, floors []w
 func (b *floorBatch) add(f wire.Floor) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.raise(f)
+}
+
+func (b *floorBatch) addEarly(e earlyFloor) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.early == nil {
+		b.early = earlyFloors{}
+	}
+	b.early.add(e)
+}
+
+func (b *floorBatch) listEarly() []earlyFloor {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.early.list()
+}
+
+// raise needs b.mu.
+func (b *floorBatch) raise(f wire.Floor) {
 	if b.floors == nil {
 		b.floors = map[cluster.UnitID]wire.Floor{}
 	}
@@ -65,10 +89,18 @@ func (b *floorBatch) hasDoubled() bool {
 	return len(b.floors) > max(2*b.left, floorsPerEntry)
 }
 
-// prune forgets the floors that would raise nothing, and returns the rest.
+// prune forgets the floors that would raise nothing, and returns the rest but for the early ones.
 func (b *floorBatch) prune(s *placement.State) []wire.Floor {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	taken, stillEarly := judgeEarly(s, b.early.list())
+	clear(b.early)
+	for _, e := range stillEarly {
+		b.early.add(e)
+	}
+	for _, f := range taken {
+		b.raise(f)
+	}
 	maps.DeleteFunc(b.floors, func(_ cluster.UnitID, f wire.Floor) bool { return !raises(s, f) })
 	b.left = len(b.floors)
 	return slices.Collect(maps.Values(b.floors))

@@ -33,6 +33,24 @@ type savedFloors struct {
 	Version int
 	Cluster cluster.Nonce
 	Floors  []wire.Floor
+	Early   []earlyFloor `cbor:",omitempty"`
+}
+
+func (sf *savedFloors) empty() bool { return len(sf.Floors) == 0 && len(sf.Early) == 0 }
+
+// nextPage returns the unit from which there may be more than this page has, or zero.
+func (sf *savedFloors) nextPage() cluster.UnitID {
+	var ends []cluster.UnitID
+	if n := len(sf.Floors); n >= floorsPerEntry {
+		ends = append(ends, sf.Floors[n-1].Unit)
+	}
+	if n := len(sf.Early); n >= floorsPerEntry {
+		ends = append(ends, sf.Early[n-1].Floor.Unit)
+	}
+	if len(ends) == 0 {
+		return 0
+	}
+	return slices.Min(ends) + 1
 }
 
 // floorKeeper has what the file does.
@@ -55,18 +73,24 @@ func (k *floorKeeper) load(folder disk.FS) error {
 }
 
 // unlogged returns the saved floors that a state lacks, or may lack because it has yet to catch up.
-func (k *floorKeeper) unlogged(s *placement.State) []wire.Floor {
+func (k *floorKeeper) unlogged(s *placement.State) (lacked savedFloors) {
 	saved := k.saved.Load()
 	if saved == nil || s.Cluster() != 0 && s.Cluster() != saved.Cluster {
-		return nil
+		return lacked
 	}
-	return slices.DeleteFunc(slices.Clone(saved.Floors), func(f wire.Floor) bool { return f.Epoch <= s.Epoch() && !raises(s, f) })
+	lacked.Floors, lacked.Early = judgeEarly(s, saved.Early)
+	lacked.Floors = slices.DeleteFunc(append(lacked.Floors, saved.Floors...), func(f wire.Floor) bool { return f.Epoch <= s.Epoch() && !raises(s, f) })
+	return lacked
 }
 
 // knownFloors returns the highest floor of each unit that this manager has and the log may lack, in the order of their units.
 func (m *Manager) knownFloors() (known savedFloors) {
 	m.View(func(s *placement.State) {
-		known = savedFloors{floorsVersion, s.Cluster(), append(m.floors.prune(s), m.keeper.unlogged(s)...)}
+		saved := m.keeper.unlogged(s)
+		for _, e := range saved.Early {
+			m.floors.addEarly(e)
+		}
+		known = savedFloors{floorsVersion, s.Cluster(), append(m.floors.prune(s), saved.Floors...), m.floors.listEarly()}
 	})
 	if saved := m.keeper.saved.Load(); known.Cluster == 0 && saved != nil {
 		known.Cluster = saved.Cluster
@@ -95,7 +119,8 @@ func (m *Manager) saveFloors() error {
 	saved := m.keeper.saved.Load()
 	if m.Healthy() != nil {
 		known := m.knownFloors()
-		if len(known.Floors) == 0 || saved != nil && slices.Equal(known.Floors, saved.Floors) {
+		unchanged := saved != nil && slices.Equal(known.Floors, saved.Floors) && slices.Equal(known.Early, saved.Early)
+		if known.empty() || unchanged {
 			return nil
 		}
 		if err := disk.WriteFile(m.cfg.FS, floorsFile, wire.MarshalFile(known)); err != nil {
@@ -104,9 +129,9 @@ func (m *Manager) saveFloors() error {
 		m.keeper.saved.Store(&known)
 		return nil
 	}
-	needed := false
-	m.View(func(s *placement.State) { needed = len(m.keeper.unlogged(s)) > 0 })
-	if saved == nil || needed {
+	var lacked savedFloors
+	m.View(func(s *placement.State) { lacked = m.keeper.unlogged(s) })
+	if saved == nil || !lacked.empty() {
 		return nil
 	}
 	if err := m.cfg.FS.Remove(floorsFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -121,6 +146,7 @@ func (m *Manager) floorsFrom(first cluster.UnitID) *savedFloors {
 	known := m.knownFloors()
 	at, _ := slices.BinarySearchFunc(known.Floors, first, func(f wire.Floor, id cluster.UnitID) int { return cmp.Compare(f.Unit, id) })
 	known.Floors = known.Floors[at:min(at+floorsPerEntry, len(known.Floors))]
+	known.Early = earlyPage(known.Early, first)
 	return &known
 }
 
@@ -155,18 +181,21 @@ func (l *leader) askForFloors() (awaited []string) {
 
 // takeFloorsOf adds one manager's floors to the batch, and reports whether it has given them all.
 func (l *leader) takeFloorsOf(manager string, own cluster.Nonce) (answered bool) {
-	for next, full := cluster.UnitID(1), true; full; {
+	for next := cluster.UnitID(1); next != 0; {
 		ctx, cancel := context.WithTimeout(l.ctx, peerWait)
 		reply, err := l.askManager(ctx, manager, peerCall{FloorsFrom: next})
 		cancel()
 		page := reply.Floors
-		if page == nil || page.Cluster != own || len(page.Floors) == 0 {
+		if page == nil || page.Cluster != own || page.empty() {
 			return err == nil
 		}
 		for _, f := range page.Floors {
 			l.floors.add(f)
 		}
-		next, full = page.Floors[len(page.Floors)-1].Unit+1, len(page.Floors) == floorsPerEntry
+		for _, e := range page.Early {
+			l.floors.addEarly(e)
+		}
+		next = page.nextPage()
 	}
 	return true
 }
