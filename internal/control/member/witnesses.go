@@ -14,15 +14,16 @@ import (
 
 // Why a server that is put back, by however little, serves no old data.
 //
-// Its partner and the writer's gateway know better, but may be silent, and it may then serve on the managers' word. So
-// no copy acknowledges a write until most managers have answered a call that it made after it had that write. The call leaves
-// a signed count with each (seal/counts.go). A snapshot that lacks the write also lacks those counts. A copy that is
-// to serve without a partner first calls most managers, one of whom has such a count, and that stops the process.
+// Its partner and the writer's gateway know better, but may be silent, or put back too. So no copy acknowledges a write
+// until most managers have answered a call that it made after it had that write. The call leaves a signed count with each
+// (seal/counts.go). A snapshot that lacks the write also lacks those counts. Before a copy answers a read,
+// or asks to serve alone, it calls most managers too. One of them has such a count, and that stops the process.
 //
 // A primary's call also has the unit's floor. The managers hold that against a disk that was put back (manager/floors.go).
 //
 // Clients must go on without the managers. So once most of them are late, nothing waits for them until they are prompt
 // again. What is acknowledged meanwhile has only its partners and gateways as witnesses, and the reports that get through.
+// While they are only slow, they are still told at once, but no request waits for their answer.
 // The durations here choose only between waiting and doing without. See journal/design/managers-as-witnesses.md.
 
 const (
@@ -52,13 +53,17 @@ type Witnesses struct {
 
 	mu sync.Mutex
 	// least is the least Patience that still waits.
-	least   Patience
+	least Patience
+	// tooSlow is set while the managers are steadily slow.
+	tooSlow bool
 	waiting [patiences][]waiter
 	floors  map[cluster.UnitID]cluster.Head
 
 	// held has the writes that wait for the log, since heldAt. Only Run uses them.
 	held   []waiter
 	heldAt time.Time
+	// slow is Run's too.
+	slow slowRounds
 }
 
 // audience is the managers.
@@ -82,7 +87,7 @@ func (m *Member) NewWitnesses() *Witnesses {
 }
 
 // Defer has done called once most managers have heard from this process, and of the floor unless that is zero, or once they are late.
-// If they are late already it returns false, and the caller goes on by itself.
+// If they are late already, or steadily slow, it returns false, and the caller goes on by itself.
 func (w *Witnesses) Defer(patience Patience, floor wire.Floor, done func()) (deferred bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -93,9 +98,26 @@ func (w *Witnesses) Defer(patience Patience, floor wire.Floor, done func()) (def
 	if hasFloor {
 		w.floors[floor.Unit] = cluster.MaxHead(w.floors[floor.Unit], floor.Head())
 	}
-	w.waiting[patience] = append(w.waiting[patience], waiter{hasFloor, done})
+	if !w.tooSlow {
+		w.waiting[patience] = append(w.waiting[patience], waiter{hasFloor, done})
+	}
 	wait.Signal(w.wake)
-	return true
+	return !w.tooSlow
+}
+
+// Await waits Patiently, even for managers that are slow. It is for what needs them anyway.
+func (w *Witnesses) Await(ctx context.Context) {
+	witnessed := make(chan struct{})
+	w.mu.Lock()
+	late := Patiently < w.least
+	if !late {
+		w.waiting[Patiently] = append(w.waiting[Patiently], waiter{done: func() { close(witnessed) }})
+		wait.Signal(w.wake)
+	}
+	w.mu.Unlock()
+	if !late {
+		wait.Happens(ctx, witnessed)
+	}
 }
 
 // Run returns when ctx ends. What waits then is never done, since the process may be stopping for having been put back.
@@ -124,8 +146,10 @@ func (w *Witnesses) Run(ctx context.Context) {
 // round serves all who wait, and reports whether the managers were prompt. If not, nothing is left waiting.
 func (w *Witnesses) round(ctx context.Context) (prompt bool) {
 	waiting, floors := w.take()
+	began := time.Now()
 	w.managers.tell(floors)
 	logLag, prompt := w.hearBriefly(ctx)
+	w.notePace(time.Since(began), logLag)
 	if prompt {
 		release(ctx, w.holdForLog(append(waiting[Briefly], waiting[Patiently]...), logLag))
 		return true
@@ -145,6 +169,18 @@ func (w *Witnesses) hearBriefly(ctx context.Context) (logLag time.Duration, prom
 		logLag, prompt = w.managers.heard(ctx, timing.Stall)
 	}
 	return logLag, prompt
+}
+
+// notePace lets requests go on without slow managers, unless writes must wait for their log.
+func (w *Witnesses) notePace(took, logLag time.Duration) {
+	w.slow.note(took)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.tooSlow = w.slow.steady() && !holdsWrites(logLag)
+}
+
+func holdsWrites(logLag time.Duration) bool {
+	return logLag >= maxLogLag && logLag < maxLogLag+longestHold
 }
 
 func (w *Witnesses) take() (waiting [patiences][]waiter, floors []wire.Floor) {
@@ -170,7 +206,7 @@ func (w *Witnesses) giveUp(patience Patience) (waiting []waiter) {
 
 // holdForLog takes those who have been witnessed, and returns all who may go on.
 func (w *Witnesses) holdForLog(witnessed []waiter, logLag time.Duration) (free []waiter) {
-	behind := logLag >= maxLogLag && logLag < maxLogLag+longestHold
+	behind := holdsWrites(logLag)
 	if !behind || time.Since(w.heldAt) >= longestHold {
 		free, w.held = w.held, nil
 	}

@@ -36,7 +36,8 @@ type unit struct {
 	tail    unitTail
 	need    fair.Need // of its last writer
 
-	unwitnessed unwitnessed
+	// unwitnessedAcks counts its answers to changes that wait for the managers.
+	unwitnessedAcks int
 }
 
 func newUnit(s *Server, rec *replica.Record) *unit {

@@ -9,12 +9,12 @@ import (
 // The simulation cannot copy a whole process. So a snapshot of memory pauses the process, and
 // a fork of its links lives the history that will be forgotten, as a story scripts it.
 
-// SnapshotMemory returns the fork of a node or an attach, and the way to put that back.
-func (s *Story) SnapshotMemory(name string) (fork *link.Node, putBack func()) {
+// SnapshotMemory returns the fork of a node or an attach, and the way to put that back. Its connections to the idle nodes outlast that.
+func (s *Story) SnapshotMemory(name string, idle ...string) (fork *link.Node, putBack func()) {
 	s.mu.Lock()
 	links, n := s.links[name], s.nodes[name]
 	s.mu.Unlock()
-	host, resume := s.Net.Host(name).Fork()
+	host, resume := s.Net.Host(name).Fork(idle...)
 	fork = links.Fork(host)
 	if n != nil {
 		fork.Serve(host.Listen(n.Addr))

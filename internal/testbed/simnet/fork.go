@@ -1,19 +1,23 @@
 package simnet
 
-import "syscall"
+import (
+	"slices"
+	"syscall"
+)
 
 // Fork stands for a snapshot of the host's memory. It pauses the host, and returns another that has its name and has
 // yet to listen. The host's connections to other machines pass to that history, and so are silent to the host for good.
+// Those to the idle machines are left as they are, as if that history had not used them.
 //
 // putBack cuts the fork's power, and resumes the host in its place.
-func (h *Host) Fork() (fork *Host, putBack func()) {
+func (h *Host) Fork(idle ...string) (fork *Host, putBack func()) {
 	n := h.net
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	fork = &Host{net: n, name: h.name}
 	h.paused, n.hosts[h.name] = true, fork
 	for _, c := range h.conns {
-		if !c.onOneMachine() {
+		if !c.onOneMachine() && !slices.Contains(idle, c.out.route.to) {
 			c.sever()
 		}
 	}

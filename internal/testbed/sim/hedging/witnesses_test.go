@@ -80,15 +80,18 @@ func TestASecondaryIsPutBackByAMomentWhileAllWhoKnowAreSilent(t *testing.T) {
 	})
 }
 
+// acknowledgeWrite is a primary's answer to a gateway.
+func acknowledgeWrite(question []byte) []byte {
+	var io wire.IO
+	_ = io.Parse(question)
+	io.Seen.Head.Seq++
+	return io.Seen.Append(new(wire.Timed).Append(nil))
+}
+
 func TestAnOnlyCopyIsPutBackByAMomentWhileItsWritersGatewayIsSilent(t *testing.T) {
 	sim.Tell(t, sharedUnit, func(s *sim.Story) {
 		s.CurrentCopies(s.Connect("w4", "g1"), true)
-		viewer := forgetAnAnswer(s, s.A, wire.KindIO, func(question []byte) []byte {
-			var io wire.IO
-			_ = io.Parse(question)
-			io.Seen.Head.Seq++
-			return io.Seen.Append(new(wire.Timed).Append(nil))
-		})
+		viewer := forgetAnAnswer(s, s.A, wire.KindIO, acknowledgeWrite)
 		s.Must(s.Pause("g1", true))
 		s.ExpectUnavailable(viewer)
 	})
