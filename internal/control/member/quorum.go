@@ -19,7 +19,7 @@ type electorate struct {
 }
 
 // AskQuorum reports whether most managers, or most gateways, agree to a wire.Latest before ctx ends. It also returns how many
-// gateways it asked. Those are many, so they are asked only if the managers are late, or have been. Calls must not overlap.
+// gateways it asked. Those are many, so they are asked only if the managers are late, or have been.
 func (m *Member) AskQuorum(ctx context.Context, receipts wire.Receipts) (granted bool, gatewaysAsked int) {
 	for !granted && ctx.Err() == nil {
 		granted, gatewaysAsked = m.askQuorumOf(ctx, m.View(), receipts)
@@ -64,9 +64,10 @@ func (m *Member) askQuorumOf(ctx context.Context, view *View, receipts wire.Rece
 			if votes[among] <= among.Voters/2 {
 				continue
 			}
-			m.slowQuorums.note(time.Since(began))
-			if among.role == cluster.Gateway {
-				m.slowQuorums = steadyRounds
+			if among.role == cluster.Manager {
+				m.slowQuorums.note(time.Since(began))
+			} else {
+				m.slowQuorums.noteMissed()
 			}
 			return true, gatewaysAsked
 		}

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/transport/timing"
@@ -14,14 +15,17 @@ const (
 )
 
 // slowRounds counts the latest rounds of calls in a row that most managers did not answer briskly.
-type slowRounds int
+type slowRounds struct{ count atomic.Int64 }
 
 func (s *slowRounds) note(took time.Duration) {
 	if took <= briskAnswer {
-		*s = 0
+		s.count.Store(0)
 	} else {
-		*s = min(*s+1, steadyRounds)
+		s.count.Add(1)
 	}
 }
 
-func (s *slowRounds) steady() bool { return *s == steadyRounds }
+// noteMissed takes a round that ended without the managers.
+func (s *slowRounds) noteMissed() { s.count.Store(steadyRounds) }
+
+func (s *slowRounds) steady() bool { return s.count.Load() >= steadyRounds }

@@ -1,9 +1,12 @@
 package server
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
@@ -16,15 +19,19 @@ const (
 	quorumLevel cluster.Level = 7
 	// gapPerGateway paces the questions that go to every gateway, so that a server makes under 5,000 such calls a second.
 	gapPerGateway = 200 * time.Microsecond
+	// maxQuorumQuestions may be in flight, since an answer that is late must not hold up the next question.
+	maxQuorumQuestions = 2
 	// warnOfNoQuorum is how long a question is unanswered before that is logged.
 	warnOfNoQuorum = 5 * time.Second
 )
 
 // quorum is what the server's only copies want of one. See replica/quorum.go.
 type quorum struct {
-	// took is how long the last answer took.
+	// took is how long the last answer took, or three quarters of what it was before if that is more.
 	took atomic.Int64
-	wake chan struct{}
+	// warned is set from the warning of a late answer until one comes in time.
+	warned atomic.Bool
+	wake   chan struct{}
 
 	mu        sync.Mutex
 	questions map[*unit]replica.AskQuorum
@@ -54,40 +61,58 @@ func (q *quorum) take() (questions map[*unit]replica.AskQuorum, receipts wire.Re
 	return questions, receipts
 }
 
+// noteAnswer has a quorum that was slow asked again, since that may have been an outage which is over.
+func (q *quorum) noteAnswer(took time.Duration) {
+	if took < warnOfNoQuorum {
+		q.warned.Store(false)
+	}
+	took = max(took, time.Duration(q.took.Load())*3/4)
+	q.took.Store(int64(took))
+	if took >= timing.Cut {
+		wait.Signal(q.wake)
+	}
+}
+
 func (h host) HasQuorums() bool { return h.Level() >= quorumLevel }
 
 func (h host) QuorumTook() time.Duration { return time.Duration(h.s.quorum.took.Load()) }
 
-// askQuorums has one question in flight for all units, while the next gathers.
+// askQuorums asks one question for all units. The next gathers until that is answered, or late.
 func (s *Server) askQuorums() {
-	for wait.Happens(s.ctx, s.quorum.wake) {
-		began := time.Now()
+	inFlight := semaphore.NewWeighted(maxQuorumQuestions)
+	for wait.Happens(s.ctx, s.quorum.wake) && inFlight.Acquire(s.ctx, 1) == nil {
+		turn, endTurn := context.WithTimeout(s.ctx, timing.Routine)
 		questions, receipts := s.quorum.take()
-		agreed, gatewaysAsked := s.askQuorum(receipts)
-		if !agreed {
-			return
-		}
-		took := time.Since(began)
-		s.quorum.took.Store(int64(took))
-		if took >= timing.Retry { // that may have been an outage, which says nothing of the next answer
-			wait.Signal(s.quorum.wake)
-		}
-		for u, question := range questions {
-			u.do(func(r *replica.Replica) { r.QuorumAgrees(question) })
-		}
-		gap := max(s.member.QuorumGap(), gapPerGateway*time.Duration(gatewaysAsked))
-		wait.Sleep(s.ctx, gap-time.Since(began))
+		s.spawn(func() {
+			defer endTurn()
+			defer inFlight.Release(1)
+			s.askQuorum(questions, receipts)
+		})
+		<-turn.Done()
 	}
 }
 
-// askQuorum fails only as the server stops. Of a run of late answers, it warns of the first.
-func (s *Server) askQuorum(receipts wire.Receipts) (agreed bool, gatewaysAsked int) {
-	if time.Duration(s.quorum.took.Load()) < warnOfNoQuorum {
-		warning := time.AfterFunc(warnOfNoQuorum, func() {
-			s.log.Warn("neither most managers nor most gateways confirm this server, so it serves no unit of which it has the only current copy. " +
-				"Start those, mend its links to them, or follow `causeway status`")
-		})
-		defer warning.Stop()
+// askQuorum returns no sooner than the next question may be asked.
+func (s *Server) askQuorum(questions map[*unit]replica.AskQuorum, receipts wire.Receipts) {
+	began := time.Now()
+	warning := time.AfterFunc(warnOfNoQuorum, s.warnOfNoQuorum)
+	agreed, gatewaysAsked := s.member.AskQuorum(s.ctx, receipts)
+	warning.Stop()
+	if !agreed {
+		return
 	}
-	return s.member.AskQuorum(s.ctx, receipts)
+	s.quorum.noteAnswer(time.Since(began))
+	for u, question := range questions {
+		u.do(func(r *replica.Replica) { r.QuorumAgrees(question) })
+	}
+	gap := max(s.member.QuorumGap(), gapPerGateway*time.Duration(gatewaysAsked))
+	wait.Sleep(s.ctx, gap-time.Since(began))
+}
+
+func (s *Server) warnOfNoQuorum() {
+	warned := s.quorum.warned.Swap(true)
+	if !warned {
+		s.log.Warn("neither most managers nor most gateways confirm this server, so it serves no unit of which it has the only current copy. " +
+			"Start those, mend its links to them, or follow `causeway status`")
+	}
 }

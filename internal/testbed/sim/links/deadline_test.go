@@ -20,12 +20,13 @@ func TestOneLateAnswerRestartsNoOtherDeadline(t *testing.T) {
 		}
 		s.Write(c, '1')
 		time.Sleep(5 * time.Second)
-		s.Isolate(true, s.A)
+		s.Isolate(true, "g1") // the server needs the managers for its answer
 		s.Net.Heal("g1", s.A)
 		answered := make(chan error, 1)
 		s.Must(c.Start(&nbdclient.Request{Command: load.Read, Data: make([]byte, 4096), Done: func(err error) { answered <- err }}))
 		time.Sleep(20 * time.Millisecond)
 		s.Isolate(true, s.A)
+		s.CutBetween(false, []string{"g1"}, s.Besides("", "g1", s.A))
 		time.AfterFunc(7*time.Second, func() {
 			_ = s.Kill(s.A)
 			s.Isolate(false, s.A)
