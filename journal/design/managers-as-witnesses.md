@@ -23,7 +23,7 @@ One round of calls covers all that waits on a server. `member/witnesses.go` has 
 
 The last five were found by reading. The fourth and fifth have no test of their own.
 
-Most managers are late after 100 ms. Nothing then waits until they answer that quickly again, which is tried once a second.
+Most managers are late after 100 ms. Nothing then waits until they answer that quickly again, which is tried once a second. [Slow ones](../bugs/copies/slow-managers-were-awaited-at-every-write.md) got a rule later.
 What acts without a partner gives them 1 s first: a snapshot breaks the connections to just those managers that remember, so their lateness is what such a process would meet.
 
 `never_put_back` in a server's settings waives all of it, and the [bound on the log's lag](../bugs/copies/log-fell-behind-the-writes.md#bounded-again).
@@ -35,7 +35,7 @@ What acts without a partner gives them 1 s first: a snapshot breaks the connecti
 | Stop the managers confirming reads | Not built. It costs hedged reads, and a failover still gives the same wrong answer. |
 | Call while the disks sync | Not built. It would hide a round trip, but no floor is known by then. |
 | Ask with the call that confirms reads | The experiment did. Its answer waits for the manager's disk, and it has no room for floors. |
-| Make every read wait too | Not built. It would find out [all of a pair that is put back with its memory](what-no-node-can-know.md#what-remains-with-the-managers-as-witnesses) at once, and not at its next report. |
+| Make every read wait too | [Built later](../bugs/copies/a-pair-confirmed-its-own-old-reads.md). It finds out a whole pair that is put back with its memory at once, and not at its next report. |
 | Put the call behind level 7 | Needless. The last release refuses it, and has kept the count by then. It takes floors only from reports. |
 
 ## Tests

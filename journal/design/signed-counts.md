@@ -71,4 +71,4 @@ It now ends after 250 ms (`TestAWorkstationSoonGivesUpOnItsFormerGateways`).
 
 - Until it meets a peer that remembers, the process cannot differ from one that was never put back. `TestCopiesThatArePutBackWithTheirMemoryMeetNobodyWhoRemembers` shows that.
 - A peer keeps only the highest count. If the forgotten history had under 64 writes, a higher count that arrives on a connection that still works can replace the proof before it is shown. That was [mended later](../bugs/links/a-higher-count-hid-a-snapshot.md).
-- A guest behind a plain NBD connection has no link, and so no count.
+- A guest behind a plain NBD connection has no link, and so no count. [An attempt](../bugs/owners/a-guest-put-back-and-a-new-address.md) failed.

@@ -59,7 +59,7 @@ counts are only in their memory, and so is a floor until the log has it. Syncing
 If the partner is declared lost and not dead, it is the same pair of histories with an operator's consent (`TestOldDiskGoesOnWhileItsPartnerIsAway`). To refuse would stop a dead disk's units for good.
 
 If every copy is put back with its memory, they confirm each other's reads. Cut off from all who remember, they are as if they had been paused, and must serve (`TestCopiesThatArePutBackWithTheirMemoryMeetNobodyWhoRemembers`).
-With a manager in reach they stop at their next report, within about a second. That second is not proved necessary: every read would have to wait for the managers.
+With a manager in reach they stopped only at their next report, until [every read waited for the managers](../bugs/copies/a-pair-confirmed-its-own-old-reads.md).
 
 ## The whole cluster is put back
 
@@ -77,7 +77,7 @@ A gateway and all of a unit's current copies reach each other, and nothing else.
 2. The others run, and have given the unit a new epoch, or released its volume by force. The client writes.
 
 No message has crossed the cut, so the write is acknowledged in both. Only a lease, which rests on clocks, or an end to service without a leader would separate them.
-An only copy has such a lease. One [for pairs](a-lease-for-pairs.md) was built and undone, since it also stops the first history for good.
+An only copy [stops without a quorum](a-quorum-for-each-read.md). A lease [for pairs](a-lease-for-pairs.md) was built and undone, since it also stops the first history for good.
 `TestACutOffUnitHasNotHeardOfAForcedRelease` shows it, and an independent tester (a model) showed it on real processes.
 
 Nothing was found to narrow. The write is on every current copy, and no copy outside the cut can become current without them or an accepted loss, so an old epoch alone loses nothing. The exception is [clones of all of them](../bugs/operators/gateway-was-cloned-with-its-server.md).

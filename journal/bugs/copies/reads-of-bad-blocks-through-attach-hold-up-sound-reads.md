@@ -1,6 +1,6 @@
 # Reads of bad blocks through attach hold up sound reads
 
-This bug is open.
+This bug was left open, and [mended later](../overload/bad-reads-kept-attachs-room.md).
 
 **Found by** an independent tester (a model), on real processes.
 

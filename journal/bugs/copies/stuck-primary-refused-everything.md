@@ -13,4 +13,4 @@ Adding conditions was rejected: the primary cannot know that a takeover will suc
 
 **Test.** `TestAPrimaryWithOneStuckWriteServesOnIfNoCopyCanTakeOver`. Without the fix, a read gets `EIO` in both of its cases.
 
-**Cost.** A primary with one stuck write no longer gives way, so that bug is open again.
+**Cost.** A primary with one stuck write no longer gave way, so that bug was open again. A later fix closed it (`TestAPrimaryWithOneStuckWriteGivesWay`).

@@ -13,7 +13,7 @@ What it narrowed takes every copy put back and every gateway restarted. What it 
 
 **Tests.** `TestASlowLogSpendsNoWritesDeadline` in `sim` gets `EIO` with the hold. `TestNoWriteWaitsForALogThatIsBehind` checks that nothing is held.
 
-**Cost.** Nothing bounds the writes that a slow log lacks, so that bug is open again.
+**Cost.** Nothing bounded the writes that a slow log lacks, until they were [bounded again](../copies/log-fell-behind-the-writes.md#bounded-again).
 
 **What failed.** The tester's pause of the primary for 1.5 s gave no `EIO`, so the hold first seemed harmless.
 Telling the gateway that a write is held, so that it can stop that write's clock, might keep both. It was not tried, and would leave the stalls.

@@ -14,7 +14,7 @@ The clone acknowledges a write, and a later read through the original gateway gi
 
 Cut the island off and boot clones outside, and each side sees one of those. The wrong guess was in the second: an outage of the managers does not look the same, since the other gateways still answer.
 
-**Fix,** from level 7. A quorum stands in for an only copy's partner: most managers, or most gateways, that know of no later process in its name. `replica/lease.go` has the argument.
+**Fix,** from level 7. A quorum stands in for an only copy's partner: most managers, or most gateways, that know of no later process in its name. The lease described here was later [replaced by a quorum for each read](../../design/a-quorum-for-each-read.md), which ended its use of clocks, its 6 s, and both stops that a tester found.
 
 | rule | without it alone |
 | --- | --- |
@@ -35,7 +35,7 @@ The plan had only the first two. The third follows from a clone whose disk is co
 
 Only the last was run.
 
-**Tests.** The tester's script, `cloned-machine-with-gateway-diverges`, fails on c42e6f0d, and the original now gives `EIO`. `sim/copies/lease_test.go` and the transcript `replica/testdata/lease` have the rest.
+**Tests.** The tester's script, `cloned-machine-with-gateway-diverges`, fails on c42e6f0d, and the original now gives `EIO`. `sim/copies/quorum_test.go` and the transcript `replica/testdata/quorum` have the rest.
 The lease, the wait and the receipts were switched off in turn, and each time stories failed. Three older tests wrote to an only copy that reached one gateway of three, and now give it two. A fourth allows for the 6 s.
 The scenario `old-copy-witnesses-dead-before` left two gateways of four and no manager, and failed in CI. It now has five.
 
@@ -57,14 +57,13 @@ The new build has other fixes too. By the code, 100 ms of the stall at the pause
 | Stall as a rack of 6 servers among 18 is isolated | 96, 77, 66 | 110, 143, 101 |
 
 An independent tester (a model) then showed that managers in reach may grant nothing. With a rack and one gateway of two dead, a second manager restarted, and only copies gave `EIO` until the third was back. Managers with hung disks did the same.
-The stop was kept, and the server's warning and the manual now say so. A manager that does not vote may have forgotten a later process, and one gateway of two is exactly the island of this bug.
+The stop was kept at first. A manager that does not vote may have forgotten a later process, and one gateway of two is exactly the island of this bug.
 
 The same tester found that at 65% packet loss an only copy gave `EIO` in 4 runs of 8, against 1 of 8 at level 6. Each renewal waited for the last, so two answers of 2.5 s lapsed the lease.
 They now overlap, and `TestSlowRenewalsLeaveNoGapInTheLease` failed before. The script then logged no lapse in 8 runs. One request failed in one of them, for a cause that was not found.
-Answers that all take over 5 s still stop the copy.
+Answers that all took over 5 s still stopped the copy.
 
 **What remains.** Each case has the two histories above, and in the second the island must be served.
 
 - Two current copies are cloned with a gateway. `TestBothCopiesAreClonedWithAGateway` shows it. Such an island has a route.
 - An only copy is cloned with most gateways, or with a gateway and most managers. Such an island is what is left of a cluster that has lost the rest.
-- Both of the original's clocks stand still while its clone starts. It can then answer reads for what is left of 5 s, but acknowledges no write.

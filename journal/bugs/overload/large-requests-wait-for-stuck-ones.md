@@ -1,6 +1,6 @@
 # Requests with no route hold up other volumes' large ones
 
-Fixed for one volume, and for requests that come during an outage. Still open for those that lose their route while they hold the last pool.
+Fixed for one volume, and for requests that come during an outage. Those that lose their route while they hold the last pool were [mended later](the-last-pool-stood-still.md).
 
 **Found by** the developers (models) of 54d7575, whose manual gave it as a limit. It was known from the simulation.
 

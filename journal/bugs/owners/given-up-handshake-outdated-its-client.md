@@ -12,7 +12,7 @@
 
 **Cost.** One more entry in the log for each such handshake. If the gateway restarts before the log has that entry, the client still counts as having a cache, which is the safe side.
 
-**Still open.** A second tester (a model) could clear no client that had a cache, and found two older cases on the safe side. No fix was tried for either.
+**Left open then.** A second tester (a model) could clear no client that had a cache, and found two older cases on the safe side. No fix was tried for either.
 
-- `/own` on `attach`'s socket registers as a guest, which the rule skips. `sim` `TestAGuestsHandshakeThatWasGivenUpDoesNotOutdateIt` shows that. A fix must mind a process that resumes its token.
+- `/own` on `attach`'s socket registers as a guest, which the rule skips. `sim` `TestAGuestsHandshakeThatWasGivenUpDoesNotOutdateIt` showed that, and a later fix made it pass.
 - A claim that times out in the handshake may have taken effect, so its client counts as lost. That is meant, since the claim may have replaced the record of an earlier connection. It has no test of its own.

@@ -15,5 +15,5 @@ And if the lower side had accepted an empty copy that a client then read, `statu
 
 **Cost.** One number for each written unit in the store's index, in seals and in inventories, under store format 3 and wire format 4. A unit that was last written by an earlier release has none, so a copy that was emptied then counts as no data.
 
-**Still open.** If nobody wrote a volume, and the higher side accepted an empty copy, that copy has the highest head and is offered. This is older than the recorded side, and needs no read.
-No fix was tried, for lack of time to test one. `placement` `TestASidesEmptyCopyIsNotOfferedOverTheOthersWholeOne` shows it.
+**Left open then,** until a restore [followed one history](../../design/one-history-for-a-restore.md), which ended the sides and this test. If nobody wrote a volume, and the higher side accepted an empty copy, that copy has the highest head and is offered. This is older than the recorded side, and needs no read.
+No fix was tried, for lack of time to test one. `placement` `TestASidesEmptyCopyIsNotOfferedOverTheOthersWholeOne` showed it.

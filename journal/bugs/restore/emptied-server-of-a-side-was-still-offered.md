@@ -12,4 +12,4 @@
 
 **Cost.** One pass over the units with one copy at such a join. If the side has no other copy, or that server is away, the emptied server is still offered.
 
-**Still open.** `placement` `TestASidesOnlyServerIsNotOfferedOnceItsDiskIsEmpty` shows that. To drop the name was not tried: nothing would put it back when the right disk returns.
+**Left open then,** until a restore [followed one history](../../design/one-history-for-a-restore.md), which ended the sides and this test. `placement` `TestASidesOnlyServerIsNotOfferedOnceItsDiskIsEmpty` showed that. To drop the name was not tried: nothing would put it back when the right disk returns.

@@ -14,5 +14,5 @@
 
 **Cost.** If the record named no other server, `status` prints no command, though a partner may have an older copy of that side. A disk that is put back with no further restore is [still only moved to the back](emptied-server-of-a-side-was-still-offered.md).
 
-**Still open.** A third tester (a model) showed that the server stays out of the record when its right disk returns, so `status` prints no command. This fix made that more common. It was kept, since the old advice served old data.
-`TestTheRightDiskOfTheChosenSideIsOfferedWhenItReturns` shows it.
+**Left open then,** until a restore [followed one history](../../design/one-history-for-a-restore.md), which ended the sides and this test. A third tester (a model) showed that the server stays out of the record when its right disk returns, so `status` prints no command. This fix made that more common. It was kept, since the old advice served old data.
+`TestTheRightDiskOfTheChosenSideIsOfferedWhenItReturns` showed it.
