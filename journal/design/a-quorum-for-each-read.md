@@ -29,7 +29,8 @@ So the copy waits 3 s and twice as long as answers have lately taken. After a sl
 
 Eight gain little, and would multiply the calls to a fleet that is short of CPU. So there are two. To let a repeated read count from its first arrival, reads would need names. That was not built.
 
-**Tests.** `TestAnOnlyCopyAnswersNoReadOnAQuorumsEarlierWord`, `TestAnOnlyCopyIsServedThoughEveryQuorumIsLate`, `TestAnOnlyCopyServesOnTheWordOfManagersThatCommitNothing` and `TestARestartedManagerStillRefusesAnOnlyCopyThatHasAClone`.
+**Tests.** `TestAnOnlyCopyAnswersNoReadOnAQuorumsEarlierWord`, `TestAnOnlyCopyIsServedThoughEveryQuorumIsLate`, `TestAnOnlyCopyServesOnTheWordOfManagersThatCommitNothing`. The first and third fail with their rule taken out.
+`TestAManagerRefusesAReplacedProcessBeforeItHasStoredThat` and `TestARestartedManagerStillRefusesAReplacedProcess` guard the refusals.
 The tester's script for the fourth now passes in both forms, and `cloned-machine-with-gateway-diverges` still does.
 
 **Cost.** An only copy's reads take one more round trip, and are as slow as its writes under heavy loss. A manager whose disk was put back, and that has yet to hear a leader, can agree to a process that was replaced.

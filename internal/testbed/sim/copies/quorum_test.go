@@ -240,23 +240,44 @@ func TestAnOnlyCopyServesOnTheWordOfManagersThatCommitNothing(t *testing.T) {
 	}
 }
 
-// One manager has never heard of the clone. The other has it only on its disk, and does not vote.
-func TestARestartedManagerStillRefusesAnOnlyCopyThatHasAClone(t *testing.T) {
+// replaceOnlyCopy restarts A, and returns the way to ask whether a manager would agree to its earlier process.
+func replaceOnlyCopy(s *sim.Story) (agrees func(manager string) bool) {
+	var earlier wire.Latest
+	s.View(func(p *placement.State) { earlier = wire.Latest{Cluster: p.Cluster(), Joined: p.Named(s.A).Joined} })
+	s.Restart(s.A)
+	return func(manager string) bool {
+		_, err := link.Ask[wire.Latest, wire.Granted](s.Context(), s.LinksOf(s.A).Peer(manager, link.Main), wire.KindLatest, earlier)
+		return err == nil
+	}
+}
+
+func TestAManagerRefusesAReplacedProcessBeforeItHasStoredThat(t *testing.T) {
 	tellOfAnOnlyCopy(t, func(s *sim.Story, _, _ *nbdclient.Client) {
-		var original wire.Latest
-		s.View(func(p *placement.State) { original = wire.Latest{Cluster: p.Cluster(), Joined: p.Named(s.A).Joined} })
-		s.Must(s.Kill("m3"))
-		s.Restart(s.A)
-		s.Must(s.Stop("m1", true))
-		s.Must(s.Stop("m2", true))
-		s.Must(s.Start("m2"))
-		s.Must(s.Start("m3"))
+		hung := s.Besides("m", s.Leader())[0]
+		s.Disk(hung).HangSyncs(true)
+		defer s.Disk(hung).HangSyncs(false)
+		agrees := replaceOnlyCopy(s)
+		if agrees(hung) {
+			s.Error("it agreed")
+		}
+	})
+}
+
+// Neither votes. One has never heard of the later process, and the other has it on its disk.
+func TestARestartedManagerStillRefusesAReplacedProcess(t *testing.T) {
+	tellOfAnOnlyCopy(t, func(s *sim.Story, _, _ *nbdclient.Client) {
+		leader := s.Leader()
+		followers := s.Besides("m", leader)
+		informed, unaware := followers[0], followers[1]
+		s.Must(s.Kill(unaware))
+		agrees := replaceOnlyCopy(s)
+		s.Must(s.Stop(leader, true))
+		s.Must(s.Stop(informed, true))
+		s.Must(s.Start(informed))
+		s.Must(s.Start(unaware))
 		time.Sleep(3 * time.Second)
-		for manager, agrees := range map[string]bool{"m2": false, "m3": true} {
-			_, err := link.Ask[wire.Latest, wire.Granted](s.Context(), s.LinksOf(s.A).Peer(manager, link.Main), wire.KindLatest, original)
-			if (err == nil) != agrees {
-				s.Errorf("%s answered %v", manager, err)
-			}
+		if agrees(informed) || !agrees(unaware) {
+			s.Errorf("the informed one agrees: %v; the other: %v", agrees(informed), agrees(unaware))
 		}
 	})
 }
