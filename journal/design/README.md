@@ -7,6 +7,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 <!-- generated: titles -->
 - [A catalog of edits](a-catalog-of-edits.md)
 - [A lease for pairs, built and undone](a-lease-for-pairs.md)
+- [An only copy asks a quorum at each read, and has no lease](a-quorum-for-each-read.md)
 - [A rack at full size](a-rack-at-full-size.md)
 - [A tag names one cache](a-tag-names-one-cache.md)
 - [Accepting a loss, and restoring the managers](accepted-losses.md)
@@ -87,6 +88,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Players that fill a buffer, and the table of overload](players-that-fill-a-buffer.md)
 - [Prior art](prior-art.md)
 - [One budget for probes](probe-budget.md)
+- [Promises that had been weakened](promises-that-had-been-weakened.md)
 - [Reading ahead](read-ahead.md)
 - [Read errors](read-errors.md)
 - [What reading found that random faults had not](reading-for-faults.md)

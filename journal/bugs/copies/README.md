@@ -19,6 +19,8 @@
 - [An accepted half-filled copy showed a deleted snapshot](a-half-filled-copy-showed-a-deleted-snapshot.md)
 - [A hole passed for a proven block, and zeros replaced sound data](a-hole-passed-for-a-proven-block.md)
 - [A write of a unit's last sector zeroed the rest of a clone's block](a-last-sector-zeroed-a-clones-block.md)
+- [A manager that was behind the log dropped floors](a-manager-that-was-behind-dropped-floors.md)
+- [A pair that was put back with its memory confirmed its own reads](a-pair-confirmed-its-own-old-reads.md)
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
 - [A rebuild waited for a cooldown after its target died](a-rebuild-waited-after-its-target-died.md)
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
@@ -135,6 +137,7 @@
 - [Writes to part of a bad block stopped their unit's other writes](sector-writes-to-a-bad-block-stopped-the-unit.md)
 - [Short terms put a stalled copy's rebuild off](short-terms-put-a-rebuild-off.md)
 - [Slow disks failed requests under a short deadline](slow-disks-short-deadline.md)
+- [Managers that were slow, but never late, were awaited at every write](slow-managers-were-awaited-at-every-write.md)
 - [Small units in the trash filled the line for the copy budget](small-trash-filled-the-budgets-line.md)
 - [A spare was deleted while it had the last good block](spare-deleted-with-the-last-good-block.md)
 - [A restore served a stale copy whose partner was given up](stale-copy-after-giving-a-server-up.md)

@@ -21,6 +21,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A goodbye failed a write that waited behind other volumes](a-goodbye-failed-a-write-that-waited-behind-other-volumes.md)
 - [A goodbye failed requests that were being served](a-goodbye-failed-requests-that-were-being-served.md)
 - [A goodbye far into a TLS connection was not heard](a-goodbye-far-into-tls.md)
+- [A guest that is put back, and a client with no tag at a new address](a-guest-put-back-and-a-new-address.md)
 - [The listing after the upgrade took an outdated process's tag for current](a-late-listing-cleared-an-outdated-process.md)
 - [A look made the log forget a tag's open connection](a-look-cleared-the-mark-of-an-open-connection.md)
 - [A volume that took a new name forgot who was outdated](a-new-name-forgot-who-was-outdated.md)
@@ -53,6 +54,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A tag's open connection at another gateway was forgotten](connection-at-another-gateway-was-forgotten.md)
 - [A tag's open connection to `attach`'s port was forgotten](connection-to-a-port-was-forgotten.md)
 - [A covered connection wrote into a shared namesake](covered-connection-wrote-into-a-shared-namesake.md)
+- [A dead owner's unread goodbye failed every handshake](dead-owners-goodbye-failed-handshakes.md)
 - [An idle owner that a look had fenced got `EIO`](fenced-idle-owner.md)
 - [A fenced write to a shared volume got EIO, though it had never landed](fenced-sharers-could-not-repeat-a-write.md)
 - [A write that was fenced twice got `EPERM`](fenced-twice.md)
@@ -71,6 +73,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A guest that was saved after an error was resumed into a new volume of its name](guest-saved-after-an-error.md)
 - [A guest that was saved unheard could be resumed](guest-saved-on-a-read-only-connection.md)
 - [A guest outdated what its tag had left at a dead gateway](guests-tag-was-outdated-by-a-dead-gateway.md)
+- [On `attach`'s port, an idle connection had the only writer hung up on](idle-sibling-on-a-port-cost-a-first-write.md)
 - [A write that was given up landed on a later one, on a shared volume](late-writes-on-shared-volumes.md)
 - [An idle connection that opened after its tag's writer was forgotten](later-idle-connection-was-forgotten.md)
 - [Listing exports timed out](listing-idle-owners.md)
@@ -85,6 +88,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A narrower reader cut off an owner from before the upgrade](narrower-reader-cut-off-an-old-owner.md)
 - [Networks in access lists matched no `attach`, and no link-local client](networks-never-matched-attach.md)
 - [A new client of a shared volume's socket got EIO after a release](new-client-of-a-fenced-shared-socket.md)
+- [A sharer's next connection dropped the writes before its goodbye](next-connection-dropped-a-sharers-last-writes.md)
 - [A tag's ninth idle connection was forgotten](ninth-connection-was-forgotten.md)
 - [A deleted volume's clients wrote to a new volume or clone of its name](old-caches-wrote-to-a-new-volume.md)
 - [An old run's goodbye made its successor read-only on a new volume of the name](old-runs-goodbye-on-the-namesake.md)
@@ -148,6 +152,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [`use-aside` outdated no process on a shared volume's socket](use-aside-and-a-shared-volumes-socket.md)
 - [use-aside missed an attach that had just lost its access](use-aside-missed-an-attach-without-access.md)
 - [`use-aside` changed the data under an open client](use-aside-under-an-open-client.md)
+- [A write before a goodbye undid one on a connection that was already open](write-before-a-goodbye-undid-another-connections.md)
 - [A write just before a goodbye was dropped](write-before-a-goodbye.md)
 - [A writer that was put back with its memory lost writes](writer-put-back-with-its-memory.md)
 - [A workstation could write under another's generation](writing-under-anothers-generation.md)
