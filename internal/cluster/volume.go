@@ -58,6 +58,8 @@ type Description struct {
 	Series     Series  `cbor:",omitempty"`
 	// FormerNames are those by which its clients from before a rename may return.
 	FormerNames []string `cbor:",omitempty" json:",omitempty"`
+	// Retired, from level 7, has the snapshots' names by which readers of what has gone may return. An empty one stands for any.
+	Retired []string `cbor:",omitempty" json:",omitempty"`
 
 	Snapshots Snapshots `cbor:",omitzero" json:",omitzero"`
 }

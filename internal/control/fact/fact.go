@@ -122,6 +122,7 @@ const (
 	NamedAsInBackup       Kind = "named-as-in-backup"
 	MovesPausedInBackup   Kind = "moves-paused-in-backup"
 	StaysDeleted          Kind = "stays-deleted"
+	Traceless             Kind = "traceless"
 	OldDiskInRestore      Kind = "old-disk-in-restore"
 	BackAsDescribed       Kind = "back-as-described"
 	GrewAsDescribed       Kind = "grew-as-described"

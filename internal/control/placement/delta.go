@@ -167,7 +167,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 func (s *State) description(v *volume) cluster.Description {
 	o := &v.Ownership
 	d := cluster.Description{Volume: v.Volume, Owner: o.Owner, Barred: o.Barred, Accounted: o.accounted(), Dates: v.Dates, Series: v.Series}
-	d.FormerNames = v.FormerNames
+	d.FormerNames, d.Retired = v.FormerNames, v.Retired
 	d.LastWriter, d.GuestsOnly = s.lastWriterOf(v)
 	d.Clients, d.Snapshots = s.describeClients(v), cluster.Snapshots(v.Snapshots)
 	if v.Trash != nil {

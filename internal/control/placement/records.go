@@ -188,6 +188,8 @@ type volume struct {
 	LastWriter string `cbor:",omitempty"`
 	// FormerNames lists, in order, the names that renames took from it while they had clients.
 	FormerNames []string `cbor:",omitempty" json:",omitempty"`
+	// Retired is explained in restore_readers.go.
+	Retired []string `cbor:",omitempty" json:",omitempty"`
 	// Dates are explained in restore_returned.go.
 	Dates     cluster.Dates `cbor:",omitzero"`
 	Snapshots snapshots.Set `cbor:",omitzero" json:",omitzero"`

@@ -96,6 +96,9 @@ func (t *txn) passClientsOn(v *volume, to string) {
 		v.FormerNames = distinct(append(slices.Clone(v.FormerNames), from))
 		open.vacated = append(open.vacated, from)
 	}
+	if v.Trash == nil {
+		open.vacated = append(open.vacated, t.vacatedExports(from)...)
+	}
 }
 
 // namesakeOf returns the volume that has taken the name of one in the trash, or nil.

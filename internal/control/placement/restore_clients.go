@@ -22,7 +22,23 @@ func (s *State) vacated() []string {
 	for _, u := range s.p.Unlisted {
 		names = append(names, u.Name)
 	}
-	return distinct(slices.DeleteFunc(names, func(name string) bool { return s.volumeNames[name] != nil }))
+	hasVolume := func(name string) bool { return s.volumeNames[name] != nil }
+	names = slices.DeleteFunc(names, hasVolume)
+	var read []string
+	for _, u := range s.p.Unlisted {
+		if len(u.Snapshots) > 0 && !hasVolume(u.Name) {
+			read = append(read, u.Name)
+		}
+	}
+	for _, e := range s.p.SnapshotReaders {
+		if name, _, _ := cluster.SplitExport(e.Export); !hasVolume(name) {
+			read = append(read, name)
+		}
+	}
+	for _, name := range distinct(read) {
+		names = append(names, s.vacatedExports(name)...)
+	}
+	return distinct(names)
 }
 
 // doubtClients works out, for the volumes and for the names that have none now, who wrote last.
@@ -31,7 +47,8 @@ func (r *restoration) doubtClients() {
 	for _, u := range r.p.Unlisted {
 		all[u.Name] = &unlisted{Name: u.Name}
 	}
-	for _, name := range r.catalog.Vacated {
+	for _, vacated := range r.catalog.Vacated {
+		name, _, _ := cluster.SplitExport(vacated)
 		all[name] = &unlisted{Name: name}
 	}
 	for _, v := range slices.Concat(r.backup.p.Volumes, r.p.Volumes) {
@@ -61,11 +78,15 @@ func (r *restoration) doubtClients() {
 			all[name].Written = true
 		}
 	}
+	r.recallRetired()
 	r.noteSnapshotNames()
 	for name, u := range all {
 		u.Snapshots = r.snapshotNames[name]
 	}
 	r.p.Unlisted = slices.SortedFunc(maps.Values(all), func(a, b *unlisted) int { return strings.Compare(a.Name, b.Name) })
+	for name, v := range r.volumeNames {
+		v.Retired = r.retired(name, v)
+	}
 	if slices.ContainsFunc(r.p.Volumes, func(v *volume) bool { _, restricted := r.Vouched(v.ID); return restricted }) {
 		r.note(fact.Fact{Kind: fact.ClientsUnknown})
 	}

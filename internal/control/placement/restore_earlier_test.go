@@ -6,7 +6,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/testbed/known"
 )
 
 // An earlier release gave its volumes no series.
@@ -43,11 +42,12 @@ func TestAVolumeThatAnEarlierReleaseDestroyedBeforeARestoreStaysDestroyed(t *tes
 	f.p.Format, f.p.Destroyed, f.p.DestroyedIn = 0, nil, nil
 	f.must(Command{})
 	f.restore(backup, f.disks())
-	v := f.VolumeNamed("v")
-	if v != nil && !f.UnitsOf(v.ID)[0].Lost {
-		t.Error("the volume is served")
+	if f.VolumeNamed("v") != nil {
+		t.Error("the volume is listed again")
 	}
-	known.Bug(t, known.Always, v != nil, "the volume is listed again")
+	if f.Destroyed(1) {
+		t.Error("its copies would be deleted, though the first restore may only have missed them")
+	}
 }
 
 // afterOppositeRestores returns a unit whose copies were written after two restores of an earlier release, and have met in a third.
@@ -82,8 +82,11 @@ func TestOppositeRestoresOfAnEarlierReleaseAreToldApart(t *testing.T) {
 }
 
 func TestOppositeRestoresAreToldApartByTheFirstCatalogs(t *testing.T) {
-	u := afterOppositeRestores(t, 0, func(c *wire.Catalog) { c.Processes, c.Destroyed = nil, nil })
-	known.Bug(t, known.Always, !u.Lost, "one side is served unasked")
+	for ahead := range 2 {
+		if !afterOppositeRestores(t, ahead, func(c *wire.Catalog) { c.Processes, c.Destroyed = nil, nil }).Lost {
+			t.Errorf("with heads %d apart, one side is served unasked", ahead)
+		}
+	}
 }
 
 func TestOneRestoreOfAnEarlierReleaseIsNotTakenForTwo(t *testing.T) {
@@ -116,5 +119,60 @@ func TestNamesakesThatAnEarlierReleaseGaveOneIDAreToldApart(t *testing.T) {
 	if !refused(map[string]int64{"masters": 1 << 30, "trial": 2 << 30}) {
 		t.Error("volumes of two layouts are taken for one")
 	}
-	known.Bug(t, known.Always, !refused(map[string]int64{"masters": 1 << 30, "trial": 1 << 30}), "volumes of one name and layout are taken for one")
+	if !refused(map[string]int64{"masters": 1 << 30, "trial": 1 << 30}) {
+		t.Error("volumes of one name and layout are taken for one")
+	}
+}
+
+// earlyNamesakes is a clash of two volumes called masters, on disks whose catalogs have no series, gaps or commands.
+func earlyNamesakes(t *testing.T) *clash {
+	c := newClash(t, func(*fixture) {})
+	for _, in := range c.d {
+		in.Catalog.Members, in.Catalog.Gaps, in.Catalog.Done = nil, nil, nil
+		in.Catalog.Volumes[0].Series, in.Catalog.Volumes[0].Name = 0, "masters"
+	}
+	return c
+}
+
+func TestOneDiskOfEachNamesakeIsNoPair(t *testing.T) {
+	c := earlyNamesakes(t)
+	c.d["s1"].Holdings = c.d["s4"].Holdings // the same epochs and heads
+	delete(c.d, "s2")
+	delete(c.d, "s3")
+	c.restore(c.backup["an older backup"], c.d, "s2", "s3")
+	if !c.Unit(cluster.UnitOf(c.id, 0)).Lost {
+		t.Error("one of them is served unasked")
+	}
+}
+
+func TestNamesakesWithTheSameEpochsAreNotMixed(t *testing.T) {
+	c := earlyNamesakes(t)
+	c.d["s1"].Holdings, c.d["s2"].Holdings = c.d["s3"].Holdings, c.d["s4"].Holdings
+	c.restore(c.backup["an older backup"], c.d)
+	u := c.Unit(cluster.UnitOf(c.id, 0))
+	if !u.Lost || len(u.Aside) != 2 {
+		t.Errorf("the unit is %+v", u)
+	}
+}
+
+func TestEitherNamesakeCanBeRestored(t *testing.T) {
+	for kept, gone := range map[string][]string{"s1": {"s3", "s4"}, "s3": {"s1", "s2"}} {
+		c := earlyNamesakes(t)
+		c.refuse(c.beginRestore(c.backup["an older backup"], c.d), "is on s1,s2")
+		c.restore(c.backup["an older backup"], c.d, gone...)
+		id := cluster.UnitOf(c.id, 0)
+		c.must(Command{Accept: &Accept{Server: kept, Units: []Ref{c.Unit(id).Ref()}}})
+		if u := c.Unit(id); u.Lost || c.Name(u.Primary) != kept {
+			t.Errorf("the unit is %+v", u)
+		}
+	}
+}
+
+func TestAVolumeWithNoSeriesIsServedThoughAServerIsGone(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	f.volumeNames["v"].Series = 0
+	f.restore(f.Snapshot(), f.disks(), f.neighbour(u.Primary).Name)
+	if f.Unit(u.ID).Lost {
+		t.Error("the unit waits")
+	}
 }

@@ -63,13 +63,14 @@ func (r *restoration) listCopies(n *Node, in Inventory) {
 		r.note(fact.Fact{Kind: fact.OldDiskInRestore, Name: n.Name})
 	}
 	own := pastOf(&in, cmp.Or(in.Catalog, &wire.Catalog{}))
-	r.earlyRivals = r.earlyRivals || slices.ContainsFunc(r.line.pasts, own.startUnknownTo)
+	r.earlyRivals = r.earlyRivals || own.afterUnrecordedRestore() || slices.ContainsFunc(r.line.pasts, own.startUnknownTo)
+	parted := slices.ContainsFunc(r.line.pasts, func(p *past) bool { return p.catalog == in.Catalog && p.parted != 0 })
 	for _, h := range in.Holdings {
 		if h.Head == (cluster.Head{}) && h.Empty && h.Standing == nil {
 			continue
 		}
 		// Nothing says what became of the units of a server that the log no longer lists.
-		c := found{server: n.ID, Holding: h, outOfTouch: old || down || !listed}
+		c := found{server: n.ID, Holding: h, outOfTouch: old || down || !listed, early: in.Catalog != nil && own.early(), parted: parted}
 		c.leftOut, c.afterEarlyRestore = c.heard() < r.line.lastRestore(), own.afterEarlyRestore()
 		c.heedHead()
 		if s := c.Standing; s != nil && s.Current {

@@ -41,7 +41,7 @@ type restoration struct {
 	wentOnWithout map[cluster.UnitID]bool
 	// anyOld is set if some server's disk was put back to before its last start.
 	anyOld bool
-	// earlyRivals is set if the catalogs are of two restores by an earlier release.
+	// earlyRivals is set if the catalogs may be of two restores by an earlier release.
 	earlyRivals bool
 
 	copies map[cluster.UnitID][]found

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"strings"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -9,6 +10,81 @@ import (
 
 // No catalog lists snapshots' readers, so after a restore anybody may have been reading any snapshot that it knows of.
 // Another snapshot of such a name is therefore only for the identities that an operator has readmitted.
+//
+// A snapshot may also have come and gone since the backup. So a name that has outlived its snapshot, and has a reader, is retired,
+// and the catalogs keep it: in the description of the volume that now has the volume's name, or else among the vacated names.
+
+const (
+	// maxRetired bounds the retired names under one volume's name. More are summed up as anySnapshot.
+	maxRetired  = 64
+	anySnapshot = ""
+)
+
+// retired returns the retired names under a volume's name. bearer has that name now, and may be nil.
+func (s *State) retired(name string, bearer *volume) (names []string) {
+	add := func(was wire.NamedSnapshot) {
+		var now cluster.Snapshot
+		if bearer != nil {
+			now, _ = bearer.Snapshots.Named(was.Name)
+		}
+		if now.ID == 0 || now.ID != was.ID {
+			names = append(names, was.Name)
+		}
+	}
+	prefix := name + "@"
+	for _, e := range s.p.SnapshotReaders {
+		if snapshot, ofName := strings.CutPrefix(e.Export, prefix); ofName && !e.Scheduled {
+			add(wire.NamedSnapshot{Name: snapshot, ID: e.Snapshot})
+		}
+	}
+	if u := s.unlistedOn(name); u != nil {
+		for _, was := range u.Snapshots {
+			add(was)
+		}
+	}
+	names = distinct(names)
+	if len(names) > maxRetired {
+		return []string{anySnapshot}
+	}
+	return names
+}
+
+// noteRetired is called in an epoch that changes the volume of a name, or its snapshots.
+func (t *txn) noteRetired(name string) {
+	if v := t.volumeNames[name]; v != nil {
+		v.Retired = t.retired(name, v)
+		return
+	}
+	open := t.epoch()
+	open.vacated = append(open.vacated, t.vacatedExports(name)...)
+}
+
+// vacatedExports returns, as VOLUME@SNAPSHOT, the retired names under a name that no volume has.
+func (s *State) vacatedExports(name string) (exports []string) {
+	for _, snapshot := range s.retired(name, nil) {
+		exports = append(exports, name+"@"+snapshot)
+	}
+	return exports
+}
+
+// recallRetired takes the retired names from the catalogs. Each stands for a snapshot with no ID, which is so unlike any other.
+func (r *restoration) recallRetired() {
+	add := func(volume, snapshot string) {
+		if gone := (wire.NamedSnapshot{Name: snapshot}); !slices.Contains(r.snapshotNames[volume], gone) {
+			r.snapshotNames[volume] = append(r.snapshotNames[volume], gone)
+		}
+	}
+	for _, d := range slices.Concat(r.catalog.Volumes, r.catalog.Returned) {
+		for _, snapshot := range d.Retired {
+			add(d.Name, snapshot)
+		}
+	}
+	for _, name := range r.catalog.Vacated {
+		if volume, snapshot, isExport := strings.Cut(name, "@"); isExport {
+			add(volume, snapshot)
+		}
+	}
+}
 
 // noteSnapshotNames adds what the names stand for now. A schedule never uses a name again.
 func (r *restoration) noteSnapshotNames() {
@@ -33,11 +109,14 @@ func (r *restoration) recallSnapshotNames() {
 }
 
 // refusesReader reports whether an identity may have been reading another snapshot of a name before the restore.
-func (u *unlisted) refusesReader(identity string, reads wire.NamedSnapshot) bool {
+func (u *unlisted) refusesReader(identity string, reads cluster.Snapshot) bool {
 	if u == nil || slices.Contains(u.Readers, identity) || slices.Contains(u.Readers, cluster.Principal(identity)) {
 		return false
 	}
-	return slices.ContainsFunc(u.Snapshots, func(was wire.NamedSnapshot) bool { return was.Name == reads.Name && was.ID != reads.ID })
+	return slices.ContainsFunc(u.Snapshots, func(was wire.NamedSnapshot) bool {
+		namesake := was.Name == reads.Name || was.Name == anySnapshot && len(reads.Periods) == 0
+		return namesake && was.ID != reads.ID
+	})
 }
 
 // readmitReader reports whether the identity was in doubt.

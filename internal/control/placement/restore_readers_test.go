@@ -1,11 +1,14 @@
 package placement
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/snapshots"
-	"causeway/internal/testbed/known"
 )
 
 func TestAReaderThatARestoreForgotIsGivenNoOtherSnapshot(t *testing.T) {
@@ -36,19 +39,85 @@ func TestAReaderThatARestoreForgotIsGivenNoOtherSnapshot(t *testing.T) {
 }
 
 func TestAReaderOfASnapshotThatARestoreNeverKnewIsGivenNoOther(t *testing.T) {
+	for _, steps := range []string{
+		"delete take restore", "delete restore take", "delete take restore restore", "restore delete restore take", "delete flood restore take",
+		"destroy restore create take", "destroy create take restore", "rename restore create take", "rename create restore take",
+	} {
+		t.Run(steps, func(t *testing.T) {
+			f := withVolume(t, false, 1)
+			backup := f.Snapshot()
+			id := f.takeOfV("nightly")
+			f.expect("the first read", f.readNightly("/copy"), 0)
+			for step := range strings.FieldsSeq(steps) {
+				switch step {
+				case "delete":
+					f.changeSnapshotsOfV(snapshots.Command{Delete: id})
+				case "flood":
+					for i := range maxRetired {
+						id = f.takeOfV(fmt.Sprint("day", i))
+						f.expect("a daily read", f.readSnapshot("/copy", fmt.Sprint("day", i)), 0)
+						f.changeSnapshotsOfV(snapshots.Command{Delete: id})
+					}
+				case "destroy":
+					f.expectVacated("v@nightly", destroy("v"))
+				case "rename":
+					f.expectVacated("v@nightly", Command{RenameVolume: &RenameVolume{Name: "v", To: "w", ID: 1}})
+				case "create":
+					f.must(create("v", 1))
+				case "take":
+					f.takeOfV("nightly")
+				case "restore":
+					f.restore(backup, f.disks())
+				}
+			}
+			f.expect("its return", f.readNightly("/copy"), wire.Retaken)
+			f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/copy"}})
+			f.expect("a read once it is readmitted", f.readNightly("/copy"), 0)
+		})
+	}
+}
+
+func TestARestoreRefusesNoReaderOfANameThatWasReadOnlyAsItIs(t *testing.T) {
 	f := withVolume(t, false, 1)
 	backup := f.Snapshot()
-	id := f.takeLocked("nightly", 0)
-	f.expect("the first read", f.readNightly("/copy"), 0)
-	f.changeSnapshotsOfV(snapshots.Command{Delete: id})
-	f.takeLocked("nightly", 0)
+	f.changeSnapshotsOfV(snapshots.Command{Delete: f.takeOfV("nightly")})
+	f.takeOfV("nightly")
+	other := f.takeOfV("other")
+	f.expect("a read", f.readNightly("/copy"), 0)
+	f.expect("a read of another", f.readSnapshot("/copy", "other"), 0)
+	f.changeSnapshotsOfV(snapshots.Command{Delete: other})
 	f.restore(backup, f.disks())
-	known.Bug(t, known.Always, f.readNightly("/copy") == 0, "the reader is given the later snapshot")
+	f.expect("its return", f.readNightly("/copy"), 0)
+}
+
+// expectVacated checks what a server that is up to date is told of a command.
+func (f *fixture) expectVacated(name string, c Command) {
+	f.t.Helper()
+	before := f.Epoch()
+	f.must(c)
+	if d, _ := f.Delta(f.Named("s1").ID, before); !slices.Contains(d.Vacated, name) {
+		f.t.Errorf("a server hears that %v are vacated", d.Vacated)
+	}
+}
+
+// takeOfV takes a snapshot of whichever volume is called v.
+func (f *fixture) takeOfV(name string) cluster.SnapshotID {
+	v, q := f.VolumeNamed("v").ID, snapshots.Request{Name: name}
+	f.must(Command{Snapshots: &snapshots.Command{Volume: v, Begin: &q}})
+	id := f.SnapshotsOf(v).IDs(cluster.SnapshotPending)[0]
+	f.must(Command{Snapshots: &snapshots.Command{Volume: v, Ready: &snapshots.Ready{Request: q, ID: id}}})
+	return id
 }
 
 func (f *fixture) readNightly(identity string) wire.Refusal {
-	p, _ := f.SnapshotsOf(1).Named("nightly")
+	return f.readSnapshot(identity, "nightly")
+}
+
+func (f *fixture) readSnapshot(identity, name string) wire.Refusal {
+	v := f.VolumeNamed("v").ID
+	p, _ := f.SnapshotsOf(v).Named(name)
 	return f.arrive(identity, func(q *wire.Register) {
+		q.Volume = v
 		q.Lists, q.Reads = wire.ListSnapshotReader, wire.NamedSnapshot{Name: p.Name, ID: p.ID}
 	}).answer.Refusal
 }

@@ -92,7 +92,7 @@ func (l *line) checkIDs() error {
 			}
 		}
 	}
-	return nil
+	return l.checkNamesakes(claims)
 }
 
 func claimants(all []claim, of claim) string {

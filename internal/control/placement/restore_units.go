@@ -17,6 +17,8 @@ type found struct {
 	leftOut bool
 	// afterEarlyRestore is set if the disk last ran under a restore that kept no survey.
 	afterEarlyRestore bool
+	// early and parted are as in the disk's past.
+	early, parted bool
 	// outOfTouch is set if the disk was put back or its server was down, so that it may not have heard that it is stale.
 	outOfTouch bool
 }
@@ -200,7 +202,7 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		return true
 	case r.line.fork.since(u.Born) && u.Born < r.p.Restored && r.line.fork.lost(best.Head.Epoch):
 		return true // the lost end gave its ID to another unit
-	case r.mayBeOfEarlyRivals(r.copies[u.ID]):
+	case r.mayBeOfEarlyRivals(r.copies[u.ID]), r.mayBeOfNamesakes(u, copies):
 		return true
 	}
 	// A copy that knows itself to be stale will do only if it has all that a current one has.

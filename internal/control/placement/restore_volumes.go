@@ -71,6 +71,7 @@ func (r *restoration) restoreVolumes() {
 			r.makeRoom(id, reach[id])
 		}
 	}
+	r.dropTraceless(reach)
 	r.p.Volumes = slices.SortedFunc(maps.Values(r.volumes), func(a, b *volume) int { return cmp.Compare(a.ID, b.ID) })
 	r.settleDestroyed()
 	r.restoreClones()

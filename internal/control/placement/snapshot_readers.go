@@ -26,6 +26,8 @@ type snapshotReader struct {
 	Snapshot cluster.SnapshotID
 	// Stays means that it stays listed past its goodbye, and Parted that it has said one.
 	Stays, Parted bool `cbor:",omitempty"`
+	// Scheduled means that a schedule named the snapshot.
+	Scheduled bool `cbor:",omitempty"`
 }
 
 // mayBe reports whether two connections may be one client's, to one name.
@@ -38,9 +40,11 @@ func (t *txn) listSnapshotReader(v *volume, q *wire.Register) wire.Refusal {
 		Export: cluster.SnapshotExport(v.Name, q.Reads.Name), Volume: v.ID, Snapshot: q.Reads.ID}
 	systemInitiator := q.Reinstates && q.Boot != 0
 	own.Stays = !q.Writer.Untagged && !systemInitiator
-	if named, _ := t.SnapshotsOf(v.ID).Named(q.Reads.Name); named.ID != own.Snapshot || named.ID == 0 {
+	named, _ := t.SnapshotsOf(v.ID).Named(q.Reads.Name)
+	if named.ID != own.Snapshot || named.ID == 0 {
 		return wire.Retaken
 	}
+	own.Scheduled = len(named.Periods) > 0
 	for _, e := range t.p.SnapshotReaders {
 		switch {
 		case e == own:
@@ -49,7 +53,7 @@ func (t *txn) listSnapshotReader(v *volume, q *wire.Register) wire.Refusal {
 			return wire.Retaken
 		}
 	}
-	if t.unlistedOn(v.Name).refusesReader(own.Identity, q.Reads) {
+	if t.unlistedOn(v.Name).refusesReader(own.Identity, named) {
 		return wire.Retaken
 	}
 	all := t.p.SnapshotReaders

@@ -160,6 +160,7 @@ func (t *txn) decideVolume(v *volume, action Action, f fact.Fact) {
 	if (action == ActionTrash || action == ActionDelete) && t.hasClients(v.Name) {
 		c.vacated = append(c.vacated, v.Name)
 	}
+	t.noteRetired(v.Name)
 	t.result.Volume = v.Volume
 	t.decide(Decision{Action: action, Volumes: []string{v.Name}, Fact: f})
 }

@@ -120,6 +120,7 @@ func (t *txn) changeSnapshots(c *snapshots.Command) error {
 func (t *txn) setSnapshots(v *volume, set snapshots.Set) {
 	c := t.epoch()
 	v.Snapshots, c.snapshots = set, append(c.snapshots, v.ID)
+	t.noteRetired(v.Name)
 }
 
 // doubtSnapshots follows an accepted loss. The copy may have snapshots that were deleted, and lack the cut of a pending one.
