@@ -40,6 +40,9 @@ func runNodeCommand(a *app, role cluster.Role) *cobra.Command {
 					} else if err != nil {
 						return err
 					}
+					if err := node.CheckPorts(cmd.Context(), settings); err != nil {
+						return err
+					}
 				}
 				self := settings.Self
 				return a.emit(map[string]string{"name": self.Name, "role": string(role), "address": self.Addr, "rack": self.Rack, "dir": settings.Dir},
@@ -52,6 +55,6 @@ func runNodeCommand(a *app, role cluster.Role) *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&path, "settings", "/etc/causeway/"+string(role)+".toml", "this node's settings `file`")
-	cmd.Flags().BoolVar(&check, "check", false, "check the settings, the credential, that the data disk is mounted and fit, and a server's folder, and its rack and name if a manager answers; start nothing")
+	cmd.Flags().BoolVar(&check, "check", false, "check the settings, the credential, that the data disk is mounted and fit, and a server's folder and ports, and its rack, name and revocation if a manager answers; start nothing")
 	return cmd
 }

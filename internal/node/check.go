@@ -3,8 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"causeway/internal/cluster"
@@ -15,17 +21,29 @@ import (
 	"causeway/internal/transport/link"
 )
 
+// checkWait bounds each of the questions that a check asks.
+const checkWait = time.Second
+
 // ErrNoManager means that CheckRack could not ask.
 var ErrNoManager = errors.New("no manager answered")
 
-// CheckRack asks the managers whether they would admit a server with its rack,
+// CheckRack asks the managers whether they would admit a server with its credential, rack,
 // address and folder. It joins nothing, and leaves the server's running process alone.
 func CheckRack(ctx context.Context, settings *config.Node) error {
 	folder, err := server.CheckFolder(disk.OS(settings.Dir), settings.Self.Name)
 	if err != nil {
 		return settings.Blame("dir", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	err = askAboutRack(ctx, settings, folder)
+	if errors.Is(err, ErrNoManager) && isTurnedAway(ctx, settings) {
+		return settings.Blame("credential", fmt.Errorf("the managers hang up on it, as they do once it is revoked: "+
+			"see `causeway credential revoked`, and run `causeway credential renew %s`", settings.Self.Name))
+	}
+	return err
+}
+
+func askAboutRack(ctx context.Context, settings *config.Node, folder *wire.CheckedDisk) error {
+	ctx, cancel := context.WithTimeout(ctx, checkWait)
 	defer cancel()
 	l := link.New(link.Config{Self: settings.Self.Identity, Network: link.TCP{Source: settings.SourceIP},
 		Security: link.TLS(settings.Credentials), Log: slog.New(slog.DiscardHandler)})
@@ -55,4 +73,41 @@ func CheckRack(ctx context.Context, settings *config.Node) error {
 		}
 		return errors.New(refusal)
 	}
+}
+
+// isTurnedAway reports whether a manager hangs up once it has seen the credential. With any that it takes, it waits for a hello.
+func isTurnedAway(ctx context.Context, settings *config.Node) bool {
+	var asking sync.WaitGroup
+	var hungUp atomic.Bool
+	for _, m := range config.Addresses(cluster.Manager, settings.Managers) {
+		asking.Go(func() {
+			conn, _, err := meet(ctx, settings, m.Addr, m.Identity)
+			if err != nil {
+				return
+			}
+			defer func() { _ = conn.Close() }()
+			_, err = conn.Read(make([]byte, 1))
+			if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+				hungUp.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return hungUp.Load()
+}
+
+// meet exchanges certificates with the node at an address. The connection lasts for checkWait.
+func meet(ctx context.Context, settings *config.Node, address string, want cluster.Identity) (net.Conn, cluster.Credential, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkWait)
+	defer cancel()
+	raw, err := link.TCP{Source: settings.SourceIP}.Dial(ctx, address)
+	if err != nil {
+		return nil, cluster.Credential{}, err
+	}
+	_ = raw.SetDeadline(time.Now().Add(checkWait)) // it fails only once closed
+	conn, shown, err := link.TLS(settings.Credentials).Client(raw, want)
+	if err != nil {
+		_ = raw.Close()
+	}
+	return conn, shown, err
 }

@@ -16,9 +16,12 @@ import (
 // portWait is how long a port that is in use is waited for. On a busy machine a killed server's port closer can outlast it.
 const portWait = 2 * time.Second
 
+// ErrInUse means that another socket has a port.
+var ErrInUse = errors.New("already in use")
+
 // ListenTCP opens a port, or takes over one that this process has inherited.
 func ListenTCP(address string) (net.Listener, error) {
-	l, err := openListener(address)
+	l, err := openListener(address, portWait)
 	if tcp, ok := l.(*net.TCPListener); ok {
 		raw, _ := tcp.SyscallConn() // fails only for a nil listener
 		rawio.UseReno(raw)
@@ -26,7 +29,19 @@ func ListenTCP(address string) (net.Listener, error) {
 	return l, err
 }
 
-func openListener(address string) (net.Listener, error) {
+// TryTCP returns why ListenTCP could not open a port just now, if anything. It leaves an inherited one alone.
+func TryTCP(address string) error {
+	if _, inherited := config.Descriptor(address); inherited {
+		return nil
+	}
+	l, err := openListener(address, 0)
+	if err != nil {
+		return err
+	}
+	return l.Close()
+}
+
+func openListener(address string, wait time.Duration) (net.Listener, error) {
 	if fd, ok := config.Descriptor(address); ok {
 		return inherit(fd, address)
 	}
@@ -35,13 +50,13 @@ func openListener(address string) (net.Listener, error) {
 	var plain net.ListenConfig
 	plain.SetMultipathTCP(false)
 	l, err := plain.Listen(context.Background(), "tcp", address)
-	for began := time.Now(); errors.Is(err, errInUse) && time.Since(began) < portWait; {
+	for began := time.Now(); errors.Is(err, errInUse) && time.Since(began) < wait; {
 		time.Sleep(portWait / 100)
 		l, err = plain.Listen(context.Background(), "tcp", address)
 	}
 	switch {
 	case errors.Is(err, errInUse):
-		return nil, fmt.Errorf("%s is already in use: stop what listens there, or choose another port", address)
+		return nil, fmt.Errorf("%s is %w: stop what listens there, or choose another port", address, ErrInUse)
 	case errors.Is(err, errNotLocal):
 		return nil, fmt.Errorf("%s is not an address of this machine: give one that is", address)
 	}
