@@ -92,7 +92,11 @@ type Report struct {
 	Key  Key
 	Use  Use
 	Span time.Duration
+	// Client, from level 7, is the credential of the attach that says so. A gateway sets it, and leaves it empty in its own reports.
+	Client string `cbor:",omitempty"`
 }
+
+func (r Report) began(now time.Time) time.Time { return now.Add(-min(max(r.Span, 0), longestSpan)) }
 
 // plausible reports whether a sender that keeps to its own bucket could have spent so much.
 func (r Report) plausible() bool {
@@ -107,7 +111,7 @@ func (b *Bucket) Report(now time.Time) (_ Report, ok bool) {
 		return Report{}, false
 	}
 	b.unreported = Use{}
-	return Report{b.Key, u, now.Sub(b.since)}, true
+	return Report{Key: b.Key, Use: u, Span: now.Sub(b.since)}, true
 }
 
 // Pause takes the ledger's answer.
@@ -121,28 +125,52 @@ func (b *Bucket) Pause(now time.Time, pause time.Duration) {
 // Ledger adds up all senders' reports.
 type Ledger struct {
 	debts   map[Key]debt
+	shares  map[Key]shares
 	sweptAt time.Time
 }
 
 // Add takes a report, and returns how long its sender must pause: until all that is reported so far has been paid for.
-// So senders that want more than they get take turns.
+// So senders that want more than they get take turns. But none waits for more than its share asks: see shares.
 func (l *Ledger) Add(now time.Time, r Report) time.Duration {
 	if l.debts == nil {
-		l.debts = map[Key]debt{}
+		l.debts, l.shares = map[Key]debt{}, map[Key]shares{}
 	}
 	if now.Sub(l.sweptAt) > longestSpan {
 		l.sweptAt = now
 		maps.DeleteFunc(l.debts, func(_ Key, d debt) bool { return now.Sub(d.paidAt()) > longestSpan })
+		maps.DeleteFunc(l.shares, func(k Key, _ shares) bool { return l.debts[k] == debt{} })
 	}
 	d := l.debts[r.Key]
 	last := now.Add(mostDebt)
 	if !r.plausible() {
 		last = latest(now.Add(longestSpan), d.paidAt())
 	}
-	d.add(now.Add(-min(max(r.Span, 0), longestSpan)), r.Key.Limit, r.Use)
+	d.add(r.began(now), r.Key.Limit, r.Use)
 	if d.paidAt().After(last) {
 		d = debt{last, last}
 	}
 	l.debts[r.Key] = d
-	return max(d.paidAt().Sub(now), 0)
+	if l.shares[r.Key] == nil {
+		l.shares[r.Key] = shares{}
+	}
+	return max(l.shares[r.Key].add(now, r, d.paidAt()).Sub(now), 0)
+}
+
+// shares keeps a client that makes up its reports from stopping the others. Each of the clients that are busy is owed an
+// equal part of the limit, and all plain clients count as one. The parts add up to the limit, so that still holds.
+//
+// It has the time at which each has paid for its own reports out of its part.
+type shares map[string]time.Time
+
+// add returns when a report's sender may go on, which is no later than when all have paid.
+func (s shares) add(now time.Time, r Report, allPaid time.Time) time.Time {
+	maps.DeleteFunc(s, func(_ string, paid time.Time) bool { return now.Sub(paid) > burst })
+	s[r.Client] = latest(s[r.Client], r.began(now))
+	used := max(worth(r.Use.Bytes, r.Key.Limit.Rate), worth(r.Use.Requests, r.Key.Limit.IOPS))
+	paid := s[r.Client].Add(min(used, mostDebt) * time.Duration(len(s)))
+	if paid.After(allPaid) {
+		paid = allPaid
+	}
+	s[r.Client] = paid
+	return paid
 }

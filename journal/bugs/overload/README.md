@@ -21,6 +21,7 @@
 - [Deep queues collapsed a gateway](deep-queues.md)
 - [Fast reads filled the connection for heartbeats, and a live owner was fenced](fast-reads-filled-the-heartbeats-lane.md)
 - [Fenced gateways' pieces were outside a gateway's budget](fenced-gateways-and-memory.md)
+- [Forged reports of use stopped a limit's other clients](forged-use-stopped-a-limits-other-clients.md)
 - [A gateway's memory grew with every attach](gateway-memory-and-workstations.md)
 - [A hundred capped servers kept light clients waiting for 14 s](hundred-narrow-ports.md)
 - [Requests with no route hold up other volumes' large ones](large-requests-wait-for-stuck-ones.md)

@@ -1,14 +1,12 @@
-package open
+package overload
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/transport/link"
 	"causeway/internal/transport/quota"
@@ -29,19 +27,18 @@ func TestAnAttachThatForgesItsUseStopsNobodyForLong(t *testing.T) {
 			Use: quota.Use{Bytes: 32 * sim.MiB, Requests: 1},
 		}
 		var debt time.Duration
-		for range 120 { // a fix may refuse some
+		for range 120 {
 			debt, _ = link.Ask[quota.Report, time.Duration](s.Context(), s.LinksOf("w2").Peer("g1", link.Main), wire.KindAttachSpent, forged)
 		}
 
 		s.Must(c.Read(make([]byte, sim.MiB), 0)) // its gateway learns of the debt by reporting this
 		time.Sleep(2 * time.Second)
-		answered := startRead(s, c, 4096)
-		time.Sleep(2 * time.Minute)
-		known.Bug(s, known.Always, !answered.Load(), fmt.Sprintf("a colleague's read waits for a debt of %v", debt))
-
-		_, err = s.Admin().SetLimit(s.Context(), "v", admin.Limit{Rate: 2 * sim.MiB})
-		s.Must(err)
-		s.AwaitWithin(sim.Prompt, "the read, once the limit is changed", answered.Load)
-		s.Expect(c, '1')
+		began := time.Now()
+		for range 10 {
+			s.Must(c.Read(make([]byte, sim.MiB), 0))
+		}
+		if took := time.Since(began); took < 8*time.Second || took > 25*time.Second {
+			s.Errorf("beside a debt of %v, a colleague takes %v for 10 s of the limit", debt, took)
+		}
 	})
 }
