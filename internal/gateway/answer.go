@@ -19,7 +19,12 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Caller, q wire.
 	if q.Served != nil {
 		g.takeServed(from, &q)
 	} else if !q.OnlyRevoked {
+		knew := g.mayKnowOf(from, q.Volume) // an attach's last call ends that
 		a, code = g.answerAboutVolume(ctx, from, q)
+		admitted := a.Volume.Name != ""
+		if !knew && !admitted {
+			code = disguise(&a, code)
+		}
 	}
 	if q.LookUp && (code == wire.Denied || code == wire.NotFound) { // see ErrNotOpen
 		a.Volume, a.Ended, code = cluster.Volume{}, wire.Attached{}.Ended, wire.NotFound

@@ -155,6 +155,6 @@ func (a *Attachment) learn(found *wire.Attached) {
 	a.epoch = found.Epoch
 	had := a.remote.Learn(found)
 	if had != 0 && had != found.Volume.ID {
-		a.cfg.Log.Warn("the volume has been deleted or renamed: clients that have it open get errors, unless `causeway volume undelete` gives it this name again", "volume", a.cfg.Volume)
+		a.cfg.Log.Warn("the volume has been deleted or renamed: clients that have it open get errors, unless `causeway volume undelete` gives it this name again; or else this host has lost its access", "volume", a.cfg.Volume)
 	}
 }

@@ -153,8 +153,7 @@ func (s *Story) ByHand(name string, role cluster.Role) *Handmade {
 
 func (h *Handmade) Ask(q wire.Attach) wire.Attached {
 	h.Helper()
-	q.Cluster, q.Volume, q.Patient = h.cluster, "v", true
-	a, err := link.Ask[wire.Attach, wire.Attached](h.Context(), h.g1, wire.KindAttach, q)
+	a, err := h.TryAsk(q)
 	h.Must(err)
 	return a
 }
@@ -302,4 +301,10 @@ func (s *Story) Untagged(dial load.Dialer) *nbdclient.Client {
 	c, err := s.OpenExport(dial, "v")
 	s.Must(err)
 	return c
+}
+
+// TryAsk is Ask for a call that may be refused.
+func (h *Handmade) TryAsk(q wire.Attach) (wire.Attached, error) {
+	q.Cluster, q.Volume, q.Patient = h.cluster, "v", true
+	return link.Ask[wire.Attach, wire.Attached](h.Context(), h.g1, wire.KindAttach, q)
 }

@@ -12,5 +12,6 @@
 
 **Cost.** A user must ask an operator which it is.
 
-**What remains.** The other calls of `attach` still tell the two apart, so a program that makes them up can: `TestAMadeUpCallDoesNotShowThatAVolumeExists`.
-An `attach` that has lost its access must still say goodbye, and a gateway does not know who once had any.
+**The other calls of `attach`** still told the two apart, because one that has lost its access must be able to say goodbye. But that needs only its effect, and not its answer.
+A client that may not read the volume, and does not have it attached at that gateway, now gets the answer for a missing one (`gateway/disguise.go`). `TestAMadeUpCallDoesNotShowThatAVolumeExists` compares eight calls, but not how long they take.
+So an `attach` that has lost its access gives `EIO` in place of `EPERM` once its gateway has restarted. It reads on when it is let in again (`TestAnAttachThatWasAnsweredAsAStrangerReadsOnOnceItIsLetIn`).

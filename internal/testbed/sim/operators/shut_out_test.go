@@ -2,6 +2,7 @@ package operators
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -127,7 +128,65 @@ func TestAnAttachThatReachesOnlyARevokedGatewayDoesNotUseIt(t *testing.T) {
 
 func TestAMadeUpCallDoesNotShowThatAVolumeExists(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Writers: []string{"w2"}}, func(s *sim.Story) {
-		found, _ := askG1(s, wire.Attach{Volume: "v"})
-		known.Bug(s, known.Always, found.Volume.ID != 0, "a heartbeat's answer has the volume's ID")
+		id := s.Record().ID.Volume() // which is easily guessed
+		for name, q := range map[string]wire.Attach{
+			"a heartbeat":       {},
+			"a look-up":         {LookUp: true},
+			"a registration":    {Register: &wire.Register{Volume: id}},
+			"a listing":         {List: &wire.Register{Volume: id, Lists: wire.ListViewer}},
+			"a claim":           {Own: &wire.Own{Volume: id}},
+			"a lost connection": {Leave: &wire.Leave{Volume: id}},
+			"a goodbye":         {Leave: &wire.Leave{Volume: id, Orderly: true}},
+			"a wrong guess":     {Leave: &wire.Leave{Volume: id + 1, Orderly: true}},
+		} {
+			about := func(volume string) string {
+				q.Volume = volume
+				found, err := askG1(s, q)
+				found.Epoch, found.Caller, found.Sound = 0, cluster.Caller{}, false
+				return fmt.Sprintf("%v, %+v", err, found)
+			}
+			if closed, missing := about("v"), about("w"); closed != missing {
+				s.Errorf("%s gets %s, and for a missing volume %s", name, closed, missing)
+			}
+		}
+	})
+}
+
+// Gateways that have restarted do not know that it once had access, and answer it as a stranger.
+func TestAnAttachThatWasAnsweredAsAStrangerReadsOnOnceItIsLetIn(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Writers: []string{"w2"}, Readers: []string{"w1"}}, func(s *sim.Story) {
+		ctx, cancel := context.WithCancel(s.Context())
+		defer cancel()
+		dial, err := s.Attach(ctx, "w1", "v")
+		s.Must(err)
+		conn, err := dial(s.Context())
+		s.Must(err)
+		defer func() { _ = conn.Close() }()
+		c, err := nbdclient.Connect(s.Context(), conn, "v", nbdclient.Options{})
+		s.Must(err)
+		s.Expect(c, 0)
+		s.EditAccess(admin.AccessEdit{Remove: []string{"w1"}})
+		for _, g := range s.Named("g") {
+			s.Must(s.Kill(g))
+			s.Must(s.Start(g))
+		}
+		time.Sleep(10 * time.Second)
+		if c.Read(make([]byte, 4096), 0) == nil {
+			s.Error("it read without access")
+		}
+		s.EditAccess(admin.AccessEdit{AddReaders: []string{"w1"}})
+		time.Sleep(5 * time.Second)
+		s.Expect(c, 0)
+	})
+}
+
+// It gets the very answers that a revoked gateway can give.
+func TestAnAttachStartsThroughTheOneGatewayThatItReaches(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		s.CutBetween(true, []string{"w1"}, s.Named("g")[1:])
+		ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+		defer cancel()
+		_, err := s.Attach(ctx, "w1", "v")
+		s.Must(err)
 	})
 }

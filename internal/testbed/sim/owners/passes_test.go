@@ -1,6 +1,7 @@
 package owners
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -49,8 +50,9 @@ func TestAWorkstationUsesOnlyTheNumbersThatItWasGiven(t *testing.T) {
 func TestAGoodbyeGivesAStrangerNothing(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Writers: []string{"w1"}}, func(s *sim.Story) {
 		stranger := s.ByHand("w2", cluster.Client)
-		if v := stranger.Ask(wire.Attach{Leave: &wire.Leave{Volume: 1}}).Volume; v.Size != 0 || v.Writers != nil {
-			s.Errorf("a workstation that may not read the volume was told %+v", v)
+		found, err := stranger.TryAsk(wire.Attach{Leave: &wire.Leave{Volume: 1}})
+		if v := found.Volume; !errors.Is(err, wire.NotFound) || v.ID != 0 || v.Size != 0 || v.Writers != nil {
+			s.Errorf("a workstation that may not read the volume was told %+v, %v", v, err)
 		}
 		s.Within(500*time.Millisecond, "the deletion", func() {
 			_, err := s.Admin().DeleteVolume(s.Context(), s.Volume(), admin.DeleteOptions{})
