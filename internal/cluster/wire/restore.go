@@ -134,7 +134,7 @@ type Holding struct {
 	Incomplete bool `cbor:",omitempty"`
 	// Loss is its terms': see cluster.Terms.AfterLoss. Before level 7 only an Inventory has it.
 	Loss cluster.Epoch `cbor:",omitempty" json:",omitempty"`
-	// Inherited is its layer table's, in an Inventory.
+	// Inherited is its layer table's, in an Inventory. From level 7 KindHolding has it and Inherits too, if the unit's record has no parent.
 	Inherited int64 `cbor:",omitempty" json:",omitempty"`
 	// Inherits is set, in an Inventory, if it leaves blocks to a parent of which the catalog does not tell.
 	Inherits bool `cbor:",omitempty" json:",omitempty"`

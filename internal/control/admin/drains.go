@@ -2,7 +2,10 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
+	"slices"
 
+	"causeway/internal/cluster"
 	"causeway/internal/control/placement"
 )
 
@@ -39,4 +42,27 @@ func (s *Service) switchNodes(ctx context.Context, c Call, cmd placement.Command
 	}
 	result, err := s.commit(ctx, c, cmd)
 	return Done{result.Epoch}, err
+}
+
+// switchesOnlyServersOf reports whether a call is a drain or a maintenance of servers in some racks, and of nothing else.
+// It is enough that those racks save it, since a restore without them has none of these servers.
+func (s *Service) switchesOnlyServersOf(racks map[string]bool, c Call) (only bool) {
+	var names []string
+	switch c.Op {
+	case opDrain.name, opMaintenance.name:
+		var t nodeToggle
+		_ = json.Unmarshal(c.Args, &t) // the command has taken them
+		names = []string{t.Name}
+	case opDrainServers.name, opMaintainServers.name:
+		var t serversToggle
+		_ = json.Unmarshal(c.Args, &t)
+		names = t.Servers
+	}
+	s.manager.View(func(state *placement.State) {
+		only = len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool {
+			n := state.Named(name)
+			return n == nil || n.Role != cluster.Server || !racks[n.Rack]
+		})
+	})
+	return only
 }

@@ -90,7 +90,6 @@ func writtenByAttach(o placement.Ownership) bool {
 var savedByOneRack = []string{
 	opDiskLost.name, opAcceptLoss.name, opUseAside.name, opDiscardAside.name, opGiveUp.name,
 	opReadmit.name, opApproveRack.name, opAddManager.name, opRemoveManager.name,
-	opDrain.name, opDrainServers.name, opMaintenance.name, opMaintainServers.name, opPauseMoves.name, opSet.name,
 	opCreateSnapshot.name, opDeleteSnapshot.name,
 }
 
@@ -100,15 +99,15 @@ func (s *Service) saved(ctx context.Context, c Call, reply Reply) Reply {
 	if !found || first.Completed {
 		return reply
 	}
-	saved, enough := s.manager.AwaitCatalogs(ctx, c.ID)
+	racks, enough := s.manager.AwaitCatalogs(ctx, c.ID)
 	switch {
 	case ctx.Err() != nil: // its repeats may share this reply
 		return s.failed(s.noLeader())
-	case reply.Error != nil:
-	case !saved:
+	case reply.Error != nil, enough:
+	case len(racks) == 0:
 		reply.Error = pendingf("this is committed, but no server could record it, so a restore of the managers would undo it: " +
 			"start a server, or run `causeway managers backup`")
-	case !enough && !slices.Contains(savedByOneRack, c.Op):
+	case !slices.Contains(savedByOneRack, c.Op) && !s.switchesOnlyServersOf(racks, c):
 		reply.Error = pendingf("this is committed, but only one rack could record it, so a restore of the managers without that rack would undo it: " +
 			"start a server of another rack, or run `causeway managers backup`")
 	}

@@ -30,6 +30,7 @@ func headersFor(file *config.Cluster) http.Header {
 
 // checkIntended refuses a call for another cluster, in a way that has the client ask its other managers.
 // With no ID to go by, that is any call to a cluster which has never had a server, and lacks a manager that the caller lists.
+// One that has had servers must outnumber the managers that it lacks, which no two clusters of one file can both do.
 func (s *Service) checkIntended(h http.Header) *Error {
 	var own string
 	var hadServer bool
@@ -50,6 +51,9 @@ func (s *Service) checkIntended(h http.Header) *Error {
 		return &Error{Code: Unavailable, Message: s.name + " manages a cluster with no servers, and without " + words.And(strangers) + ". " +
 			"To add it to another, start it on an empty folder, with only that one's managers in its settings. " +
 			"To use this one, put `cluster = \"" + own + "\"` in cluster.toml"}
+	case len(strangers) > 0 && len(strangers) >= len(members):
+		return &Error{Code: Unavailable, Message: s.name + " manages a cluster without " + words.And(strangers) + ", so cluster.toml may list the managers of two. " +
+			"To use this one, take those out, or put `cluster = \"" + own + "\"` there"}
 	}
 	return nil
 }

@@ -47,3 +47,16 @@ func TestAClusterAnswersNoCallThatIsMeantForAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestAClusterWithServersAnswersNoCallForOtherManagers(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fleet) {
+		for _, listed := range [][]string{{"m1", "m7", "m8", "m9"}, {"m1", "m2", "m3", "m7", "m8", "m9"}} {
+			if status := f.postAs(anOperator(t), "create-volume", aNewVolume, listed...); status != http.StatusServiceUnavailable {
+				t.Errorf("a caller that lists %v got %d", listed, status)
+			}
+		}
+		if status := f.postAs(anOperator(t), "create-volume", aNewVolume, "m1", "m7", "m8"); status != http.StatusOK {
+			t.Errorf("a caller that still lists two replaced managers got %d", status)
+		}
+	})
+}

@@ -43,7 +43,11 @@ func (s *Service) recoverVolume(ctx context.Context, c Call, r Recovery) (Volume
 	}
 	sizes := &placement.StateSizes{Name: r.Name, Size: r.Size, UnitSize: layout.UnitSize, Stripe: layout.Stripe, Shared: r.Shared, Rename: r.As}
 	if !s.repeated(c) {
-		sizes.Parent, err = s.statedParent(r)
+		sizes.Orphan, err = s.findOrphan(ctx, r)
+		if err != nil {
+			return Volume{}, err
+		}
+		sizes.Parent, err = s.statedParent(r, sizes.Orphan != nil)
 		if err != nil {
 			return Volume{}, err
 		}
@@ -51,10 +55,10 @@ func (s *Service) recoverVolume(ctx context.Context, c Call, r Recovery) (Volume
 	return s.commitVolume(ctx, c, placement.Command{StateSizes: sizes})
 }
 
-// statedParent refuses to recover a clone without a word on its parent, which could not be given later.
-func (s *Service) statedParent(r Recovery) (cluster.Parent, error) {
+// statedParent refuses to recover a clone without a word on its parent.
+func (s *Service) statedParent(r Recovery, isOrphan bool) (cluster.Parent, error) {
 	var isClone bool
-	s.manager.View(func(state *placement.State) { isClone = state.LacksParent(r.Name) })
+	s.manager.View(func(state *placement.State) { isClone = isOrphan || state.LacksParent(r.Name) })
 	volume, name, _ := cluster.SplitExport(r.Parent)
 	switch {
 	case r.Parent == "lost", r.Parent == "" && !isClone:

@@ -13,17 +13,15 @@ var errRestoring = Error{Code: Unavailable, Message: placement.ErrRestoring.Erro
 // servers' catalogs. So it cannot tell a new call from the repeat of one that has acted, and must not say that nothing changed.
 func (s *Service) awaitsRestore(c Call) (awaits bool) {
 	switch c.Op {
-	case opFinishRestore.name:
+	case opFinishRestore.name, opAddManager.name, opRemoveManager.name:
 		return false
-	case opAddManager.name, opRemoveManager.name: // which would outlast the news that its operator is revoked
-		return !s.manager.KnowsAllRevocations()
 	}
 	s.manager.View(func(state *placement.State) { awaits = state.Restoring() })
 	return awaits && !s.repeated(c)
 }
 
-// awaitsRevocations holds a call back until a restored log has learned from a server who was revoked since its backup.
-// It passes only what leads there: a bare status, a release of the managers, and the end of a restore whose servers have no catalogs.
+// awaitsRevocations holds a call back until a restored log has learned from every server who was revoked since its backup.
+// It passes only what leads there: a bare status, a release of the managers, and the end of a restore that gives servers up.
 func awaitsRevocations(c Call) *Error {
 	leadsOn := c.Op == opStatus.name || c.Op == opReleaseManagers.name || c.Op == opFinishRestore.name
 	refusesItself := c.Op == opBackup.name
@@ -43,7 +41,7 @@ func (s *Status) bare() Status {
 		Servers: s.Servers, Gateways: s.Gateways, Machines: s.Machines, Volumes: s.Volumes, Units: s.Units,
 		Serving: Serving{State: "failing", Headline: "No client is served until the restore has finished."},
 		Waits:   slices.DeleteFunc(s.Waits, ofOthers),
-		Notes:   []string{"No more is shown until a server has told the leader which credentials are revoked."},
+		Notes:   []string{"No more is shown until every server has told the leader which credentials are revoked."},
 
 		Verdicts: []Verdict{}, FencedGateways: []string{}, SilentMachines: []string{}, Attention: []Node{}, Settling: []Settling{},
 		PendingFences: []PendingFence{}, Outages: []Outage{}, Copies: []Copy{}, OneCopy: []OneCopy{}, Missing: []Missing{}, ApprovedRacks: []string{},

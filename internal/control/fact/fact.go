@@ -123,6 +123,7 @@ const (
 	MovesPausedInBackup   Kind = "moves-paused-in-backup"
 	StaysDeleted          Kind = "stays-deleted"
 	Traceless             Kind = "traceless"
+	ParentStated          Kind = "parent-stated"
 	OldDiskInRestore      Kind = "old-disk-in-restore"
 	BackAsDescribed       Kind = "back-as-described"
 	GrewAsDescribed       Kind = "grew-as-described"

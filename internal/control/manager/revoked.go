@@ -18,27 +18,23 @@ func (m *Manager) Revokes(c cluster.Credential) (revoked bool) {
 	return slices.ContainsFunc(slices.Concat(l.inventoriesHeard(0)), func(in placement.Inventory) bool { return in.Catalog != nil && in.Catalog.Revoked.Covers(c) })
 }
 
-// KnowsRevocations reports whether Revokes goes by more than a restored log, which lacks those since its backup.
-func (m *Manager) KnowsRevocations() bool {
-	if !m.restoring() {
-		return true
-	}
-	l := m.leader.Load()
-	return l != nil && slices.ContainsFunc(slices.Concat(l.inventoriesHeard(0)), func(in placement.Inventory) bool { return in.Catalog != nil })
-}
-
-// KnowsAllRevocations is like KnowsRevocations, but allows for servers that were away when a credential was revoked.
-func (m *Manager) KnowsAllRevocations() (knows bool) {
+// KnowsRevocations reports whether Revokes has every revocation. A restored log lacks those since its backup, and any one
+// server may have been away for them. So the leader must have heard all the servers that the backup and the catalogs name.
+func (m *Manager) KnowsRevocations() (knows bool) {
 	l := m.leader.Load()
 	if !m.restoring() || l == nil {
 		return !m.restoring()
 	}
-	reported := map[string]bool{}
-	for _, in := range slices.Concat(l.inventoriesHeard(0)) {
-		reported[in.From.Name] = true
+	heard := slices.Concat(l.inventoriesHeard(0))
+	silent := func(name string) bool {
+		return !slices.ContainsFunc(heard, func(in placement.Inventory) bool { return in.From.Name == name })
 	}
 	m.View(func(s *placement.State) {
-		knows = !slices.ContainsFunc(s.Nodes(), func(n *placement.Node) bool { return n.Role == cluster.Server && !n.Removed && !reported[n.Name] })
+		awaited, err := s.Awaited(heard, nil)
+		if err != nil { // the catalogs are of rival histories
+			awaited = s.Names(s.Unheard(heard))
+		}
+		knows = !slices.ContainsFunc(awaited, silent)
 	})
-	return knows
+	return knows && len(heard) > 0
 }

@@ -31,8 +31,8 @@ type saveOutcome struct {
 }
 
 // AwaitCatalogs has servers in two racks save a request that the log has answered, and all those whose copies it changed.
-// It reports whether any could, and whether enough racks could.
-func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (saved, enough bool) {
+// It returns the racks that could, and whether those are enough.
+func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (racks map[string]bool, enough bool) {
 	var saving *placement.Saving
 	var unasked []cluster.Node
 	withDisks := map[string]bool{}
@@ -49,7 +49,7 @@ func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (sav
 		}
 	})
 	if saving == nil || len(unasked) == 0 {
-		return true, true
+		return nil, true
 	}
 	unasked = slices.DeleteFunc(unasked, func(n cluster.Node) bool { return n.Down || n.Failed })
 	holds := func(n cluster.Node) bool { _, found := slices.BinarySearch(saving.Holders, n.ID); return found }
@@ -91,7 +91,7 @@ func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (sav
 		case <-ctx.Done():
 		}
 	}
-	return len(racks) > 0, len(racks) >= 2 || len(racks) == 1 && len(withDisks) <= 2
+	return racks, len(racks) >= 2 || len(racks) == 1 && len(withDisks) <= 2
 }
 
 // inTurn begins with another server in each epoch. Their watches are paced, so a run of commands must not wait for the same ones.

@@ -29,7 +29,8 @@ func (f *fleet) give(c placement.Command) time.Duration {
 		m.Unheard(ctx, result.Epoch, cluster.Gateway)
 		err = ctx.Err()
 	}
-	saved, _ := m.AwaitCatalogs(ctx, c.Request)
+	racks, enough := m.AwaitCatalogs(ctx, c.Request)
+	saved := enough || len(racks) > 0
 	if err != nil || !saved {
 		f.t.Fatal("a command failed, or was not saved:", err)
 	}

@@ -46,8 +46,8 @@ func (r *restoration) mayBeOfEarlyRivals(copies []found) bool {
 	return len(copies) > 1 && r.earlyRivals || slices.ContainsFunc(copies, func(c found) bool { return c.Head != copies[0].Head })
 }
 
-// dropTraceless leaves out the backup's volumes that the log no longer had after an earlier release's restore: every server
-// has a catalog from since then, and none knows of them. That release kept no list of what it destroyed, and its restore may only
+// dropTraceless leaves out the backup's volumes that the log no longer had after an earlier restore: every server has a
+// catalog from since then, and none knows of them. An early release kept no list of what it destroyed, but that restore may only
 // have missed their disks. So they do not count as destroyed, and a restore that sees those disks brings them back.
 func (r *restoration) dropTraceless(found map[cluster.VolumeID]*reach) {
 	l := r.line

@@ -18,6 +18,8 @@ type StateSizes struct {
 	Rename string `cbor:",omitempty"`
 	// Parent, from level 7, is the snapshot that it was cloned from.
 	Parent cluster.Parent `cbor:",omitzero" json:",omitzero"`
+	// Orphan, from level 7, goes with Parent for a volume whose sizes have been stated before.
+	Orphan *Orphan `cbor:",omitempty" json:",omitempty"`
 }
 
 // written is how far the data on the disks reaches. Stated sizes must have room for it.
@@ -54,6 +56,9 @@ func (t *txn) stateSizes(c *StateSizes) error {
 	if err != nil {
 		return err
 	}
+	if !v.SizesUnknown && c.Orphan != nil {
+		return t.adopt(v, c)
+	}
 	if !v.SizesUnknown {
 		return fmt.Errorf("the sizes of volume %s are already known: `causeway volume resize` grows it", v.Name)
 	}
@@ -75,7 +80,7 @@ func (t *txn) stateSizes(c *StateSizes) error {
 	if err := v.checkRoom(c.Size, stated.Layout()); err != nil {
 		return err
 	}
-	inherited, err := t.statedInheritance(v, c, stated.Layout())
+	inherited, err := t.statedInheritance(v, v.Written, c, stated.Layout())
 	if err != nil {
 		return err
 	}

@@ -97,6 +97,7 @@ var sentences = map[fact.Kind]string{
 	fact.MovesPausedInBackup:   "Moves are paused: `causeway moves resume` lets rebuilds go on.",
 	fact.StaysDeleted:          "Volume {{.Name}} was deleted after the backup, and stays deleted.",
 	fact.Traceless:             "No server knows of volume {{.Name}}, so it is not listed. It was deleted after the backup, or an earlier restore gave up all its disks.",
+	fact.ParentStated:          "Volume {{.Name}} was stated to be a clone of {{.Other}}.",
 	fact.OldDiskInRestore:      "{{.Name}} has a disk from before its last start, so a unit is served only if another server is known to have a current copy.",
 	fact.BackAsDescribed:       "Volume {{.Name}} was created after the backup, and is back as the servers describe it: {{size .Size}} in units of {{size .UnitSize}}.",
 	fact.GrewAsDescribed:       "Volume {{.Name}} grew after the backup, to {{size .Size}}.",

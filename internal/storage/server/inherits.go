@@ -2,6 +2,7 @@ package server
 
 import (
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/store"
 )
 
@@ -27,4 +28,14 @@ func (s *Server) firstInherited(id cluster.UnitID, from, to, lostEnd int64) (int
 		}
 	}
 	return to, nil
+}
+
+// noteUnknownParent says how far a copy's parent reaches, if its record has none.
+func (s *Server) noteUnknownParent(h *wire.Holding) {
+	s.mu.RLock()
+	u := s.units[h.Unit]
+	s.mu.RUnlock()
+	if u != nil && u.record().Inherited == 0 {
+		h.Inherited, h.Inherits = s.store.Layers(h.Unit).Inherited, s.inherits(h.Unit)
+	}
 }

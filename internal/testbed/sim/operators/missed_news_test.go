@@ -1,6 +1,7 @@
 package operators
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +32,29 @@ func TestARestoreAdmitsNoRevokedOperatorThoughItsFirstServerMissedThat(t *testin
 		s.Must(err)
 		restore(true, s.Besides("s", s.B)...)
 		s.ExpectCode(s.AsBob(s.Leader(), "remove-manager", `{"name":"m3"}`), admin.Unavailable)
-		known.Bug(s, known.Always, s.AsBob(s.Leader(), "volumes", "{}").Error == nil, "the operator listed the volumes")
+		s.ExpectCode(s.AsBob(s.Leader(), "volumes", "{}"), admin.Unavailable)
+		if status := string(s.AsBob(s.Leader(), "status", "{}").Result); !strings.Contains(status, "Restart ") || !strings.Contains(status, s.A) {
+			s.Errorf("status does not say which servers to start: %s", status)
+		}
+		s.Must(s.Start(s.A))
+		time.Sleep(10 * time.Second)
+		s.ExpectCode(s.AsBob(s.Leader(), "finish-restore", "{}"), admin.Denied)
+	})
+}
+
+// The backup and the disks that report are the same as if nobody had been revoked.
+func TestARevokedOperatorCannotGiveUpTheServersThatKnowOfIt(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		restore := s.BackUp()
+		other := s.Besides("s", append(s.SameRack(s.B), s.A)...)[0]
+		s.Must(s.Kill(other))
+		s.Must(s.Kill(s.B))
+		time.Sleep(5 * time.Second)
+		_, err := s.Admin().Revoke(s.Context(), admin.Revocation{Serials: []string{sim.Bob.Serial}})
+		s.Must(err)
+		informed := s.Besides("s", other, s.B)
+		restore(true, informed...)
+		reply := s.AsBob(s.Leader(), "finish-restore", `{"gone":["`+strings.Join(informed, `","`)+`"]}`)
+		known.Bug(s, known.Always, reply.Error == nil, "the operator finished the restore")
 	})
 }

@@ -7,7 +7,6 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -92,10 +91,25 @@ func TestARestoreKeepsASettingThatOnlyOneRackSaved(t *testing.T) {
 			s.Must(s.Kill(name))
 		}
 		time.Sleep(10 * time.Second)
-		s.Set("rebuild-after", "1h")
+		_, err := s.Admin().PauseMoves(s.Context(), true)
+		_, ofAbsent := s.Admin().Drain(s.Context(), s.B, true)
+		_, ofAll := s.Admin().Maintenance(s.Context(), "", true)
+		if !admin.IsPending(err) || !admin.IsPending(ofAbsent) || !admin.IsPending(ofAll) {
+			s.Errorf("with one rack, a pause gives %v, a drain %v, and maintenance %v", err, ofAbsent, ofAll)
+		}
+		_, err = s.Admin().Drain(s.Context(), s.Besides("s", away...)[0], true)
+		s.Must(err)
+		set := s.Repeatable("set", map[string]string{"rebuild-after": "1h"})
+		if e := set(); e == nil || !e.Pending {
+			s.Fatalf("with one rack the setting gives %v", e)
+		}
+		s.Must(s.Start(s.A))
+		s.AwaitWithin(time.Minute, "its success", func() bool { return set() == nil })
 		s.CrashAndRestore(backup, s.Besides("s", away...)...)
 		var after time.Duration
 		s.View(func(state *placement.State) { after = state.Settings().RebuildAfter })
-		known.Bug(s, known.Always, after != time.Hour, "the setting is as it was before")
+		if after != time.Hour {
+			s.Error("the setting is as it was before")
+		}
 	})
 }
