@@ -21,3 +21,6 @@ Two processes use the new records if both understand level 7, whatever the clust
 **Cost.** 12 bytes in each record, and a second hash of all that a process seals. [The figures](../../design/managers-as-witnesses.md#cost) are with those of the other fixes for snapshots.
 
 **What remains.** Links to the last release, and TLS itself, whose nonces are fixed by RFC 8446: NBD with `tls`, the API and the page.
+
+**A failed attempt at TLS.** A trial build allowed only TLS 1.2 with AES-CBC, whose records carry their own IVs, and `TestATLSConnectionThatIsPutBackUsesNoKeyStreamTwice` no longer showed the fault.
+It was dropped: every connection would send its certificates in clear and use a mode with known padding attacks, to protect the few that are put back.

@@ -14,6 +14,7 @@ The line is optional, so a cluster that has never had a server does the same if 
 
 **Cost.** Until its first server joins, a cluster refuses a file that lists a manager which it lacks, unless that file has its ID. The refusal gives the ID.
 
-**What remains.** With no `cluster` line, a second cluster that has had a server still answers.
+**A second cluster with servers** still answered a file with no `cluster` line. Such a cluster must now have more managers than it lacks of those listed, which two clusters in one file cannot both do (`TestAClusterWithServersAnswersNoCallForOtherManagers`).
+That does refuse the real cluster of one manager above, until its file has the ID or lists only that one.
 
 **Test.** `TestAClusterAnswersNoCallThatIsMeantForAnother`, which fails without the fix.

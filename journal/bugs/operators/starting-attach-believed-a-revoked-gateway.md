@@ -15,3 +15,6 @@
 **Cost.** A start takes a second longer while only one of several gateways answers.
 
 **What remains.** In that case a liar is still believed until another answers: `TestAnAttachThatReachesOnlyARevokedGatewayDoesNotUseIt`. One that accuses the others gets no data, but stops the start.
+
+**A failed attempt.** A trial build waited for its second gateway without end. It used no liar, but nor did it start through one honest gateway, which gives the same answers (`TestAnAttachStartsThroughTheOneGatewayThatItReaches`).
+A proof from the leader, signed over a number of the `attach`'s choosing, would part the two. It was not built: a gateway of level 6 has none to give, so a liar need only claim that level. The same goes for a command and its managers.

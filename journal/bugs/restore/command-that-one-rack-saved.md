@@ -15,8 +15,9 @@
 | **Two racks, unless only two have disks** | There every unit has a copy in the lost rack, so the restore serves nothing until an operator has accepted that loss. |
 
 The first form held every command back, and so `accept-loss` failed in just the outage that it is for. The check from outside then found that a last copy could not be drained within its rack.
-So one rack is still enough for the commands about lost copies, servers, settings and managers, for taking and deleting snapshots, and for `readmit`.
-A restore without that rack can still forget a setting, a drain or a switch (`TestARestoreKeepsASettingThatOnlyOneRackSaved`, expected to fail).
+So one rack was made enough for the commands about lost copies, servers, settings and managers, for taking and deleting snapshots, and for `readmit`.
+A restore without that rack then forgot settings, drains and switches, so those are now pending too (`TestARestoreKeepsASettingThatOnlyOneRackSaved`).
+A drain or maintenance of that rack's own servers still succeeds: a restore without it has no such servers.
 
 **Tests.** `TestACommandThatOnlyOneRackSavedIsPending` fails without the fix. `TestARestoreWithoutOneOfTwoRacksServesNothingUnasked` checks the exception. Two older tests expected a command to succeed with one rack, and were changed.
 

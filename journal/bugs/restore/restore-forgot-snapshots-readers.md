@@ -12,4 +12,9 @@
 
 **Cost.** From level 7, a job that reuses a snapshot's name needs one of those commands after a restore.
 
-**What remains.** A name that was first used after the backup, and deleted before the restore, is on no disk (`TestAReaderOfASnapshotThatARestoreNeverKnewIsGivenNoOther`, expected to fail). To cover it, every later snapshot would have to be refused.
+**That was not all.** A snapshot that came and went between the backup and the restore was on no disk, and we thought that only refusing every later one could cover it.
+Another tester (a model) got the same mixed copy by renaming the volume, and giving its name to another.
+
+But the log knows when a name outlives a snapshot that has a reader. It now tells the catalogs those names, with the deletion or the rename (`placement/restore_readers.go`).
+Keeping every deleted name was dropped, since backups would fill that list. Past 64 under one volume's name they are summed up, and a restore then doubts all its snapshots but a schedule's.
+`TestAReaderOfASnapshotThatARestoreNeverKnewIsGivenNoOther` has nine such histories. Each change of a volume or its snapshots costs one pass over the listed readers.

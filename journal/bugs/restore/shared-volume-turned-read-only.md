@@ -16,3 +16,6 @@ So was one that had had 40 owners since the backup. `rollback` and `undelete` di
 
 **Why the rest stays.** Take two histories. In one a tag opened the volume after the backup, and only read. In the other it was never used. The backup and every disk are the same, and so are the bytes of its handshake.
 After a rollback the first must be refused, so the second is too. Only saving each connection on the servers before its client may read would part them, and then no volume could be opened while those are out of the managers' reach.
+
+**A failed attempt.** A trial build spared a shared volume that was made after the restore. The new tag then wrote, and so did the one with a cache of the old volume.
+No test had shown that, so `TestATagFromBeforeARestoreDoesNotWriteToASharedVolumeThatIsMadeAgain` now does.

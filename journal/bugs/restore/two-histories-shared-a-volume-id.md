@@ -28,6 +28,10 @@ It costs 8 bytes in each description, and one span in each catalog for each run 
 The spans are now exact, and a volume is spared only if its own series has not destroyed it. That costs up to one span for each volume that is left, so a delta carries only those that have changed.
 The tests are `TestAVolumeWhoseIDOnceClashedStaysDestroyed`, and `TestAVolumeIsSparedThoughItsNeighboursWereDestroyed` against sparing too little.
 
-**What remains.** An earlier release's descriptions have no series. Two of its volumes with one ID are told apart by their names, or by their layouts, which never change, and the restore then refuses as above.
-With one name and one layout, the descriptions are those of a single volume, whose unit has moved while its first servers' disks were put back. That must be restored as one, so no rule that reads them can part the two.
-The last part of `TestNamesakesThatAnEarlierReleaseGaveOneIDAreToldApart` is expected to fail. Its first fails without the check of layouts.
+**An earlier release's descriptions have no series.** Two of its volumes with one ID are told apart by their names, or by their layouts, which never change, and the restore then refuses as above.
+With one name and one layout, the descriptions are those of a single volume, whose unit has moved while its first servers' disks were put back. At first we held that this must be restored as one, and left the bug open.
+
+Both are now refused: a unit of such a volume must not have two whole sets of servers (`placement/restore_namesakes.go`). `--gone` is the way on in either case.
+If only part of a side is found, or both have one epoch, the unit waits instead. That takes a catalog of an early release, or copies on two branches, and a server that is gone or a copy too many.
+The tests are `TestNamesakesThatAnEarlierReleaseGaveOneIDAreToldApart`, `TestOneDiskOfEachNamesakeIsNoPair` and `TestNamesakesWithTheSameEpochsAreNotMixed`. None runs an old program.
+The cost is that refusal or wait for a single volume that looks the same. Volumes with a series pay nothing.

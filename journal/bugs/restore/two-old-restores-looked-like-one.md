@@ -13,4 +13,6 @@ To doubt equal heads after any old restore would have stopped every unit of a so
 
 **Cost.** None.
 
-**What remains.** Catalogs of version 1 record neither starts nor restores, so two sides with equal heads send what one history would (`TestOppositeRestoresAreToldApartByTheFirstCatalogs`, expected to fail).
+**The first catalogs** record neither starts nor restores, so two sides send what one history would. Even unequal heads were not doubted there.
+But only a restore took an epoch of that release past 2³². With such a catalog, every unit with two current copies now waits for `accept-loss`, though there may have been just one restore.
+That cost falls only on servers that have joined no later release. The test is `TestOppositeRestoresAreToldApartByTheFirstCatalogs`.
