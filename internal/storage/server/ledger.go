@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -16,7 +17,8 @@ type ledger struct {
 	debts quota.Ledger
 }
 
-func (l *ledger) answerSpent(_ context.Context, _ cluster.Identity, r quota.Report) (time.Duration, wire.Code) {
+func (l *ledger) answerSpent(_ context.Context, from cluster.Identity, r quota.Report) (time.Duration, wire.Code) {
+	r.Client = cmp.Or(r.Client, from.Name)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.debts.Add(time.Now(), r), wire.OK

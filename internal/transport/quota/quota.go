@@ -157,7 +157,7 @@ func (l *Ledger) Add(now time.Time, r Report) time.Duration {
 }
 
 // shares keeps a client that makes up its reports from stopping the others. Each of the clients that are busy is owed an
-// equal part of the limit, and all plain clients count as one. The parts add up to the limit, so that still holds.
+// equal part of the limit, and a gateway's plain clients count as one. The parts add up to the limit, so that still holds.
 //
 // It has the time at which each has paid for its own reports out of its part.
 type shares map[string]time.Time
