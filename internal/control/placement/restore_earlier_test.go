@@ -176,3 +176,17 @@ func TestAVolumeWithNoSeriesIsServedThoughAServerIsGone(t *testing.T) {
 		t.Error("the unit waits")
 	}
 }
+
+func TestALoneDiskOfANamesakeIsNotServedInPlaceOfAPair(t *testing.T) {
+	c := earlyNamesakes(t)
+	id := cluster.UnitOf(c.id, 0)
+	c.d["s2"].Holdings = nil
+	for _, server := range []string{"s3", "s4"} {
+		h := &c.d[server].Holdings[0]
+		h.Head, h.Empty = cluster.Head{}, true
+	}
+	c.restore(c.backup["an older backup"], c.d)
+	if u := c.Unit(id); !u.Lost && c.Name(u.Primary) == "s1" {
+		t.Error("the other volume's data fills a unit that was never written")
+	}
+}

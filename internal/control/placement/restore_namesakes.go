@@ -68,10 +68,28 @@ func wholeSets(all []holder) (sets [][]string) {
 // mayBeOfNamesakes is for the units that checkNamesakes has passed, as only part of a side is found, or both sides' records have one epoch.
 //
 // A disk has followed this history if it has a later release's catalog, and is on the branch of the others.
-// Failing that, the copies are of one volume only if no server is missing, and there are no more of them than one volume has.
+// Failing that, its copy is served only if no server is missing, and no other copy contests it.
 func (r *restoration) mayBeOfNamesakes(u *Unit, copies []found) bool {
 	v, best := r.volumes[u.ID.Volume()], copies[0]
 	onTwoBranches := slices.ContainsFunc(copies, func(c found) bool { return c.parted != best.parted })
-	oneSet := len(r.gone) == 0 && len(copies) <= v.CopyCount()
-	return v.Series == 0 && (best.early || onTwoBranches) && !oneSet
+	return v.Series == 0 && (best.early || onTwoBranches) && (len(r.gone) > 0 || isContested(copies, v.CopyCount()))
+}
+
+// isContested reports whether a unit has surplus copies, and its newest is not plainly one of its own. Either that one's
+// record has too many current copies, or no other has it, and more speaks against it than one server that was away.
+func isContested(copies []found, wanted int) bool {
+	var alike, apart []found
+	current := 0
+	for _, c := range copies {
+		if c.heard() != copies[0].heard() {
+			apart = append(apart, c)
+			continue
+		}
+		alike = append(alike, c)
+		if c.current() {
+			current++
+		}
+	}
+	opposed := len(alike) == 1 && (paired(apart) || slices.ContainsFunc(apart, found.inTouch))
+	return len(copies) > wanted && (opposed || current > wanted)
 }

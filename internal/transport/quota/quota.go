@@ -156,8 +156,8 @@ func (l *Ledger) Add(now time.Time, r Report) time.Duration {
 	return max(l.shares[r.Key].add(now, r, d.paidAt()).Sub(now), 0)
 }
 
-// shares keeps a client that makes up its reports from stopping the others. Each of the clients that are busy is owed an
-// equal part of the limit, and a gateway's plain clients count as one. The parts add up to the limit, so that still holds.
+// shares keeps a client that makes up its reports from stopping the others. Each of the clients that are busy is owed half an
+// equal part of the limit, and a gateway's plain clients count as one. The other half pays off any debt, so the limit holds.
 //
 // It has the time at which each has paid for its own reports out of its part.
 type shares map[string]time.Time
@@ -167,7 +167,7 @@ func (s shares) add(now time.Time, r Report, allPaid time.Time) time.Time {
 	maps.DeleteFunc(s, func(_ string, paid time.Time) bool { return now.Sub(paid) > burst })
 	s[r.Client] = latest(s[r.Client], r.began(now))
 	used := max(worth(r.Use.Bytes, r.Key.Limit.Rate), worth(r.Use.Requests, r.Key.Limit.IOPS))
-	paid := s[r.Client].Add(min(used, mostDebt) * time.Duration(len(s)))
+	paid := s[r.Client].Add(min(used, mostDebt) * time.Duration(2*len(s)))
 	if paid.After(allPaid) {
 		paid = allPaid
 	}

@@ -39,12 +39,12 @@ func TestALimitHoldsForClientsWithUnequalRequests(t *testing.T) {
 	}
 }
 
-func TestAForgerTakesOnlyItsShareOfALimit(t *testing.T) {
+func TestAForgerLeavesOthersTheirPartOfALimit(t *testing.T) {
 	var ledger quota.Ledger
 	for range 20_000 {
 		ledger.Add(start, quota.Report{Key: key, Use: quota.Use{Bytes: 32 * mib, Requests: 1}, Client: "forger"})
 	}
-	if share := shareOfClients(&ledger, mib, mib, 4*mib); share < 0.7 || share > 0.8 {
+	if share := shareOfClients(&ledger, mib, mib, 4*mib); share < 0.37 || share > 0.75 {
 		t.Errorf("three others got %.3f of the limit", share)
 	}
 }

@@ -6,11 +6,12 @@
 
 **Cause.** Each sender paused until all that anybody had reported was paid for.
 
-**Fix.** From level 7 a gateway adds the credential to an `attach`'s report. No sender pauses for longer than its own reports take at an equal part of the limit (`quota.shares`). The parts add up to the limit, so it still holds.
+**Fix.** From level 7 a gateway adds the credential to an `attach`'s report. No sender pauses for longer than its own reports take at half an equal part of the limit (`quota.shares`). Honest senders of like requests never wait that long anyway.
 Checking reports at the gateway was not built: a forger would use all 120 gateways, and requests and reports need not take the same one.
 
-**A wrong guess.** The first form counted a part from the report, and not from when its requests began. Three clients beside a forger got 68% of the limit, and not three quarters.
+**Wrong guesses.** With all plain clients as one, an `attach` beside two gateways got 150 of 300 requests a second. So each gateway has a part.
+Whole equal parts left nothing to pay off a first burst: clients made 227 requests a second under a limit of 200.
 
-**Tests.** `TestAnAttachThatForgesItsUseStopsNobodyForLong`, `TestAForgerTakesOnlyItsShareOfALimit`, and `TestALimitHoldsForClientsWithUnequalRequests`. No forger was run on real processes.
+**Tests.** `TestAnAttachThatForgesItsUseStopsNobodyForLong`, `TestAForgerLeavesOthersTheirPartOfALimit`, and `TestALimitHoldsForClientsWithUnequalRequests`. No forger was run on real processes.
 
-**Cost.** A name in each report, and one pass over a limit's busy clients for each. A forger still wastes its own part, as a greedy client would use it.
+**Cost.** A name in each report, and one pass over a limit's busy clients for each. A forger can still slow the others to half of what a greedy client would leave them.

@@ -32,6 +32,7 @@ The tests are `TestAVolumeWhoseIDOnceClashedStaysDestroyed`, and `TestAVolumeIsS
 With one name and one layout, the descriptions are those of a single volume, whose unit has moved while its first servers' disks were put back. At first we held that this must be restored as one, and left the bug open.
 
 Both are now refused: a unit of such a volume must not have two whole sets of servers (`placement/restore_namesakes.go`). `--gone` is the way on in either case.
-If only part of a side is found, or both have one epoch, the unit waits instead. That takes a catalog of an early release, or copies on two branches, and a server that is gone or a copy too many.
+If only part of a side is found, or both have one epoch, the unit waits instead. That takes a catalog of an early release, or copies on two branches, and a server that is gone or a current copy too many.
+The first form counted stale copies too, and so stopped units of the labs that two real releases had stored.
 The tests are `TestNamesakesThatAnEarlierReleaseGaveOneIDAreToldApart`, `TestOneDiskOfEachNamesakeIsNoPair` and `TestNamesakesWithTheSameEpochsAreNotMixed`. None runs an old program.
 The cost is that refusal or wait for a single volume that looks the same. Volumes with a series pay nothing.

@@ -37,7 +37,7 @@ func TestAnAttachThatForgesItsUseStopsNobodyForLong(t *testing.T) {
 		for range 10 {
 			s.Must(c.Read(make([]byte, sim.MiB), 0))
 		}
-		if took := time.Since(began); took < 8*time.Second || took > 25*time.Second {
+		if took := time.Since(began); took < 8*time.Second || took > 45*time.Second {
 			s.Errorf("beside a debt of %v, a colleague takes %v for 10 s of the limit", debt, took)
 		}
 	})
