@@ -61,8 +61,18 @@ type watch struct {
 	since time.Time
 	// heldSince is since when it has been with peers that are heard from, and none has refused it. Otherwise it is zero.
 	heldSince time.Time
+	// sending is its last, which a review first saw at sentAt.
+	sending sending
+	sentAt  time.Time
 	// still is its flow's, as of its own last refusal.
 	still standstill
+}
+
+// sending changes whenever a piece is sent again, by the dispatcher or by a link that changes its route. A peer
+// takes each for a new piece, and waits anew before it refuses. So only the length of one shows that it is serving.
+type sending struct {
+	attempt int
+	turn    uint64
 }
 
 // standstill is a primary's, with its start by this clock.
@@ -133,13 +143,18 @@ func (ds *deadlines) follow(p *piece, now time.Time) {
 	if w.since.IsZero() {
 		w.since = now
 	}
+	if p.lane != nil {
+		if last := (sending{p.attempt, p.lane.Turn()}); last != w.sending {
+			w.sending, w.sentAt = last, now
+		}
+	}
 	switch {
 	case p.to.peer == nil || p.to.peer.Silent() >= ds.stallAfter+ds.allowances.since(p.began):
 		w.heldSince = time.Time{}
 	case w.heldSince.IsZero():
 		w.heldSince = now
 	case p.to.peer.Silent() < ds.stallAfter:
-		ds.served(p, w.heldSince, now)
+		ds.served(p, later(w.heldSince, w.sentAt), now)
 	}
 }
 

@@ -16,6 +16,7 @@ func TestWhenAPieceFails(t *testing.T) {
 	const deadline, s, ms = 15 * time.Second, time.Second, time.Millisecond
 	for name, c := range map[string]struct {
 		heldUntil time.Duration // by a peer that is heard from
+		sentEvery time.Duration // again, meanwhile
 		// From some time the refusals say that the copies are in step, unless every is zero. They finish something so often, until some time.
 		from, every, until time.Duration
 		alter              func(*wire.Standstill)
@@ -31,6 +32,7 @@ func TestWhenAPieceFails(t *testing.T) {
 		"refused all along":                      {heldUntil: 10 * ms, fails: deadline},
 		"held until the primary's watchdog acts": {heldUntil: 3 * s, fails: deadline},
 		"held in a long queue":                   {heldUntil: 40 * s, fails: 40*s + deadline},
+		"sent again before each refusal":         {heldUntil: 12 * s, sentEvery: 2 * s, fails: deadline},
 		"held for ever":                          {heldUntil: time.Hour, fails: deadline + timing.LongestWait},
 		"a slow answer just before the deadline": {heldUntil: 10 * ms, servedFrom: 12 * s, servedUntil: 14 * s, took: 3500 * ms, fails: deadline},
 		"an instant of service":                  {heldUntil: 10 * ms, servedFrom: 12 * s, servedUntil: 12100 * ms, took: 10 * ms, fails: deadline},
@@ -58,12 +60,16 @@ func TestWhenAPieceFails(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ds, began := newDispatcher(nowhere{}).deadlines, time.Now()
 			p := &piece{began: began, deadline: began.Add(deadline), flow: new(flow), to: hop{peer: new(link.Peer), kind: wire.KindIO}}
+			p.lane = p.to.peer
 			var age time.Duration
 			for ; !ds.overdue(p, time.Now()); age = time.Since(began) {
 				if age < c.allowedUntil {
 					ds.allowances.note(time.Now(), c.allowed)
 				} else {
 					ds.allowances.note(time.Now(), 0)
+				}
+				if c.sentEvery > 0 {
+					p.attempt = int(age / c.sentEvery)
 				}
 				if age >= c.heldUntil {
 					p.to, p.refusedAt = hop{}, time.Now()

@@ -11,6 +11,7 @@
 - [A higher count replaced the proof that a process was put back](a-higher-count-hid-a-snapshot.md)
 - [`attach` stayed at a lossy gateway](attach-stayed-at-a-lossy-gateway.md)
 - [A rack that flapped briefly got verdicts on single links](brief-flaps-get-link-verdicts.md)
+- [Changes of route put off a deadline](changes-of-route-put-off-a-deadline.md)
 - [A server that had just restarted was dropped as lossy](dead-process-counted-as-lossy.md)
 - [A dead rack with an empty server was rebuilt without approval](dead-rack-with-an-empty-server.md)
 - [`status` said that a dead server had just been heard from](dead-server-just-heard-from.md)
