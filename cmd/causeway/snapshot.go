@@ -82,6 +82,9 @@ func (a *app) printSnapshots(volume string, list []admin.Snapshot) {
 		if len(s.Clones) > 0 {
 			a.printf("%s is kept for its %s: %s.\n", s.Name, words.Count(len(s.Clones), "clone"), some(s.Clones))
 		}
+		if s.IncompleteUnits > 0 && s.Name != "" {
+			a.printf("%s was taken after a loss in %s: what had not been written again gives I/O errors.\n", s.Name, words.Count(s.IncompleteUnits, "unit"))
+		}
 	}
 	if silent := list[0].SilentUnits; silent > 0 {
 		a.printf("That leaves out %s whose servers did not answer.\n", words.Count(silent, "unit"))

@@ -301,31 +301,24 @@ func volumeLabel(state *placement.State, u cluster.UnitID) string {
 	return volumeName(state, u)
 }
 
+func unitsOfVolumes(state *placement.State, units []*placement.Unit) string {
+	names := slices.Compact(each(units, func(u *placement.Unit) string { return volumeLabel(state, u.ID) }))
+	return words.Count(len(units), "unit") + " of " + words.Some(first(names), len(names))
+}
+
 // noteLosses adds what is left of accepted losses and of restores.
-func (s *Status) noteLosses(state *placement.State) {
-	of := func(units []*placement.Unit) string {
-		names := slices.Compact(each(units, func(u *placement.Unit) string { return volumeLabel(state, u.ID) }))
-		return words.Count(len(units), "unit") + " of " + words.Some(first(names), len(names))
-	}
+func (s *Status) noteLosses(state *placement.State, aside asideData) {
 	for _, n := range state.Nodes() {
 		if spares := state.SpareFor(n.ID); len(spares) > 0 {
-			s.Notes = append(s.Notes, fmt.Sprintf("%s keeps a spare of %s, which moved while on one copy. It is freed once a server in another rack has a current copy too.", n.Name, of(spares)))
+			s.Notes = append(s.Notes, fmt.Sprintf("%s keeps a spare of %s, which moved while on one copy. It is freed once a server in another rack has a current copy too.", n.Name, unitsOfVolumes(state, spares)))
 		}
-		units := slices.DeleteFunc(state.SetAside(n.ID), func(u *placement.Unit) bool { return u.AsideOn(n.ID).Spare })
-		if len(units) == 0 {
-			continue
-		}
-		note := fmt.Sprintf("%s's copies of %s are set aside, unchanged: `causeway node use-aside %[1]s` goes back to them, and `causeway node discard-aside %[1]s` gives them up.", n.Name, of(units))
-		if slices.ContainsFunc(units, func(u *placement.Unit) bool { return u.Degraded && u.Stale(n.ID) && u.Target == 0 }) {
-			note += " Until then, or until another server takes a second copy, some have only one."
-		}
-		s.Notes = append(append(s.Notes, note), waysBack(state, n, units)...)
+		s.Notes = append(s.Notes, asideNotes(state, n, aside)...)
 	}
 	if units := state.Incomplete(); len(units) > 0 {
-		s.Notes = append(s.Notes, fmt.Sprintf("An incomplete copy was accepted for %s: what it lacked gives I/O errors, unless it has been written since.", of(units)))
+		s.Notes = append(s.Notes, fmt.Sprintf("An incomplete copy was accepted for %s: what it lacked gives I/O errors, unless it has been written since.", unitsOfVolumes(state, units)))
 	}
 	if units := bereft(state); len(units) > 0 {
-		s.Notes = append(s.Notes, fmt.Sprintf("A parent's data was lost for %s: what they inherit gives I/O errors, unless it has been written since.", of(units)))
+		s.Notes = append(s.Notes, fmt.Sprintf("A parent's data was lost for %s: what they inherit of that gives I/O errors, unless it has been written since.", unitsOfVolumes(state, units)))
 	}
 	for _, v := range state.Volumes() {
 		if v.SizesUnknown {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -36,6 +37,8 @@ type Service struct {
 
 	admitted   admitted
 	turnedAway turnedAway
+	// asideData holds the last status's.
+	asideData atomic.Value
 }
 
 // Options configure a Service.

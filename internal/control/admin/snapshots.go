@@ -103,7 +103,15 @@ func (s *Service) listSnapshots(ctx context.Context, _ Call, of ofVolume) ([]Sna
 	rooms, silent := s.manager.SnapshotRoom(ctx, v.volume.ID)
 	later, _ := s.snapshotsOf(of.Volume)
 	var clones map[cluster.SnapshotID][]string
-	s.manager.View(func(state *placement.State) { clones = state.Clones(v.volume.ID) })
+	var incomplete []cluster.Unit
+	s.manager.View(func(state *placement.State) {
+		clones = state.Clones(v.volume.ID)
+		for _, u := range state.UnitsOf(v.volume.ID) {
+			if u.Incomplete {
+				incomplete = append(incomplete, u.Unit)
+			}
+		}
+	})
 	for _, p := range v.List {
 		if p.State == cluster.SnapshotPending {
 			continue
@@ -113,6 +121,9 @@ func (s *Service) listSnapshots(ctx context.Context, _ Call, of ofVolume) ([]Sna
 		then.Size, d.Clones = p.Size, clones[p.ID]
 		if still, _ := later.Named(p.Name); still.ID == p.ID { // or its deletion would look like a loss
 			d.LostUnits = max(then.Units()-rooms[p.ID].Units-silent, 0)
+		}
+		for _, u := range incomplete {
+			d.IncompleteUnits += one(!u.LostSnapshot(p.ID))
 		}
 		all = append(all, d)
 	}

@@ -21,6 +21,9 @@ const peerWait = 200 * time.Millisecond
 const ReleaseManagersCommand = "causeway managers release"
 
 func (s *Service) status(ctx context.Context, c Call, _ none) (Status, error) {
+	if !c.stale {
+		s.learnAsideData(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, peerWait)
 	defer cancel()
 	peers := s.manager.Peers(ctx)
@@ -84,7 +87,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 		status.noteSnapshots(e.State, s.manager)
 		status.noteFileSystems(e)
 		status.countMissing(e)
-		status.noteLosses(e.State)
+		status.noteLosses(e.State, s.knownAsideData())
 		status.judgeServing(e.Traffic())
 	})
 	if sentence := s.manager.Restoring(); sentence != "" {

@@ -12,12 +12,23 @@ import (
 )
 
 // waysBack says how to undo the acceptances that last replaced a server's copies. The commands name the units,
-// since its other copies that are set aside may be older. No command can name a volume in the trash.
-func waysBack(state *placement.State, n *placement.Node, aside []*placement.Unit) (notes []string) {
+// since its other copies that are set aside may be older. No command can name a volume in the trash,
+// and none is given that would bring back only blank copies.
+func waysBack(state *placement.State, n *placement.Node, aside []*placement.Unit, data asideData) (notes []string) {
 	units := map[cluster.Epoch]map[string][]string{} // by acceptance and volume
+	type group struct {
+		until  cluster.Epoch
+		volume cluster.VolumeID
+	}
+	mayHaveData := map[group]bool{}
+	for _, u := range aside {
+		if !data.isBlank(n, u) {
+			mayHaveData[group{u.AsideOn(n.ID).LedUntil, u.ID.Volume()}] = true
+		}
+	}
 	for _, u := range aside {
 		until := u.AsideOn(n.ID).LedUntil
-		if until == 0 || until != u.Accepted || inTrash(state, u.ID) {
+		if until == 0 || until != u.Accepted || inTrash(state, u.ID) || !mayHaveData[group{until, u.ID.Volume()}] {
 			continue
 		}
 		if units[until] == nil {

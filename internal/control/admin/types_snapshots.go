@@ -45,6 +45,8 @@ type Snapshot struct {
 	// SilentUnits counts those. LostUnits counts the others that give errors for it, as after an accepted loss.
 	SilentUnits int `json:"silent_units"`
 	LostUnits   int `json:"lost_units"`
+	// IncompleteUnits counts those that had lost data before it was taken. It gives errors for what had not been written again by then.
+	IncompleteUnits int `json:"incomplete_units,omitempty"`
 	// Clones names the volumes that read from it, in the trash too. It cannot be deleted while there are any.
 	Clones []string `json:"clones,omitempty"`
 }

@@ -78,6 +78,8 @@ type Cause struct {
 	Holds  bool `cbor:",omitempty"`
 	// AtOnce is the most of its Nodes that it held for at one time.
 	AtOnce int `cbor:",omitempty"`
+	// InRacks has those of its Nodes that make up its Racks. Earlier releases did not record that.
+	InRacks []string `cbor:",omitempty"`
 }
 
 // Reaction is the sum of an incident's decisions with one action.

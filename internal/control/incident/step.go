@@ -201,6 +201,9 @@ func (in *Incident) suffer(f *Fault) {
 	if len(nodes) > len(c.Nodes) {
 		in.Turned, c.Stranded = max(in.Turned, f.Since), c.Stranded+f.Stranded
 	}
+	if len(f.Racks) > 0 {
+		c.InRacks = union(c.InRacks, f.Nodes, math.MaxInt)
+	}
 	if f.Over {
 		in.Turned = max(in.Turned, f.Until)
 	}

@@ -59,15 +59,31 @@ func (r Reaction) Sentence() string {
 	return strings.ReplaceAll(reactionSentences[r.Action], "UNITS", words.Count(r.Units, "unit"))
 }
 
+func listNodes(names []string) string {
+	if len(names) > 3 {
+		return words.Ranges(names)
+	}
+	return words.And(slices.Sorted(slices.Values(names)))
+}
+
+// where names a cause's racks, with their servers, and then its other nodes.
+func (c *Cause) where() string {
+	switch {
+	case len(c.Racks) == 0:
+		return listNodes(c.Nodes)
+	case len(c.InRacks) == 0:
+		return fmt.Sprintf("rack %s and any others of %s", words.And(c.Racks), listNodes(c.Nodes))
+	}
+	racks := fmt.Sprintf("rack %s (%s)", words.And(c.Racks), listNodes(c.InRacks))
+	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(name string) bool { return slices.Contains(c.InRacks, name) })
+	if len(others) == 0 {
+		return racks
+	}
+	return racks + " as well as " + listNodes(others)
+}
+
 // Clause says what was wrong, without a full stop.
 func (in *Incident) Clause(c *Cause) string {
-	nodes := words.And(slices.Sorted(slices.Values(c.Nodes)))
-	if len(c.Nodes) > 3 {
-		nodes = words.Ranges(c.Nodes)
-	}
-	if len(c.Racks) > 0 {
-		nodes = fmt.Sprintf("rack %s (%s)", words.And(c.Racks), nodes)
-	}
 	clause := causeClauses[c.Kind]
 	switch {
 	case c.Kind == Link && len(c.Nodes) == 2:
@@ -93,7 +109,7 @@ func (in *Incident) Clause(c *Cause) string {
 	if ofEachNode && 0 < c.AtOnce && c.AtOnce < len(c.Nodes) {
 		clause += fmt.Sprintf(" (at most %s at a time)", words.Count(c.AtOnce, "node"))
 	}
-	return strings.NewReplacer("NODES", nodes, "UNITS", words.Count(c.Units, "unit"), "TIME", words.Span(c.Lasted)).Replace(clause)
+	return strings.NewReplacer("NODES", c.where(), "UNITS", words.Count(c.Units, "unit"), "TIME", words.Span(c.Lasted)).Replace(clause)
 }
 
 // Explained returns the causes, but leaves Clients out if there is any other.

@@ -28,7 +28,7 @@ func (v *volume) inherits(u *Unit) bool {
 	return u.ID.Index() < asCloned.Units()
 }
 
-// LacksData reports whether part of a unit gives errors until it is written: a copy that lacked it was accepted, or it is inherited and lost.
+// LacksData reports whether part of a unit may give errors until it is written: a copy that lacked it was accepted, or it is inherited and lost.
 func (s *State) LacksData(u *Unit) bool {
 	if u.Incomplete {
 		return true
@@ -36,7 +36,7 @@ func (s *State) LacksData(u *Unit) bool {
 	for v := s.volumes[u.ID.Volume()]; v.inherits(u); v = s.volumes[u.ID.Volume()] {
 		_, found := s.SnapshotsOf(v.Parent.Volume).Ready(v.Parent.Snapshot)
 		u = s.InheritedBy(u)
-		if !found || u == nil || u.LostSnapshot(v.Parent.Snapshot) {
+		if !found || u == nil || u.Incomplete { // a snapshot from after the loss lacks what had not been written again
 			return true
 		}
 	}

@@ -25,7 +25,16 @@ type serviceEvidence struct {
 }
 
 func (e *serviceEvidence) cause(u *placement.Unit) cause {
-	return firstCause(e.ofCopies(u), e.units[u.ID], e.volumes[u.ID.Volume()], e.everywhere, e.ofParent(u))
+	return firstCause(e.ofData(u), e.volumes[u.ID.Volume()])
+}
+
+// ofData leaves out what befalls only the volume's own clients, since its clones do not depend on those.
+func (e *serviceEvidence) ofData(u *placement.Unit) cause {
+	ofVolume := e.volumes[u.ID.Volume()]
+	if ofVolume == strandedClient {
+		ofVolume = served
+	}
+	return firstCause(e.ofCopies(u), e.units[u.ID], ofVolume, e.everywhere, e.ofParent(u))
 }
 
 // ofParent takes a clone's unit to need its parent's until the volume is flat: no report says what has been overwritten.
@@ -34,7 +43,7 @@ func (e *serviceEvidence) ofParent(u *placement.Unit) cause {
 	if parent == nil {
 		return served
 	}
-	switch c := e.cause(parent); {
+	switch c := e.ofData(parent); {
 	case c == served:
 		return served
 	case c.unknown():

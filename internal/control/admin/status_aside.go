@@ -1,0 +1,103 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/manager"
+	"causeway/internal/control/placement"
+)
+
+// The log says which copies are set aside on a server, but not whether it still runs on the disk that has them. So a status asks it.
+
+// asideWait is how long a status waits for those answers.
+const asideWait = time.Second
+
+// asideCopy names a copy that is set aside, for as long as it cannot change: another disk takes a Join, and another use a new epoch.
+type asideCopy struct {
+	server cluster.NodeID
+	joined cluster.Epoch
+	unit   placement.Ref
+}
+
+// asideData says whether each copy has ever been written. It lacks those whose servers have not said.
+type asideData map[asideCopy]bool
+
+func asideCopyOf(n *placement.Node, u *placement.Unit) asideCopy {
+	return asideCopy{n.ID, n.Joined, u.Ref()}
+}
+
+func (d asideData) isBlank(n *placement.Node, u *placement.Unit) bool {
+	written, known := d[asideCopyOf(n, u)]
+	return known && !written
+}
+
+func asideForOperator(state *placement.State, n *placement.Node) []*placement.Unit {
+	return slices.DeleteFunc(state.SetAside(n.ID), func(u *placement.Unit) bool { return u.AsideOn(n.ID).Spare })
+}
+
+func (s *Service) knownAsideData() asideData {
+	known, _ := s.asideData.Load().(asideData)
+	return known
+}
+
+// learnAsideData asks the servers that report about the copies of which they have not told yet.
+func (s *Service) learnAsideData(ctx context.Context) {
+	old, known := s.knownAsideData(), asideData{}
+	var asked []asideCopy
+	questions := map[cluster.NodeID][]cluster.UnitID{}
+	s.manager.Inspect(func(e manager.Evidence) {
+		for _, n := range e.State.Nodes() {
+			for _, u := range asideForOperator(e.State, n) {
+				c := asideCopyOf(n, u)
+				if written, told := old[c]; told {
+					known[c] = written
+				} else if e.Matrix.Fresh(n.ID) {
+					asked, questions[n.ID] = append(asked, c), append(questions[n.ID], u.ID)
+				}
+			}
+		}
+	})
+	ctx, cancel := context.WithTimeout(ctx, asideWait)
+	defer cancel()
+	held := s.manager.HoldingsOfEach(ctx, questions)
+	for _, c := range asked {
+		if h, answered := held[c.server][c.unit.Unit]; answered {
+			known[c] = !h.Empty || h.Head != cluster.Head{}
+		}
+	}
+	s.asideData.Store(known)
+}
+
+// asideNotes says what is set aside on a server, and what can be done with it.
+func asideNotes(state *placement.State, n *placement.Node, data asideData) (notes []string) {
+	units := asideForOperator(state, n)
+	var kept, blank []*placement.Unit
+	for _, u := range units {
+		if data.isBlank(n, u) {
+			blank = append(blank, u)
+		} else {
+			kept = append(kept, u)
+		}
+	}
+	note := func(units []*placement.Unit, format string) {
+		if len(units) == 0 {
+			return
+		}
+		if slices.ContainsFunc(units, func(u *placement.Unit) bool { return u.Degraded && u.Stale(n.ID) && u.Target == 0 }) {
+			format += " Until then, or until another server takes a second copy, some have only one."
+		}
+		notes = append(notes, fmt.Sprintf(format, n.Name, unitsOfVolumes(state, units)))
+	}
+	condition := "unchanged"
+	if slices.ContainsFunc(kept, func(u *placement.Unit) bool { return !data[asideCopyOf(n, u)] }) {
+		condition = "unchanged if it still has their disk"
+	}
+	note(kept, "%s's copies of %s are set aside, "+condition+": `causeway node use-aside %[1]s` goes back to them, and `causeway node discard-aside %[1]s` gives them up.")
+	note(blank, "%s's copies of %s are set aside, but its present disk has nothing of them. If it had another, keep that: only there can they be. "+
+		"`causeway node discard-aside %[1]s` gives up all that is set aside on it.")
+	return append(notes, waysBack(state, n, units, data)...)
+}
