@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +14,7 @@ func init() {
 	register(func(a *app) *cobra.Command {
 		return commandGroup("maintenance", "Make a reboot move nothing",
 			a.maintenance("on", "Let some servers, or any, be away without their units moving", leavingProgress),
-			a.maintenance("off", "End maintenance, and wait until every unit has two current copies", serverProgress(recoveryProgress).ofAll))
+			a.maintenance("off", "End maintenance once its servers have restarted, and wait until every unit has two current copies", serverProgress(recoveryProgress).ofAll))
 	})
 }
 
@@ -32,6 +30,9 @@ func (a *app) maintenance(verb, short string, progress groupProgress) *cobra.Com
 	on := verb == "on"
 	cmd := a.operate(verb+" [SERVER...]", short, serversOrAll, func(ctx context.Context, c *admin.Client, servers []string) error {
 		servers, err := group.or(ctx, c, servers)
+		if err == nil && !on && !noWait && len(servers) > 0 {
+			err = a.awaitReboots(ctx, c, servers)
+		}
 		if err != nil {
 			return err
 		}
@@ -81,7 +82,7 @@ func exceptNamed(ctx context.Context, c *admin.Client, label string) (string, er
 	nodes, err := c.Nodes(ctx)
 	var still []string
 	for _, n := range nodes {
-		if slices.Contains(strings.Split(n.State, ","), "maintenance") {
+		if inState(n, "maintenance") {
 			still = append(still, n.Name)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -80,17 +79,5 @@ func TestMaintenanceWaitsWhileTheManagersAreReachedOnlyThroughTheServer(t *testi
 			time.Sleep(50 * time.Millisecond)
 			expectLeaving(s, "do not stop it yet")
 		}
-	})
-}
-
-// Nothing tells the cluster that a reboot has been ordered.
-func TestMaintenanceDoesNotEndBeforeTheRebootBegins(t *testing.T) {
-	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		_, _, err := switchMaintenance(s.Context(), s.Admin(), []string{s.A}, true, false)
-		s.Must(err)
-		s.Whole()
-		_, done, err := recoveryProgress(s.Context(), s.Admin(), s.A)
-		s.Must(err)
-		known.Bug(s, known.Always, done, "`maintenance off` succeeds before the server has gone down")
 	})
 }

@@ -71,7 +71,7 @@ func (f Fleet) nextRack(behind []Member) string {
 	rack := firstSetAside(behind).Rack
 	inRack := slices.DeleteFunc(slices.Clone(behind), func(m Member) bool { return m.Rack != rack })
 	elsewhere := f.where(func(m Member) bool { return m.Role == cluster.Server && m.SetAside && m.Rack != rack })
-	restart := fmt.Sprintf("install the new release on %s, restart, and run `causeway maintenance off --rack %s`", words.And(names(inRack)), rack)
+	restart := fmt.Sprintf("install the new release on %s, restart the rack's servers, and run `causeway maintenance off --rack %s`", words.And(names(inRack)), rack)
 	switch {
 	case len(elsewhere) > 0:
 		return fmt.Sprintf("run `causeway maintenance off %s`", strings.Join(names(elsewhere), " "))

@@ -45,6 +45,8 @@ func TestMaintenanceTakesOneRackAtATime(t *testing.T) {
 	r.refused("maintenance on s1 s2 s3", "may not be in maintenance together")
 	r.do("maintenance on --rack r1")
 	r.refused("maintenance on --rack r2", "may not be in maintenance together")
+	r.do("lab stop s1,s4")
+	r.do("lab start s1,s4")
 	r.do("maintenance off s1 s4")
 	r.do("maintenance on s2 s5")
 }

@@ -168,7 +168,7 @@ func (t *trial) commands(ctx context.Context) error {
 	for _, command := range []string{
 		"status", "matrix", "placement", "placement --json", "decisions", "explain 2", "node list", "moves list", "managers list",
 		"settings get", "settings set calm=5s", "volume list", "volume show small1", "volume create one-more --size 2TB",
-		"volume resize one-more --size 4TB", "volume delete one-more --yes", "maintenance on s2", "maintenance off s2",
+		"volume resize one-more --size 4TB", "volume delete one-more --yes", "maintenance on s2", "maintenance off s2 --no-wait", "maintenance off s2",
 		"moves pause", "node drain s2 --no-wait", "node undrain s2", "moves resume", "lab nodes",
 	} {
 		cmd := exec.CommandContext(ctx, cmp.Or(t.config.Lab.Binary, self), append(strings.Fields(command), "--dir", t.Lab.Dir())...)
