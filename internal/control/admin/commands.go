@@ -151,6 +151,9 @@ func (s *Service) commitForGateways(ctx context.Context, c Call, cmd placement.C
 	patient, cancel := context.WithTimeout(ctx, gatewayWait)
 	defer cancel()
 	behind := s.manager.Unheard(patient, result.Epoch, cluster.Gateway)
+	if len(behind) > 0 && patient.Err() == nil && onlyAdds(&cmd) && !result.Completed {
+		behind = s.manager.UnheardUnlessDown(patient, result.Epoch)
+	}
 	if patient.Err() != nil && ctx.Err() == nil && len(behind) > 0 {
 		return result, pendingf("this is committed, but %s may not act on it yet: wait, and see `causeway status`", someOf(behind))
 	}

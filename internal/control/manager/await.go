@@ -105,6 +105,26 @@ func (m *Manager) Unheard(ctx context.Context, epoch cluster.Epoch, roles ...clu
 	return names
 }
 
+// UnheardUnlessDown waits until every gateway has applied the epoch or is down, and returns the others, in order.
+// A pause in its reports does not show that a gateway is gone: they wait behind the news, if its port is narrow.
+func (m *Manager) UnheardUnlessDown(ctx context.Context, epoch cluster.Epoch) []string {
+	const lookEvery = 50 * time.Millisecond
+	for {
+		var names []string
+		m.View(func(s *placement.State) {
+			for _, n := range m.lacking(s, cluster.Gateway, epoch) {
+				if !n.Removed && !n.Down {
+					names = append(names, n.Name)
+				}
+			}
+		})
+		if len(names) == 0 || !wait.Sleep(ctx, lookEvery) {
+			slices.Sort(names)
+			return names
+		}
+	}
+}
+
 func (m *Manager) awaitNode(ctx context.Context, id cluster.NodeID, epoch cluster.Epoch, asked time.Duration) {
 	m.applied.demands.on(id).raise(epoch)
 	for rose := m.applied.lacks(id, epoch); rose != nil && ctx.Err() == nil; rose = m.applied.lacks(id, epoch) {

@@ -11,7 +11,6 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/transport/link"
 )
@@ -94,16 +93,13 @@ func TestACreationThatAGatewayIsSlowToHearOfIsPending(t *testing.T) {
 	})
 }
 
-// Now and then its reports pause, and the command then stops waiting for it.
+// Now and then its reports pause for longer than they stay fresh.
 func TestACreationThatANarrowGatewayIsSlowToHearOfIsPending(t *testing.T) {
 	sim.TellOn(t, pairOfServers, admin.NewVolume{}, func(s *sim.Story) {
 		s.Must(s.Throttle("g2", 16<<10))
 		_, err := s.Admin().CreateVolume(s.Context(), unitsOf("large", 4000))
-		known.Bug(s, known.Sometimes, err == nil, "the command succeeded before the gateway could have heard")
-		if err != nil {
-			s.ExpectPending(err)
-			s.ExpectRefusal(err, "g2")
-		}
+		s.ExpectPending(err)
+		s.ExpectRefusal(err, "g2")
 		s.Must(s.Throttle("g2", 0))
 		c, err := s.TryExport("w1", "g2", "large/desk")
 		s.Must(err)
