@@ -13,8 +13,10 @@ import (
 func (a *Archive) finishedDir() string { return a.volume + "/finished" }
 
 // deletedKey is the mark that a deletion stores first. It stays for good, since a run or a verification of any age may need it.
-// So these marks are never listed.
-func (a *Archive) deletedKey(id string) string { return a.volume + "/deleted/" + id }
+// So these marks are listed only by a restore that finds another's volume.
+func (a *Archive) deletedKey(id string) string { return a.deletedDir() + "/" + id }
+
+func (a *Archive) deletedDir() string { return a.volume + "/deleted" }
 
 func (a *Archive) exists(ctx context.Context, key string) (bool, error) {
 	_, err := a.place.Get(ctx, key, nil)

@@ -29,13 +29,29 @@ func (a *Archive) Restore(ctx context.Context, b Backup, to Device) error {
 	})
 }
 
-// EarlierAlike returns the backups that are known to be older than one, and whose restored volumes have its layout.
-func (a *Archive) EarlierAlike(ctx context.Context, b Backup) ([]Backup, error) {
+// Earlier returns the backups with lower numbers than one that are either known to be older, or deleted.
+// Of a deleted one only the Ref is known.
+func (a *Archive) Earlier(ctx context.Context, b Backup) (older, deleted []Backup, _ error) {
 	all, err := a.List(ctx)
-	return filter(all, func(e Backup) bool {
-		sameUnits := e.UnitSize == b.UnitSize && e.Stripe == b.Stripe && e.StripeWidth == b.StripeWidth
-		return e.precedes(b) && sameUnits && e.Copies == b.Copies && e.Shared == b.Shared
-	}), err
+	if err != nil {
+		return nil, nil, err
+	}
+	marks, err := list(ctx, a.place, a.deletedDir())
+	if err != nil {
+		return nil, nil, err
+	}
+	for id := range marks {
+		if numberOf(id) < b.number() {
+			deleted = append(deleted, Backup{Description: Description{ID: id, Volume: a.volume}})
+		}
+	}
+	return filter(all, func(e Backup) bool { return e.number() < b.number() && e.precedes(b) }), deleted, nil
+}
+
+// SameLayout reports whether two shapes differ at most in their access lists.
+func (s Shape) SameLayout(o Shape) bool {
+	sameUnits := s.UnitSize == o.UnitSize && s.Stripe == o.Stripe && s.StripeWidth == o.StripeWidth
+	return sameUnits && s.Copies == o.Copies && s.Shared == o.Shared
 }
 
 func (a *Archive) restorePack(ctx context.Context, segment int64, p pack, memory []byte, to Device, written Ranges) error {

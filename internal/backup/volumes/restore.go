@@ -23,9 +23,9 @@ type Target struct {
 
 func (t Target) unfinishedPrefix() string { return fmt.Sprintf("%.100s.restoring-", t.Name) }
 
-// unfinished returns what the volume is called while a backup is restored into it.
-func (t Target) unfinished(b backup.Backup) string {
-	return fmt.Sprintf("%s%08x", t.unfinishedPrefix(), uint32(gateway.NonceFor(t.Name+" "+b.Cluster+" "+b.Ref())))
+// unfinished returns what the volume is called while a cluster's backup is restored into it.
+func (t Target) unfinished(cluster, ref string) string {
+	return fmt.Sprintf("%s%08x", t.unfinishedPrefix(), uint32(gateway.NonceFor(t.Name+" "+cluster+" "+ref)))
 }
 
 // Restore makes a new volume from a backup.
@@ -45,7 +45,7 @@ func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Ba
 	if err := c.adopt(ctx, from, b, t); err != nil {
 		return admin.Volume{}, err
 	}
-	name := t.unfinished(b)
+	name := t.unfinished(b.Cluster, b.Ref())
 	v, err := c.takeOver(ctx, name)
 	if hasCode(err, admin.NotFound) {
 		v, err = c.create(ctx, name, b, from.Watcher)
@@ -118,24 +118,27 @@ func (c *Cluster) checkFree(ctx context.Context, name string) error {
 // adopt renames for this restore the volume that one of an earlier backup has left, and notes any others.
 //
 // That restore may still be running. It can publish the volume only under the name that it knows, and a volume passes only
-// to later backups, so it never has that name again. Thus no restore publishes what another has written.
+// to backups with higher numbers, so it never has that name again. Thus no restore publishes what another has written.
 func (c *Cluster) adopt(ctx context.Context, from *backup.Archive, b backup.Backup, t Target) error {
 	left, err := c.admin.Volumes(ctx)
 	if err != nil {
 		return err
 	}
-	own := t.unfinished(b)
+	own := t.unfinished(b.Cluster, b.Ref())
 	hasOwn := slices.ContainsFunc(left, func(v admin.Volume) bool { return v.Name == own })
 	left = slices.DeleteFunc(left, func(v admin.Volume) bool { return v.Name == own || !strings.HasPrefix(v.Name, t.unfinishedPrefix()) })
 	if len(left) == 0 {
 		return nil
 	}
-	earlier, err := from.EarlierAlike(ctx, b)
+	older, deleted, err := from.Earlier(ctx, b)
 	if err != nil {
 		return err
 	}
 	for _, v := range left {
-		fits := v.Size <= b.Snapshot.Size && slices.ContainsFunc(earlier, func(e backup.Backup) bool { return t.unfinished(e) == v.Name })
+		madeFor := func(e backup.Backup) bool { return t.unfinished(b.Cluster, e.Ref()) == v.Name }
+		ofOlder := slices.ContainsFunc(older, func(e backup.Backup) bool { return madeFor(e) && e.SameLayout(b.Shape) })
+		ofDeleted := slices.ContainsFunc(deleted, madeFor) && shapeOf(v).SameLayout(b.Shape)
+		fits := v.Size <= b.Snapshot.Size && (ofOlder || ofDeleted)
 		if hasOwn || !fits {
 			from.Notef("Volume %s is of another restore. Unless that is running, delete it with `causeway volume delete %[1]s --now --force`.", v.Name)
 			continue

@@ -20,8 +20,11 @@ func (c *Cluster) Source(ctx context.Context, name string) (backup.Source, error
 }
 
 func (s source) Describe() (backup.Origin, backup.Shape) {
-	v := s.volume
-	return backup.Origin{Cluster: s.Name, VolumeID: v.ID}, backup.Shape{
+	return backup.Origin{Cluster: s.Name, VolumeID: s.volume.ID}, shapeOf(s.volume)
+}
+
+func shapeOf(v admin.Volume) backup.Shape {
+	return backup.Shape{
 		UnitSize: v.UnitSize, Stripe: v.Stripe, StripeWidth: v.StripeWidth,
 		Copies: v.Copies, Shared: v.Shared, Readers: v.Readers, Writers: v.Writers,
 	}

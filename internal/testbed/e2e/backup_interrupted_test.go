@@ -10,7 +10,6 @@ import (
 
 	"causeway/internal/backup"
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/lab"
 )
 
@@ -101,7 +100,9 @@ func TestARestoreGoesOnAfterItsVolumeGrewOrItsBackupWasPruned(t *testing.T) {
 		backupAnswer[any](v, "create masters")
 		backupAnswer[any](v, "prune masters --keep 1 --yes")
 	})
-	known.Bug(t, known.Always, afterPrune, "it started over, since its first backup was pruned")
+	if afterPrune {
+		t.Fatal("it started over, since its first backup was pruned")
+	}
 }
 
 // The paused gateway holds the restore up just after it has made its volume.
@@ -133,5 +134,21 @@ func TestAHalfRestoredVolumeIsClosedFromItsBirth(t *testing.T) {
 		if len(half.Readers) > 0 || !slices.Equal(half.Writers, []string{"client"}) {
 			t.Fatalf("its readers were %v, and its writers %v", half.Readers, half.Writers)
 		}
+	}
+}
+
+// Otherwise a volume could get an earlier name back, under which a restore that still runs would publish it.
+func TestARestoreLeavesTheVolumeOfALaterBackupThatWasDeleted(t *testing.T) {
+	r := newRigWith(t, lab.Options{Managers: 1, Servers: 3, Gateways: 1})
+	v := vault{rig: r, address: t.TempDir()}
+	r.do("volume create masters --size 2MiB")
+	r.scribble("masters", 0, 2<<20)
+	backupAnswer[any](v, "create masters")
+	later := backupAnswer[backup.Backup](v, "create masters")
+	v.interruptRestore()
+	half := v.halfRestored()[0]
+	backupAnswer[any](v, "delete "+later.Ref()+" --yes")
+	if got := backupAnswer[admin.Volume](v, "restore masters --as back"); got.ID == half.ID {
+		t.Fatal("the volume passed to an earlier backup")
 	}
 }
