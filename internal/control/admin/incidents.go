@@ -45,7 +45,7 @@ type Incident struct {
 	Reactions []Reaction `json:"reactions"`
 	// Volumes has up to 50: those whose clients were hurt, then those that were not served, then those that had one copy.
 	Volumes []string `json:"volumes"`
-	// Clients has up to 50 that got errors or waited for 100 ms, worst first, but with the busiest last if no fault explains its waits.
+	// Clients has up to 50 that got errors or waited for 100 ms, worst first, but with a flood last, unless a fault other than a slow node explains its waits.
 	// ClientCount is a lower bound once there are many.
 	Clients     []HurtClient `json:"clients"`
 	ClientCount int          `json:"client_count"`

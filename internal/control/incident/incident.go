@@ -128,6 +128,8 @@ const (
 	// Listed bounds an incident's lists of volumes and clients.
 	Listed      = 50
 	busiestKept = 3
+	// floodQueue is the bytes that a flood keeps waiting, as its rate times its wait. A slow node makes those take that much longer.
+	floodQueue = 16 << 20
 )
 
 // Cause returns the one of a kind, or nil.
@@ -141,12 +143,22 @@ func (in *Incident) Cause(k Kind) *Cause {
 }
 
 // flood returns the place in Hurt of a client that may have caused its own waits and the others', or -1.
-// That is the busiest, if no fault explains them and it got no error.
+// It got no error. If no fault explains the waits, it is the busiest. Behind a slow node, it is a busy one with a deep queue.
 func (in *Incident) flood() int {
-	if in.Causes[0].Kind != Clients || len(in.Busiest) == 0 || len(in.Hurt) < 2 {
+	if len(in.Hurt) < 2 {
 		return -1
 	}
-	return slices.IndexFunc(in.Hurt, func(h wire.Hurt) bool { return h.Use == in.Busiest[0].Use && h.Errors == 0 })
+	for _, b := range in.Busiest {
+		at := slices.IndexFunc(in.Hurt, func(h wire.Hurt) bool { return h.Use == b.Use && h.Errors == 0 })
+		if in.Causes[0].Kind == Clients {
+			return at
+		}
+		deepQueue := at >= 0 && float64(b.Bytes)*in.Hurt[at].Longest.Seconds() >= floodQueue
+		if in.Causes[0].Kind == Slow && deepQueue {
+			return at
+		}
+	}
+	return -1
 }
 
 // Victims is Hurt, but with a flood last, however long it waited.

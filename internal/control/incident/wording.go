@@ -145,11 +145,15 @@ func (in *Incident) Summary() string {
 		b := in.Busiest[0]
 		effects = append(effects, fmt.Sprintf("the busiest client was %s, at %s/s on %s", b.Client, humanize.IBytes(uint64(b.Bytes)), b.Volume))
 	}
+	if at := in.flood(); at >= 0 && main.Kind != Clients {
+		h := in.Hurt[at]
+		effects = append(effects, fmt.Sprintf("%s on %s, one of the busiest, waited for up to %s", h.Client, h.Volume, words.Span(h.Longest)))
+	}
 	sentence := in.Clause(main) + ": " + strings.Join(effects, ", and ") + "."
 	return strings.Join(append([]string{sentence}, in.Gaps()...), " ")
 }
 
-// bystanders is Hurt without a flood, which the summary names as the busiest instead.
+// bystanders is Hurt without a flood, which the summary names apart.
 func (in *Incident) bystanders() []wire.Hurt {
 	if in.flood() >= 0 {
 		return in.Victims()[:len(in.Hurt)-1]
