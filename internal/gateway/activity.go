@@ -59,7 +59,12 @@ func (p *pipeline) atEachSample(f func()) {
 // watchTraffic samples the clients' meters, and lets the managers ask about them.
 func (g *Gateway) watchTraffic(l *link.Node) {
 	p := g.pipeline
-	p.tasks.Go(func() { p.atEachSample(func() { p.traffic.Sample(time.Now(), g.attaches()) }) })
+	failed := errorLog{log: p.log}
+	sample := func() {
+		p.traffic.Sample(time.Now(), g.attaches())
+		failed.afterSample(time.Now(), &p.traffic)
+	}
+	p.tasks.Go(func() { p.atEachSample(sample) })
 	link.Answer(l, wire.KindActivity, func(context.Context, cluster.Identity, struct{}) ([]wire.Activity, wire.Code) {
 		return p.traffic.Activities(), wire.OK
 	})
