@@ -14,4 +14,6 @@
 
 **Cost.** Each restore lists the cluster's volumes.
 
-**Later.** A volume of a smaller backup is now taken over too, and resized. One whose backup was pruned is still left, since only that backup's record showed that it was the earlier (`TestARestoreGoesOnAfterItsVolumeGrewOrItsBackupWasPruned`).
+**Later.** A volume of a smaller backup is now taken over too, and resized. So is one whose backup was pruned (`TestARestoreGoesOnAfterItsVolumeGrewOrItsBackupWasPruned`): the mark of the deletion has the ID from which the volume's name follows, and the volume itself shows the layout.
+A mark has no age, so volumes now pass only to backups with higher numbers. Taking any deleted backup's volume would let one get an earlier name back (`TestARestoreLeavesTheVolumeOfALaterBackupThatWasDeleted`).
+That costs a listing of the marks when another restore's volume is found. A prune by c42e6f0d leaves no mark, so its volume is still only named.

@@ -40,6 +40,7 @@
 - [Commands believed a revoked manager](commands-believed-a-revoked-manager.md)
 - [Commands succeeded before their effect held](commands-succeeded-before-they-held.md)
 - [Connections outlasted their certificates](connections-outlasted-their-certificates.md)
+- [`volume create` did not wait for a gateway behind a narrow port](creation-did-not-wait-for-a-narrow-gateway.md)
 - [A deleted volume gave `EPERM`](deleted-volume-error.md)
 - [An unforced deletion went ahead while a gateway was down](deletion-under-a-silent-gateway.md)
 - [A draining gateway refused an attach that reached no other](drain-refuses-a-cut-off-attach.md)
@@ -66,6 +67,7 @@
 - [`accept-loss` and `disk-lost` could not be run for a large volume](loss-commands-for-a-large-volume.md)
 - [`maintenance on` believed silent gateways, and overlooked the managers](maintenance-believed-silent-gateways.md)
 - [`maintenance on` called a reboot safe that gave errors](maintenance-called-a-reboot-safe.md)
+- [`maintenance off` succeeded before the reboot began](maintenance-ended-before-the-reboot.md)
 - [`maintenance off` returned while the server was down](maintenance-ended-with-the-server-down.md)
 - [A manager panicked on an entry that it could not decode](manager-panics-on-a-later-format.md)
 - [Managers from before the first key were not found out](managers-from-before-the-first-key.md)

@@ -4,6 +4,8 @@ An independent tester (a model) found this on real processes. An empty copy was 
 
 **The cause,** from reading the code: `LacksData` asks only `LostSnapshot` about a parent, and that is false for snapshots taken after the loss, which lack the same chunks.
 
-**Still open. No fix has been tried yet.** The tester suggests counting every `Incomplete` unit of an ancestor, and saying that the clone may lack data.
+**The fix.** Every incomplete unit of an ancestor counts against the clone. `snapshot list` names the snapshots that were taken after a loss, and the API has their `incomplete_units`.
 
-`TestACloneMadeAfterALossIsSaidToLackData` shows it in the simulation, as an expected failure.
+**Test.** `TestACloneMadeAfterALossIsSaidToLackData`. The tester's script passes too.
+
+**Cost.** The managers do not know what has been written again, so a whole snapshot or clone can be flagged, as its parent is. The words allow for that.

@@ -4,6 +4,8 @@ An independent tester (a model) found this on real processes. Rack r1, which was
 
 **The cause,** from reading the code: `suffer` merges the nodes and the racks of all faults of one kind, and `Clause` prints all those nodes as members of those racks.
 
-**Still open. No fix has been tried yet.** The tester suggests the wording "s1, s2 and s4, including all of rack r1, could not be reached".
+**The fix.** A cause records which of its nodes make up its racks: "All of rack r1 (s1 and s4) as well as s2 could not be reached". An incident that c42e6f0d stored lacks that, and is worded so that it claims no members.
 
-`TestAnIncidentPutsNoOtherNodeInALostRack` shows it in the simulation, as an expected failure.
+**Test.** `TestAnIncidentPutsNoOtherNodeInALostRack`. The tester's script passes too.
+
+**Cost.** One optional field in the file of incidents.

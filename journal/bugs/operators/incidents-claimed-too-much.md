@@ -14,9 +14,13 @@ An independent tester (a model) compared incidents with the faults that it had m
 
 ## Tests
 
-`sim/operators/incident_gaps_test.go`, `incident/gaps_test.go`, and on real processes `e2e/page_truth_test.go`. The flood is tested only on made-up observations.
+`sim/operators/incident_gaps_test.go`, `incident/gaps_test.go`, and on real processes `e2e/page_truth_test.go`.
 One try on a lab did not give the tester's second incident. Its only one was "g3 became slow", which listed the flood first, with waits of 11 s against 268 ms.
-That stays open: beside a fault the busiest client may be a true victim, and in that run an earlier writer had been busier than the flood.
+Beside a fault the busiest client may be a true victim, and in that run an earlier writer had been busier than the flood.
+
+So a later fix goes by the queue. Behind a slow node, a flood is the busiest hurt client with no error whose rate times its wait is 16 MiB or more. It comes last, and the summary still gives its wait, in case it was a victim.
+On a lab with reads of 8 or 32 MiB, the flood came first before that fix and last after it, in one run of each. With reads of 1 MiB the gateway itself saw the backlog.
+The tests are `TestAFloodIsNotTheWorstVictimOfASlowGateway`, `TestABusyClientThatAFaultHurtsMostComesFirst`, and in a browser `TestAFloodIsListedAfterItsVictim`.
 
 ## Cost
 
@@ -26,3 +30,6 @@ Among equally busy clients, the busiest is listed last though it may be a victim
 ## What cannot be done
 
 The errors of a gateway that dies while cut off are lost: it stores nothing, and reaches nobody. The incident says that they are missing, and `TestAnIncidentHasTheErrorsOfAGatewayThatDied` stays a known failure.
+
+A second look found that such errors were recorded nowhere, since only `attach` logged failed requests. A gateway now logs their count and the worst-hit client, at most every 10 s (`TestEveryErrorIsLoggedOnceInFewLines`). On a lab, a cut-off gateway that was killed 1.5 s after an `EIO` had logged it.
+That does not put them in the incident. To the managers, a gateway that failed a write looks exactly like one whose client sent none, and a plain NBD client cannot tell them. Only a file of the gateway's own could, if its machine returns. That was not built: gateways have no folder, and c42e6f0d refuses one in their settings.

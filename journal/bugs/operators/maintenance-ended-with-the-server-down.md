@@ -14,4 +14,4 @@ Without a name, `off` also said that maintenance was off for the whole cluster w
 
 **Cost.** The API gains the question `silent-servers`.
 
-**What remains.** Nothing can show that a server which still runs is about to stop. A script must wait until the machine has gone down before it runs `maintenance off`.
+**What remained** was [a reboot that has not begun](maintenance-ended-before-the-reboot.md).

@@ -4,6 +4,6 @@ An independent tester (a model) found this on real processes. The gateway of a p
 
 **The cause,** from reading the code: `ofParent` takes over every cause of the parent, even `strandedClient`, which is about its clients and not its data.
 
-**Still open. No fix has been tried yet.** The tester suggests leaving that cause out for ancestors.
+**The fix.** A clone takes over only the causes that concern its parent's data (`ofData`). It costs nothing.
 
-`TestAParentsLostClientLeavesItsCloneKnownToBeServed` shows it in the simulation, as an expected failure.
+**Test.** `TestAParentsLostClientLeavesItsCloneKnownToBeServed`, which also checks that the parent stays unknown. The tester's script passes too.
