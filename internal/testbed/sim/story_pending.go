@@ -25,3 +25,10 @@ func (s *Story) ExpectPending(err error) {
 		s.Fatalf("got %v, want the command to be pending", err)
 	}
 }
+
+// SetWithOneRack changes a setting while only one rack's servers can record that, so it acts but stays pending.
+func (s *Story) SetWithOneRack(name, value string) {
+	s.Helper()
+	_, err := s.Admin().Set(s.Context(), map[string]string{name: value})
+	s.ExpectPending(err)
+}

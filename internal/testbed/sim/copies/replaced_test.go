@@ -83,7 +83,7 @@ func TestAReplacedCopyCountsAsRoomForItsUnit(t *testing.T) {
 		s.Must(s.Kill(successors[1]))
 		s.Await("one copy", func() bool { return s.Unit().Degraded })
 		s.Disk(s.A).SetCapacity(s.Disk(s.A).Used() + 128*sim.MiB)
-		s.Set("full-percent", "8") // about 11 MiB
+		s.SetWithOneRack("full-percent", "8") // about 11 MiB
 		s.Restart(s.A)
 		s.Await("a second copy on "+s.A, func() bool { u := s.Unit(); return !u.Degraded && slices.Contains(u.Copies, s.A) })
 	})
