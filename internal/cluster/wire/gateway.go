@@ -56,6 +56,8 @@ type Attach struct {
 	// Process names this start of the attach, and Stopping is set in its last call.
 	Process  cluster.Nonce
 	Stopping bool `cbor:",omitempty"`
+	// Place names its host and the address that it serves, or is zero. A later process there has taken over from an earlier one.
+	Place cluster.Nonce `cbor:",omitempty"`
 	// Opening says whether one of its clients has the volume open.
 	Opening Opening `cbor:",omitempty"`
 	// Home asks the gateway to list the attach among its Activities. One at a time is asked.

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"causeway/internal/cluster"
@@ -17,7 +18,7 @@ const Stopped Opening = math.MaxUint64 - 1
 // Open reports whether the attach had a client.
 func (o Opening) Open() bool { return o%2 == 1 }
 
-// LastWords asks a gateway, from level 7, for a LastWord of each credential that has attached a volume.
+// LastWords asks a gateway, from level 7, for the LastWord of each attach of a volume.
 type LastWords struct {
 	Volume cluster.VolumeID
 	// Forget first drops those that had it open. An attach that lives says so again with its next heartbeat.
@@ -26,12 +27,29 @@ type LastWords struct {
 	Only []string `cbor:",omitempty"`
 }
 
-// LastWord is the last that a gateway has heard from the attaches of one credential, and how long ago.
+// LastWord is the last that a gateway has heard from an attach, and how long ago.
 type LastWord struct {
-	Identity string
-	Process  cluster.Nonce
-	Opening  Opening
-	Age      time.Duration
+	Volume         cluster.VolumeID
+	Identity       string
+	Process, Place cluster.Nonce
+	Opening        Opening
+	Age            time.Duration
 	// Busy means that it was not Idle. That is all that an attach of c42e6f0d tells, which counts no Opening.
 	Busy bool `cbor:",omitempty"`
 }
+
+// Follows reports whether one attach, if it spoke later, shows that another has ended. One with no Place may have been anywhere.
+func (w LastWord) Follows(earlier LastWord) bool {
+	return w.Identity == earlier.Identity && (w.Place == earlier.Place || earlier.Place == 0)
+}
+
+// Open reports whether the attach had a client.
+func (w LastWord) Open() bool { return w.Opening.Open() || w.Opening == 0 && w.Busy }
+
+// Forgets reports whether a word is to be dropped.
+func (q *LastWords) Forgets(w LastWord) bool {
+	return q.Forget && w.Open() && (len(q.Only) == 0 || slices.Contains(q.Only, w.Identity))
+}
+
+// LastWordKept is how long a gateway keeps one: as long as a client may sleep.
+const LastWordKept = 7 * 24 * time.Hour

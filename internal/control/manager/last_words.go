@@ -1,19 +1,37 @@
 package manager
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
 )
 
-// ForgetSilentAttaches has the gateways forget the attaches that last said that they have a volume open: those of some credentials, or else all.
+// ForgetSilentAttaches has the log and the gateways forget the attaches that last said that they have a volume open: those of some credentials, or else all.
 func (m *Manager) ForgetSilentAttaches(ctx context.Context, id cluster.VolumeID, only ...string) {
-	m.askLastWords(ctx, wire.LastWords{Volume: id, Forget: true, Only: only})
+	q, logged := wire.LastWords{Volume: id, Forget: true, Only: only}, false
+	m.View(func(s *placement.State) { logged = slices.ContainsFunc(s.LastWords(id, time.Now()), q.Forgets) })
+	if l := m.leader.Load(); l != nil && logged {
+		_, _ = l.propose(ctx, &placement.Command{Openings: &placement.Openings{Forget: &q}}) // otherwise the volume still counts as open
+	}
+	m.askLastWords(ctx, q)
 }
 
-// askLastWords asks every gateway, and names those that did not answer.
+func (l *leader) logOpenings(ctx context.Context, from cluster.Identity, words []wire.LastWord) (_ struct{}, err error) {
+	l.View(func(s *placement.State) {
+		words = slices.DeleteFunc(words, func(w wire.LastWord) bool { return !s.IsNews(w) })
+	})
+	if len(words) > 0 {
+		_, err = l.forWriter(ctx, from, &placement.Command{Openings: &placement.Openings{Words: words}})
+	}
+	return struct{}{}, err
+}
+
+// askLastWords asks every gateway and the log, and names those that did not answer.
 func (m *Manager) askLastWords(ctx context.Context, q wire.LastWords) (words []wire.LastWord, silent []string) {
 	questions := map[string]wire.LastWords{}
 	m.View(func(s *placement.State) {
@@ -31,28 +49,29 @@ func (m *Manager) askLastWords(ctx context.Context, q wire.LastWords) (words []w
 			silent = append(silent, gateway)
 		}
 	}
+	m.View(func(s *placement.State) { words = append(words, s.LastWords(q.Volume, time.Now())...) })
 	return words, silent
 }
 
-// leftOpen returns the identities whose latest attach had the volume open when any gateway last heard it.
-// An earlier process of the same credential is taken to have ended, as in a reboot.
+// leftOpen returns the identities that have an attach which had the volume open when it was last heard.
+// One that another has followed is taken to have ended, as in a reboot.
 func leftOpen(words []wire.LastWord) (identities []string) {
-	type process struct {
+	type key struct {
 		identity string
 		id       cluster.Nonce
 	}
-	latest, openings := map[string]wire.LastWord{}, map[process]wire.Opening{}
+	byProcess, placesHeard := map[key]wire.Opening{}, map[key]bool{}
 	for _, w := range words {
-		p := process{w.Identity, w.Process}
-		openings[p] = max(openings[p], w.Opening)
-		if other, found := latest[w.Identity]; !found || w.Age < other.Age {
-			latest[w.Identity] = w
-		}
+		p := key{w.Identity, w.Process}
+		byProcess[p] = max(byProcess[p], w.Opening)
 	}
-	for identity, w := range latest {
-		if opening := openings[process{identity, w.Process}]; opening.Open() || opening == 0 && w.Busy {
-			identities = append(identities, identity)
+	slices.SortStableFunc(words, func(a, b wire.LastWord) int { return cmp.Compare(a.Age, b.Age) })
+	for _, w := range words {
+		w.Opening = byProcess[key{w.Identity, w.Process}]
+		if w.Open() && !placesHeard[key{w.Identity, w.Place}] {
+			identities = append(identities, w.Identity)
 		}
+		placesHeard[key{w.Identity, w.Place}], placesHeard[key{identity: w.Identity}] = true, true
 	}
 	return identities
 }

@@ -140,6 +140,8 @@ func (t *txn) run() error {
 		return t.ownEach(c.Owns...)
 	case c.Leave != nil:
 		return t.leave(c.Leave)
+	case c.Openings != nil:
+		return t.noteOpenings(c.Openings)
 	case c.Release != nil:
 		return t.release(c.Release)
 	case c.Readmit != nil:

@@ -182,6 +182,8 @@ type volume struct {
 	Series    cluster.Series `cbor:",omitempty"`
 	Records   []*Unit
 	Ownership Ownership
+	// Openings are explained in openings.go.
+	Openings []opening `cbor:",omitempty" json:",omitempty"`
 	// Arrivals are explained in arrivals.go.
 	Arrivals []arrival `cbor:",omitempty" json:",omitempty"`
 	// LastWriter is the identity of the last owner, if it is known that the data under this name has not changed since.

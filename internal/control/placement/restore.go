@@ -56,6 +56,7 @@ func (in *Inventory) Blank() bool {
 // BeginRestore turns a backup's state into the first state of a new log.
 func (s *State) BeginRestore() {
 	s.p.Restoring = true
+	s.forgetOpenings()
 	s.p.Clock.Term, s.p.Clock.Elapsed = 0, 0 // the new log's terms start again
 }
 

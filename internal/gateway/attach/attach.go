@@ -35,6 +35,8 @@ type Config struct {
 	// Gateways are tried in this order.
 	Gateways []cluster.Address
 	Tokens   TokenFile
+	// Place names the host and the address that it serves, if any.
+	Place cluster.Nonce
 	// KeepDefault, if set, must succeed before a client is given the empty export name.
 	KeepDefault func() error
 	// Exited reports whether a local process is known to have ended.

@@ -113,7 +113,7 @@ func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (w
 	q.Cluster, q.Volume, q.Process, q.Revoked = a.cluster, a.cfg.Volume, a.process, a.revoked.knownOf(gateway)
 	q.Idle = !slices.ContainsFunc(a.programs, func(p *program) bool { return !wait.Happened(p.Ended()) })
 	a.mu.Unlock()
-	q.Home, q.Opening = a.home.is(gateway), a.opening.current()
+	q.Home, q.Opening, q.Place = a.home.is(gateway), a.opening.current(), a.cfg.Place
 	found, err := a.remote.Ask(ctx, gateway, q)
 	a.learnRevoked(gateway, &found)
 	a.learn(&found)

@@ -18,6 +18,7 @@ import (
 	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/iscsi"
 	"causeway/internal/frontend/nbd"
+	"causeway/internal/gateway"
 	"causeway/internal/gateway/attach"
 	"causeway/internal/storage/disk"
 	"causeway/internal/storage/server"
@@ -129,7 +130,7 @@ func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, de
 	tokens.Lock = func() (io.Closer, error) { return io.NopCloser(nil), nil } // each attach has a file of its own
 	a, err := attach.Start(ctx, attach.Config{
 		Link: links, Identity: identity, Volume: volume, Gateways: c.Gateways, Tokens: tokens, Deadline: deadline, Log: log,
-		Exited: func(frontend.Process) bool { return c.Exited.Load() }, SameProcess: nbd.SameProcess,
+		Exited: func(frontend.Process) bool { return c.Exited.Load() }, SameProcess: nbd.SameProcess, Place: gateway.NonceFor(workstation),
 	})
 	if err != nil {
 		links.Close()

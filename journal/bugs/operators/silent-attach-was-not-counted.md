@@ -14,7 +14,11 @@ From level 7 the leader asks all gateways, and takes the highest count of the cr
 
 **Cost.** A workstation that dies with the volume open keeps it open until it attaches again, or until `volume release`.
 
-**Not chosen.** Remembering every `attach` until it says that it stops would let one that was killed while idle block these commands. Listing readers in the log would cost an entry for each connection.
+**Not chosen.** Remembering every `attach` until it says that it stops would let one that was killed while idle block these commands.
 
-**What remains.** A gateway that restarts forgets (`TestASilentAttachOutlastsItsGateways`). There were [three more ways](sleeping-attach-was-forgotten-again.md).
-A silent reader of a snapshot is not counted, or a killed backup would block the volume.
+**Gateways that restart** forgot (`TestASilentAttachOutlastsItsGateways`). So from level 7 they pass each change on to the log, in batches that no client waits for. That costs an entry when an `attach` opens a volume, closes it or stops.
+The log's word does not expire. A restore drops it, since no `attach` would say again that it has closed. The roster would not have done: it keeps a killed `attach`'s clients after that has started again (`TestAnAttachThatHasEndedKeepsNothingOpenOnceTheGatewaysRestart`).
+
+There were [three more ways](sleeping-attach-was-forgotten-again.md).
+
+**What remains.** A silent reader of a snapshot is not counted, or a killed backup would block the volume (`TestASilentReaderOfASnapshotKeepsItsVolumeOpen`).

@@ -12,4 +12,7 @@
 
 **Cost.** A dead owner and a dead reader take two releases.
 
-**What remains.** c42e6f0d calls itself idle if its clients may only read. And nothing tells a second `attach` from a reboot of the first (`TestASilentAttachOutlastsAnotherWithItsCredential`): remembering each process would have every crash block these commands for a week.
+**A second `attach`** was still taken for a reboot of the first (`TestASilentAttachOutlastsAnotherWithItsCredential`). To remember each process would have had every crash block these commands.
+So each now names its place: a hash of its host's name and the address that it serves. Only a later process in the same place ends it. One that is killed with a client, and returns at another address, takes a `volume release`.
+
+**What remains.** c42e6f0d calls itself idle if its clients may only read.

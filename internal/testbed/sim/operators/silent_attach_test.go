@@ -62,11 +62,9 @@ func TestASilentAttachOutlastsItsGateways(t *testing.T) {
 		s.Unplug(true, "w1")
 		s.Restart(s.Named("g")...)
 		time.Sleep(10 * time.Second)
-		err := tryToDelete(s)
-		if err != nil {
-			s.ExpectRefusal(err, "in use by w1")
-		}
-		known.Bug(s, known.Always, err == nil, "a volume is deleted while it is open through a silent attach")
+		s.ExpectRefusal(tryToDelete(s), "in use by w1")
+		s.Must(s.Admin().ForgetSilentClients(s.Context(), "v"))
+		s.Must(tryToDelete(s))
 	})
 }
 
@@ -91,7 +89,6 @@ func TestReleasingAnOwnerForgetsNoOtherSilentAttach(t *testing.T) {
 	})
 }
 
-// A second process with a credential is taken for a reboot of the first.
 func TestASilentAttachOutlastsAnotherWithItsCredential(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		c, detach := s.ConnectByAttach("w1")
@@ -102,10 +99,55 @@ func TestASilentAttachOutlastsAnotherWithItsCredential(t *testing.T) {
 		_, detachTwin := s.ConnectByAttach("w1+b")
 		detachTwin()
 		time.Sleep(10 * time.Second)
-		err := tryToDelete(s)
+		s.ExpectRefusal(tryToDelete(s), "in use by w1")
+		s.Must(s.Admin().ForgetSilentClients(s.Context(), "v"))
+		s.Must(tryToDelete(s))
+	})
+}
+
+func TestAnAttachThatHasEndedKeepsNothingOpenOnceTheGatewaysRestart(t *testing.T) {
+	t.Parallel()
+	for name, crashes := range map[string]bool{"it stops": false, "it crashes, and starts again with no client": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+				c, detach := s.ConnectByAttach("w1")
+				s.Expect(c, 0)
+				s.Unplug(crashes, "w1")
+				detach()
+				time.Sleep(time.Minute)
+				if crashes {
+					s.Restart(s.Named("g")...)
+					s.Unplug(false, "w1")
+					time.Sleep(10 * time.Second)
+					s.ExpectRefusal(tryToDelete(s), "in use by w1")
+					_, detach = s.Socket("w1")
+					defer detach()
+					time.Sleep(time.Second)
+					s.Unplug(true, "w1")
+				}
+				s.Restart(s.Named("g")...)
+				time.Sleep(10 * time.Second)
+				s.Must(tryToDelete(s))
+			})
+		})
+	}
+}
+
+func TestASilentReaderOfASnapshotKeepsItsVolumeOpen(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		_, err := s.Admin().CreateSnapshot(s.Context(), admin.NewSnapshot{Volume: "v", Name: "s"})
+		s.Must(err)
+		dial, detach := s.Socket("w1")
+		defer detach()
+		c, err := s.OpenExport(dial, "v@s")
+		s.Must(err)
+		defer c.Close()
+		s.Unplug(true, "w1")
+		time.Sleep(10 * time.Second)
+		err = tryToDelete(s)
 		if err != nil {
 			s.ExpectRefusal(err, "in use by w1")
 		}
-		known.Bug(s, known.Always, err == nil, "a volume is deleted while it is open through a silent attach")
+		known.Bug(s, known.Always, err == nil, "a volume is deleted while a silent attach has its snapshot open")
 	})
 }
