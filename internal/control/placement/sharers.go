@@ -76,7 +76,7 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 		}
 		a.Overtaken = own.Socket && q.Since != 0 && v.overtaken(q)
 		watches := false
-		if q.Plain {
+		if q.Plain && a.Follows {
 			watches = t.listSiblings(r, own, q, &a)
 		}
 		if q.Plain && !t.before(7) {

@@ -24,3 +24,14 @@ Each is one run.
 **Cost.** A flood of idle sockets delays new clients once, by a second.
 
 **Left.** The promise is 30 s. Each writer comes twice, since a dead gateway cannot say that it stayed idle. Each of its five entries goes through all the volume's writers, and most copy them (`TestASharersReturnCostsTheSameBesideThousands`).
+
+**A second attempt** changed the list of writers in place. These are for one writer's turn in `placement`, on a busy machine:
+
+| beside | with copies | in place |
+| --- | --- | --- |
+| 10 writers | 14 µs, 13 KB | 8 µs, 7 KB |
+| 1,000 | 840 µs, 491 KB | 290 µs, 32 KB |
+| 4,000 | 2,680 µs | 1,550 µs |
+
+That passed the test, which counts bytes. But the time still grew with the writers, since a registration also scans the roster a dozen times. And commands read the list after they have let go of the lock, so it would have raced.
+We dropped it. A real fix needs the roster indexed by identity, and a fence that does not list every writer.
