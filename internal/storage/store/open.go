@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -234,7 +235,7 @@ func (c *committer) loadIndex() error {
 // a later record staged in the same slot.
 //
 // A power loss can undo the freeing of the room that those records took. So what is free is found between the passes.
-// The second takes no room for blocks that were trimmed later.
+// The second writes only blocks that keep their room in the end, and frees only the others, since another program may take whatever is free.
 func (c *committer) replay() error {
 	var effects []effect
 	lastFreed, staged := map[slot]int{}, stagedRuns{}
@@ -266,10 +267,11 @@ func (c *committer) replay() error {
 	if err := c.slots.rebuild(c.index, extent, uint16(mix(c.journal.next.seq))); err != nil {
 		return err
 	}
-	if err := c.punchAgain(effects); err != nil {
+	kept := c.index.keptBlocks(effects)
+	if err := c.punchAgain(effects, kept); err != nil {
 		return err
 	}
-	n, trimmed := -1, trimmedLater(effects)
+	n := -1
 	return each(func(r *record) error {
 		if n++; n == len(effects) {
 			return damaged("the journal changed while it was read")
@@ -279,8 +281,9 @@ func (c *committer) replay() error {
 				return nil
 			}
 			staged.spare(n, r, &e)
+			e.holes = e.holes.Without(kept[e.slot])
 			if !r.staged() {
-				r.omit(trimmed[n])
+				r.omit(kept[e.slot].not())
 			}
 			return c.withRoom(func() error { return c.blocks.apply(r, e) })
 		})
@@ -302,17 +305,7 @@ func (c *committer) forgetWriteError(f disk.File) {
 // prepareBlockFiles clears what a failed disk may have left of the writes that a replay repeats.
 func (c *committer) prepareBlockFiles(effects []effect) error {
 	c.forgetWriteError(c.blocks.sums.File)
-	var slots []slot
-	for _, e := range effects {
-		if e.present {
-			slots = append(slots, e.slot)
-		}
-		if e.split != nil {
-			slots = append(slots, e.split.slot)
-		}
-	}
-	slices.Sort(slots)
-	for _, s := range slices.Compact(slots) {
+	for _, s := range slices.Sorted(maps.Keys(changedSlots(effects))) {
 		if err := c.blocks.data[s%stripes].Evict(s.offset(0), chunkSize); err != nil {
 			return err
 		}

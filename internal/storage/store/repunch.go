@@ -2,39 +2,55 @@ package store
 
 import "causeway/internal/storage/disk"
 
-// punchAgain frees the holes of the chunks that got their slots since the last checkpoint. Such a slot may have been
-// punched just before, and a power loss can undo that: nothing would count its old blocks, or free them.
-//
-// It goes by the index as the whole replay has left it, and what a hole contains is never read. Nor is a block that is not at home.
-// A first slot keeps the room of those, since a join on a full disk needs it.
-func (c *committer) punchAgain(replayed []effect) error {
-	placed := map[slot]bool{}
-	for _, e := range replayed {
-		if e.placed && e.present {
-			placed[e.slot] = true
-		}
-	}
-	if len(placed) == 0 {
+// keptBlocks returns, for each slot that a replay changes, the blocks that keep their room once the index has taken all of it.
+// What the others contain is never read. A first slot keeps the room of blocks that are at home in the second, since a join on a full disk needs it.
+func (x *index) keptBlocks(replayed []effect) map[slot]Mask {
+	changed, kept := changedSlots(replayed), map[slot]Mask{}
+	if len(changed) == 0 {
 		return nil
 	}
-	for _, u := range c.index.units {
+	for _, u := range x.units {
 		for _, r := range u.regions {
 			for _, e := range r.entries {
-				if !placed[e.slot] {
-					continue
-				}
-				if err := c.blocks.punchBlocks(e.slot, r.expand(e).blocks.not()); err != nil {
-					return err
+				if changed[e.slot] {
+					kept[e.slot] = r.expand(e).blocks
 				}
 			}
 			for index, second := range r.splits {
-				if !placed[second.slot] {
-					continue
-				}
-				if err := c.blocks.punchBlocks(second.slot, r.get(index).blocks.And(second.homed).not()); err != nil {
-					return err
+				if changed[second.slot] {
+					kept[second.slot] = r.get(index).blocks.And(second.homed)
 				}
 			}
+		}
+	}
+	return kept
+}
+
+func changedSlots(replayed []effect) map[slot]bool {
+	changed := map[slot]bool{}
+	for _, e := range replayed {
+		if e.present {
+			changed[e.slot] = true
+		}
+		if e.split != nil {
+			changed[e.split.slot] = true
+		}
+	}
+	return changed
+}
+
+// punchAgain frees the holes of the chunks that got their slots since the last checkpoint. Such a slot may have been
+// punched just before, and a power loss can undo that: nothing would count its old blocks, or free them.
+func (c *committer) punchAgain(replayed []effect, kept map[slot]Mask) error {
+	punched := map[slot]bool{}
+	for _, e := range replayed {
+		blocks, inUse := kept[e.slot]
+		if !e.placed || !e.present || !inUse || punched[e.slot] {
+			continue
+		}
+		punched[e.slot] = true
+		if err := c.blocks.punchBlocks(e.slot, blocks.not()); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -51,3 +51,29 @@ func TestAStoreOpensOnAFullDiskAfterWritesThatWereTrimmedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplayKeepsTheRoomOfBlocksThatWereTrimmedAndWrittenAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunks, piece = 3, 32
+		m := disk.NewMem(1)
+		s := open(t, m, Options{})
+		var rewritten []Op
+		for i := range int64(chunks) {
+			do(t, s, write(1, i*chunkSize, ChunkBlocks, 1<<16))
+			rewritten = append(rewritten, write(1, i*chunkSize, piece, uint64(i+2)<<16))
+		}
+		time.Sleep(time.Minute)
+		for _, op := range rewritten {
+			do(t, s, trimOf(op), op)
+		}
+
+		killed := m.Clone()
+		killed.SetCapacity(1) // another program takes all that is freed
+		again := open(t, killed, Options{})
+
+		for _, op := range rewritten {
+			holds(t, again, op)
+		}
+		killed.SetCapacity(1 << 40)
+	})
+}
