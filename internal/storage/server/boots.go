@@ -104,9 +104,14 @@ func (b *boots) confirm(id cluster.Nonce, server string) (changed bool) {
 	return true
 }
 
+// save makes no new file, since another program may keep the disk full.
 func (b *boots) save(fsys disk.FS) error {
 	for _, file := range []string{bootsFile, bootsCopy} {
-		if err := disk.WriteFile(fsys, file, wire.MarshalFile(b)); err != nil {
+		err := disk.SwapIn(fsys, file, wire.MarshalFile(b))
+		if err == nil {
+			err = fsys.SyncDir()
+		}
+		if err != nil {
 			return fmt.Errorf("record this server's starts on the disk: %w", err)
 		}
 	}

@@ -11,9 +11,7 @@ import (
 )
 
 const (
-	manifestName = "manifest"
-	// spareName is the manifest before the last. It is never read, and keeps the room for the next.
-	spareName     = "manifest.tmp"
+	manifestName  = "manifest"
 	manifestMagic = "causeway store\n\x00"
 	// FormatVersion is the newest version of a store's folder. Version 2 added
 	// missing blocks to the index. Version 3 added the journal's filler, the manifest's phase, the mark
@@ -64,28 +62,13 @@ func (m manifest) write(folder disk.FS) error {
 	return folder.SyncDir()
 }
 
-// install overwrites the spare file and swaps it with the manifest, which needs no room.
-// The folder must be synced before the next call: until then a crash may undo the swap.
+// install needs no room. The folder must be synced before the next call.
 func (m manifest) install(folder disk.FS) error {
 	b := le.AppendUint32([]byte(manifestMagic), m.version)
 	b = appendNumbers(b, m.generation, uint64(m.indexSize), uint64(m.indexSum),
 		uint64(m.replay.file), uint64(m.replay.off), m.replay.seq, uint64(m.phase))
 	b = le.AppendUint32(b, checksum(0, b))
-	f, err := openOrCreate(folder, spareName)
-	if err != nil {
-		return err
-	}
-	// A whole page is written without reading it, so a bad sector there does no harm.
-	if _, err = f.WriteAt(append(b, make([]byte, disk.Alignment-len(b))...), 0); err == nil {
-		err = f.Truncate(int64(len(b)))
-	}
-	if err == nil {
-		err = f.Sync()
-	}
-	if err := errors.Join(err, f.Close()); err != nil {
-		return errors.Join(err, folder.Remove(spareName)) // its block may be bad
-	}
-	return folder.Exchange(spareName, manifestName)
+	return disk.SwapIn(folder, manifestName, b)
 }
 
 func readManifest(folder disk.FS) (manifest, error) {

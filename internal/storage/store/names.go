@@ -23,7 +23,7 @@ func Unmarked(folder disk.FS) bool {
 
 // restoreBallast makes that file anew if it is missing. It holds no data, and deleting it is an obvious way to make room.
 func restoreBallast(folder disk.FS) error {
-	f, err := openOrCreate(folder, ballastName)
+	f, err := disk.OpenOrCreate(folder, ballastName)
 	if err != nil {
 		return err
 	}

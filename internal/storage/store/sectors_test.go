@@ -240,7 +240,7 @@ func TestCheckOfTheIndexReplacesABadOne(t *testing.T) {
 }
 
 func TestCheckpointOutlastsABadSectorInWhatItOverwrites(t *testing.T) {
-	for _, name := range []string{"index-1", spareName} {
+	for _, name := range []string{"index-1", manifestName + ".tmp"} {
 		m, first, second := disk.NewMem(1), write(1, 0, 1, 100), write(2, 0, 1, 200)
 		s := reopened(t, m, first)
 		m.BreakSector(name, 0, 0)

@@ -1,0 +1,37 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+)
+
+// OpenOrCreate opens a file, and makes it only if it is missing.
+func OpenOrCreate(folder FS, name string) (File, error) {
+	f, err := folder.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return folder.Create(name)
+	}
+	return f, err
+}
+
+// SwapIn replaces a small file. It overwrites the spare, name+".tmp", and swaps the two, which needs no room once both exist.
+// The folder must be synced before the next call: until then a crash may undo the swap.
+func SwapIn(folder FS, name string, data []byte) error {
+	spare := name + ".tmp"
+	f, err := OpenOrCreate(folder, spare)
+	if err != nil {
+		return err
+	}
+	// Whole pages are written without reading them, so a bad sector there does no harm.
+	if _, err = f.WriteAt(slices.Concat(data, make([]byte, Alignment-len(data)%Alignment)), 0); err == nil {
+		err = f.Truncate(int64(len(data)))
+	}
+	if err == nil {
+		err = f.Sync()
+	}
+	if err := errors.Join(err, f.Close()); err != nil {
+		return errors.Join(err, folder.Remove(spare)) // its block may be bad
+	}
+	return folder.Exchange(spare, name)
+}
