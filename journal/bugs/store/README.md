@@ -17,8 +17,10 @@
 - [On a disk with no free byte, deleting a snapshot freed nothing](a-merge-was-refused-on-a-full-disk.md)
 - [A power loss brought back room that had been freed](a-power-loss-brought-back-freed-room.md)
 - [A power loss could revive old blocks in a second slot](a-power-loss-revived-blocks-in-a-second-slot.md)
+- [A replay gave away the room of live blocks](a-replay-gave-away-the-room-of-live-blocks.md)
 - [At level 6, the resync of a trimmed clone filled a server and never ended](a-resync-of-a-trimmed-clone-never-ended.md)
 - [A rollback stalled every volume on its servers](a-rollback-stalled-its-neighbours.md)
+- [A server that restarted on a full XFS did not serve](a-start-needed-new-files-on-a-full-disk.md)
 - [Bytes added by `resize` gave errors in a unit that was once accepted empty](added-bytes-gave-errors.md)
 - [An empty clone filled servers when it was trimmed or moved](an-empty-clone-filled-servers.md)
 - [On a full server, an unaligned trim gave `ENOSPC` after a snapshot](an-unaligned-trim-needed-room.md)
