@@ -35,7 +35,7 @@ const (
 	// firstClaim is where a claim starts, in a queue that leaves the window nothing.
 	firstClaim = 4 * smallPiece
 	// Copies may have besideWrites times as much under way as the forwarded writes.
-	// The disks' least window is enough for a shortBacklog of those.
+	// Beyond a shortBacklog of those the disks' window is twice that. Below it, that would double the writers' waits.
 	besideWrites, shortBacklog = 2.0 / 3, 6 << 20
 )
 
@@ -120,8 +120,8 @@ func (b *Background) limit(s Stage) float64 {
 		return size
 	case s == Disks && b.Forwarded > shortBacklog: // a chunk waits behind it twice: as pieces, and to take its place
 		return max(size, 4*largePiece+b.claim, 2*besideWrites*float64(b.Forwarded))
-	case s == Disks:
-		return max(size, 4*largePiece+b.claim)
+	case s == Disks: // the half chunk rounds it, since only whole ones enter
+		return max(size, 4*largePiece+b.claim, besideWrites*float64(b.Forwarded)+largePiece)
 	case !b.load.Serves: // a very narrow port has a queue of the links' own probes, to which an only copy must not give way
 		size = max(size, smallPiece)
 	}

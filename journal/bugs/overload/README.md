@@ -59,6 +59,7 @@
 - [Requests got EIO behind a queue at a relay](queue-at-a-relay.md)
 - [Reads wait behind 64 MiB of their connection's stalled writes](reads-behind-stalled-writes.md)
 - [Reads of another gateway's stalled write held up the unit's other reads](rereads-at-another-gateway.md)
+- [A resync got an eighth of its link beside throttled writers](resync-got-an-eighth-beside-throttled-writers.md)
 - [A server that returned behind a narrow port was never examined](returning-narrow-port-was-never-examined.md)
 - [Returning writers jammed the managers](returning-writers-jammed-the-managers.md)
 - [A write behind a crawling link got EIO as the resync ended](sealed-writes-crowded-out-their-backlog.md)
