@@ -54,6 +54,12 @@ func (a *app) hasIssued(name string) bool {
 	return strings.Contains(string(issued), " "+name+"\n")
 }
 
+// hasIssuedSerial reports whether this folder has issued, or holds, a certificate of that number.
+func (a *app) hasIssuedSerial(serial string) bool {
+	issued, _ := os.ReadFile(a.issuedPath()) // without it, the number is revoked as a name too
+	return strings.Contains("\n"+string(issued), "\n"+serial+" ") || len(a.heldCredentials([]string{serial})) > 0
+}
+
 // unknownSerials returns the numbers that this folder has neither issued nor holds, and that are not revoked already.
 // Whatever cannot be read leaves more of them unknown, and so only costs a question.
 func (a *app) unknownSerials(ctx context.Context, c *admin.Client, serials []string) []string {

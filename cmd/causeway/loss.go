@@ -23,6 +23,8 @@ type copyChoice struct {
 	none, warning, done string
 	// advice, if set, comes before the risks.
 	advice string
+	// caution, if set, returns more for the warning.
+	caution func([]admin.Risk) string
 	// quiet leaves out what serving the copies would lose.
 	quiet bool
 	// undo, if set, returns lines that say how to take the act back.
@@ -66,7 +68,11 @@ func (a *app) chooseCopies(choice copyChoice) *cobra.Command {
 		if !choice.quiet {
 			details = append(details, riskLines(risks)...)
 		}
-		if err := a.confirm(ctx, yes, fmt.Sprintf(choice.warning, name, describeRisks(risks)), details...); err != nil {
+		warning := fmt.Sprintf(choice.warning, name, describeRisks(risks))
+		if choice.caution != nil {
+			warning += choice.caution(risks)
+		}
+		if err := a.confirm(ctx, yes, warning, details...); err != nil {
 			return err
 		}
 		done, err := choice.act(c, ctx, name, risks)
@@ -142,7 +148,17 @@ func (a *app) nodeDiscardAside() *cobra.Command {
 		none:    noneAside,
 		warning: "this destroys the copies that %s has set aside of %s, and any data that only they have",
 		done:    "%s gives up the copies that it had set aside of %s.",
+		caution: nameUncompared,
 	})
+}
+
+func nameUncompared(risks []admin.Risk) string {
+	uncompared := slices.DeleteFunc(slices.Clone(risks), func(r admin.Risk) bool { return !r.Uncompared })
+	if len(uncompared) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; those of %s were current when their loss was accepted, and have NOT been compared "+
+		"(docs/runbook.md#compare-a-copy-that-was-set-aside)", describeRisks(uncompared))
 }
 
 func (a *app) volumeRecover() *cobra.Command {

@@ -126,9 +126,13 @@ func recoveryProgress(ctx context.Context, c *admin.Client, server string) (prog
 	s, err := c.Status(ctx)
 	weak := s.Units.Degraded + s.Units.Unavailable - s.Units.Unknown // doubt about a gateway's clients endangers no copy
 	for _, n := range s.Attention {
-		if !n.Reporting && (n.Name == server || server == "" && n.Copies > 0) {
+		awaited := n.Name == server || server == "" && n.Copies > 0
+		switch {
+		case awaited && !n.Reporting:
 			return n.Name + " is not reporting yet", false, err
-		} else if !n.Reporting && n.Copies > 0 {
+		case awaited && inState(n, "down"):
+			return n.Name + " still counts as down", false, err
+		case !n.Reporting && n.Copies > 0:
 			weak = s.Units.Degraded + s.Units.Unavailable
 		}
 	}

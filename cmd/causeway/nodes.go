@@ -178,7 +178,7 @@ func (a *app) nodeRemove() *cobra.Command {
 				remove = c.ForceRemove
 			}
 			done, err := remove(ctx, n.Name)
-			return a.committed(done, err, "Removed %s. Stop its process, and revoke its credential.", n.Name)
+			return a.committed(done, err, "Removed %s. If it is to stay out, stop its process, and revoke its credential.", n.Name)
 		}), &yes)
 }
 

@@ -69,7 +69,7 @@ func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bo
 		switch {
 		case notSerial == nil && missing != nil:
 			r.Serials, typed, said = append(r.Serials, serial), append(typed, serial), append(said, arg)
-			if isCredentialName(arg) { // a name can be all hexadecimal, as a machine's ID is
+			if isCredentialName(arg) && (a.hasIssued(arg) || !a.hasIssuedSerial(serial)) { // a name can be all hexadecimal, as a machine's ID is
 				r.Names, holders = append(r.Names, arg), append(holders, arg)
 			}
 			continue

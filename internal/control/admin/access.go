@@ -85,16 +85,10 @@ func checkNetworks(lists ...[]string) error {
 }
 
 func (s *Service) changeAccess(ctx context.Context, c Call, set placement.SetAccess) (AccessChange, error) {
-	var removed []string
 	readers, letWrite := dropped(set.Readers, set.Writers), new(bool)
-	s.manager.View(func(state *placement.State) {
-		if set.Edit != nil {
-			removed, readers, letWrite = set.Edit.Remove, set.Edit.AddReaders, &set.Edit.LetWrite
-		} else if v := state.VolumeNamed(set.Name); v != nil {
-			removed = dropped(slices.Concat(v.GivenLists().Readers, v.GivenLists().Writers), slices.Concat(set.Readers, set.Writers))
-		}
-	})
-	removed = s.dropped.first(c, removed)
+	if set.Edit != nil {
+		readers, letWrite = set.Edit.AddReaders, &set.Edit.LetWrite
+	}
 	result, err := s.commitRemoval(ctx, c, placement.Command{SetAccess: &set}, letWrite)
 	if err != nil {
 		return AccessChange{}, err
@@ -108,7 +102,7 @@ func (s *Service) changeAccess(ctx context.Context, c Call, set placement.SetAcc
 	if !result.Completed && len(behind) == 0 && !set.Careful { // only a forced change fences anybody
 		behind = s.lackingFence(ctx, id)
 	}
-	answer := AccessChange{s.describe(result), append(unheard, behind...), s.stillAdmitted([]cluster.VolumeID{id}, removed, readers)}
+	answer := AccessChange{s.describe(result), append(unheard, behind...), s.stillAdmitted([]cluster.VolumeID{id}, result.Dropped, readers)}
 	return answer, notInForce("the change of access to "+set.Name, behind, set.Name)
 }
 

@@ -96,22 +96,13 @@ func (s *Service) changeGroup(ctx context.Context, c Call, change placement.Chan
 	if err := checkNetworks(change.Add); err != nil {
 		return GroupChange{}, err
 	}
-	removed := change.Remove
 	var listing, asReaders []cluster.VolumeID
-	s.manager.View(func(state *placement.State) {
-		listing, asReaders = state.VolumesListing(change.Name)
-		for _, g := range state.AccessGroups() {
-			if change.Replace && g.Name == change.Name {
-				removed = dropped(g.Members, change.Add)
-			}
-		}
-	})
-	removed = s.dropped.first(c, removed)
+	s.manager.View(func(state *placement.State) { listing, asReaders = state.VolumesListing(change.Name) })
 	result, err := s.commitRemoval(ctx, c, placement.Command{ChangeGroup: &change}, &change.LetWrite)
 	if err != nil {
 		return GroupChange{}, err
 	}
-	still := append(s.stillAdmitted(listing, removed, nil), s.stillAdmitted(asReaders, nil, change.Add)...)
+	still := append(s.stillAdmitted(listing, result.Dropped, nil), s.stillAdmitted(asReaders, nil, change.Add)...)
 	answer := GroupChange{Done{result.Epoch}, s.unheard(ctx, result.Epoch, cluster.Gateway), still[:min(len(still), placement.MaxAdmissions)]}
 	if result.Completed {
 		return answer, nil

@@ -113,8 +113,7 @@ func (s *Service) risks(ctx context.Context, c Call, server string, offered offe
 		ids = slices.DeleteFunc(offered(e, id), func(u cluster.UnitID) bool { return held[u].Unit != u || e.State.Unit(u).Epoch > asked })
 		risks = each(e.State.Risks(id, ids, placement.Copies{id: held}), describeRisk(e.State))
 		for i, r := range risks {
-			aside := e.State.Unit(r.Unit).AsideOn(id)
-			risks[i].Second = aside != nil && aside.Second
+			risks[i].noteAside(e.State, id)
 			risks[i].Loss += hiddenSnapshots(e.State, id, held[r.Unit])
 			risks[i].Digest = digestOf(risks[i].Loss)
 		}
@@ -239,8 +238,18 @@ func (s *Service) aside(ctx context.Context, c Call, n named) (risks []Risk, err
 	}
 	err = s.aboutServer(c, n.Name, func(e manager.Evidence, id cluster.NodeID) {
 		risks = each(e.State.Unasked(id, setAside(e, id)), describeRisk(e.State))
+		for i := range risks {
+			risks[i].noteAside(e.State, id)
+		}
 	})
 	return risks, err
+}
+
+// noteAside adds how a server's copy came to be set aside, if it is.
+func (r *Risk) noteAside(state *placement.State, server cluster.NodeID) {
+	if aside := state.Unit(r.Unit).AsideOn(server); aside != nil {
+		r.Second, r.Uncompared = aside.Second, aside.Uncompared
+	}
 }
 
 // Data that changes under a mounted file system destroys it.

@@ -7,16 +7,18 @@ import (
 	"causeway/internal/control/consensus"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
+	"causeway/internal/transport/timing"
 )
 
 // remainder is the nodes that would be left if some servers were stopped. Only a fresh report shows that one of them has a link.
 type remainder struct {
 	manager.Evidence
 	nodes []*placement.Node
+	level cluster.Level
 }
 
 func remainderOf(e manager.Evidence, stopped []cluster.NodeID) remainder {
-	r := remainder{Evidence: e}
+	r := remainder{Evidence: e, level: e.State.Level()}
 	for _, n := range e.State.Nodes() {
 		if !n.Removed && !n.Maintenance && !slices.Contains(stopped, n.ID) {
 			r.nodes = append(r.nodes, n)
@@ -38,19 +40,29 @@ func (r remainder) reachManagers(members []consensus.Member) map[cluster.NodeID]
 	voters := slices.DeleteFunc(slices.Clone(members), func(m consensus.Member) bool { return m.Learner })
 	counts, most := map[cluster.NodeID]int{}, map[cluster.NodeID]bool{}
 	for _, m := range voters {
-		direct := func(n *placement.Node) bool {
-			if !r.Matrix.Fresh(n.ID) {
-				return false
-			}
-			report := r.Matrix.Node(n.ID).Report
-			return !slices.Contains(report.CutManagers, m.Name) && !slices.Contains(report.UntriedManagers, m.Name)
-		}
-		for id := range r.joinedTo(direct) {
+		for id := range r.joinedTo(r.linkedToManager(m.Name)) {
 			counts[id]++
 			most[id] = 2*counts[id] > len(voters)
 		}
 	}
 	return most
+}
+
+// linkedToManager returns a test of whether a node has a direct link to a manager.
+// Below level 7 reports do not list untried links. So if any node has lost that manager, a new process gets time to find the same.
+func (r remainder) linkedToManager(name string) func(*placement.Node) bool {
+	saysCut := func(n *placement.Node) bool {
+		return r.Matrix.Fresh(n.ID) && slices.Contains(r.Matrix.Node(n.ID).Report.CutManagers, name)
+	}
+	doubtNew := r.level < 7 && slices.ContainsFunc(r.nodes, saysCut)
+	return func(n *placement.Node) bool {
+		if !r.Matrix.Fresh(n.ID) || saysCut(n) {
+			return false
+		}
+		heard := r.Matrix.Node(n.ID)
+		tooNew := doubtNew && heard.At-heard.FirstAt < timing.MaxKeep
+		return !tooNew && !slices.Contains(heard.Report.UntriedManagers, name)
+	}
 }
 
 // joinedTo returns the nodes that are goals, and those that a chain of links joins to one.

@@ -32,7 +32,6 @@ type Service struct {
 	handlers map[string]handler
 	running  singleflight.Group  // commands, by ID
 	checking *semaphore.Weighted // see commitChecked
-	dropped  droppedEntries
 	large    largeAnswers
 
 	admitted   admitted

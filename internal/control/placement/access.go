@@ -92,6 +92,8 @@ func (t *txn) setAccess(c *SetAccess) error {
 		return fmt.Errorf("this may cut off %s, now writing to volume %s, so nothing was done: keep it among the writers "+
 			"(--add-reader, --add-writer and --remove change one entry), or add --force", words.And(cut), v.Name)
 	}
+	old := v.GivenLists()
+	t.result.Dropped = without(slices.Concat(old.Readers, old.Writers), distinct(slices.Concat(given.Readers, given.Writers)))
 	v.Volume = next
 	t.fenceShutOut(v)
 	t.decideVolume(v, ActionAccess, fact.Fact{Kind: fact.AccessSet, Names: v.Writers, Others: v.Readers})

@@ -260,14 +260,14 @@ func (t *txn) changeAccessGroup(c *ChangeGroup) error {
 
 	open := t.epoch()
 	group.Changed, open.groups = open.epoch, true
-	t.p.Groups.All = groups.with(group)
+	t.p.Groups.All, t.result.Dropped = groups.with(group), without(old, members)
 	var names []string
 	for _, next := range changed {
 		t.relist(next)
 		names = append(names, next.Name)
 	}
 	t.decide(Decision{Action: ActionGroup, Volumes: distinct(names),
-		Fact: fact.Fact{Kind: fact.GroupSet, Name: c.Name, Count: len(members), Names: without(members, old), Others: without(old, members)}})
+		Fact: fact.Fact{Kind: fact.GroupSet, Name: c.Name, Count: len(members), Names: without(members, old), Others: t.result.Dropped}})
 	return nil
 }
 

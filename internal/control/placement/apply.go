@@ -35,6 +35,11 @@ func (s *State) Apply(c *Command) Result {
 			a.Refusal = fmt.Sprintf("%.*s", keptRefusal, a.Refusal)
 			a.Loss = t.loss()
 		}
+		if t.before(7) {
+			a.droppedUnsaved = t.result.Dropped
+		} else {
+			a.Dropped = t.result.Dropped
+		}
 		t.keepAnswers(append(s.p.Answers, a))
 	}
 	return t.result
@@ -54,6 +59,9 @@ type answer struct {
 	Completed   bool               `cbor:"Fenced,omitempty"`
 	Loss        *cluster.Loss      `cbor:",omitempty"`
 	FencedOn    []cluster.VolumeID `cbor:",omitempty" json:",omitempty"`
+	Dropped     []string           `cbor:",omitempty" json:",omitempty"`
+	// droppedUnsaved stands in for Dropped below level 7, where the stored state has no such field.
+	droppedUnsaved []string
 }
 
 // Answered returns what an operator's request came to, if the log has had it.
@@ -74,6 +82,7 @@ func (s *State) Answered(request cluster.Nonce) (first Result, found bool) {
 
 func (s *State) repeat(a *answer) Result {
 	r := Result{Epoch: a.Epoch, Volume: a.Volume, Completed: a.Completed, Fenced: a.FencedOn}
+	r.Dropped = slices.Concat(a.Dropped, a.droppedUnsaved)
 	if a.Epoch < s.p.Restored { // it may have come from a catalog: see cluster.Done
 		r.Volume.Readers, r.Volume.Writers, r.Volume.Given, r.ListsUnknown = nil, nil, nil, true
 	}

@@ -60,6 +60,7 @@ func (t *txn) setAsideFor(u *Unit, accepted *Node, servers placer) {
 		if u.AsideOn(id) == nil && !slices.Contains(passed[:i], id) {
 			kept := cluster.Aside{Server: id, Incomplete: u.Incomplete, Second: goingBack && id != u.Primary}
 			kept.NotServing = !slices.Contains(u.CurrentCopies(), id) && !t.before(7)
+			kept.Uncompared = !kept.NotServing && !goingBack && !t.before(7)
 			if id == u.Primary && !u.Lost && !t.before(7) {
 				kept.LedUntil = t.p.Epoch
 			}

@@ -301,6 +301,8 @@ type Result struct {
 	Answerers map[string]bool
 	// Fenced are the volumes on which ChangeGroup has fenced a writer.
 	Fenced []cluster.VolumeID
+	// Dropped are the entries that SetAccess or ChangeGroup has taken off. Only advice rests on it.
+	Dropped []string
 	// Joined answers Join; a refusal is in it as well as in Err.
 	Joined wire.Joined
 	// Changed answers Changes, one for one.

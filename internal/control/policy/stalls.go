@@ -50,7 +50,9 @@ func (b *Planner) stalls(handled map[cluster.NodeID]bool) []*departure {
 			if len(d.units) > 0 && longest[n.ID] < b.patience() {
 				d.why = "its copies are set aside"
 			}
-			if d.due = len(d.units) > 0; noticed && !d.due {
+			d.due = len(d.units) > 0
+			verdictIsSooner := 0 < b.movesIn[n.ID] && b.movesIn[n.ID] < b.patience()-longest[n.ID]
+			if noticed && !d.due && !verdictIsSooner {
 				b.note("%s gives %s, because %s for %s: unless that ends, its copies are rebuilt elsewhere in %s.", n.Name,
 					noFurtherCopy(behind[n.ID]), b.trouble(n, behind[n.ID]), longest[n.ID].Round(time.Second), (b.patience() - longest[n.ID]).Round(time.Second))
 			}

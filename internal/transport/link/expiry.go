@@ -55,6 +55,17 @@ func (n *Node) ReconnectToManagers() {
 	n.hangUp(func(c *conn) bool { return c.remote.Role == cluster.Manager })
 }
 
+// owesRenewal reports whether a peer is a manager that has yet to see this node's renewed certificate.
+// A sealed stream would not show it, so their pairing is not used until they have shaken hands again.
+func (n *Node) owesRenewal(peer Proof) bool {
+	if peer.Role != cluster.Manager {
+		return false
+	}
+	noted, _ := n.pairedAt.Load(peer.Name)
+	shown, _ := noted.(uint64)
+	return shown != n.renewals.Load()
+}
+
 // LastShown returns the certificate with which a node last shook hands here, or this node's own. It is zero if there is none.
 func (n *Node) LastShown(name string) (shown Proof) {
 	if m, ok := n.security.(mutualTLS); ok && name == n.self.Name {

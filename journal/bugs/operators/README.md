@@ -11,7 +11,10 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A detour hid a renewed certificate from the leader](a-detour-hid-a-renewal.md)
+- [A new leader lost the warning that a reader could now write](a-new-leader-lost-the-warning-about-a-reader.md)
 - [A renewed node counted by its old certificate](a-renewed-node-counted-by-its-old-certificate.md)
+- [Before `upgrade finish`, a restart still ended the wait of `maintenance on`](a-restart-ended-maintenances-wait-at-level-6.md)
 - [A gateway's restart ended the wait of `maintenance on`](a-restart-ended-maintenances-wait.md)
 - [A second accepted loss, on a disk that was put back, took whole snapshots](a-second-loss-on-an-old-disk-took-snapshots.md)
 - [Adding a lock to a schedule destroyed a snapshot](added-lock-destroyed-a-snapshot.md)
@@ -68,6 +71,7 @@
 - [`maintenance on` believed silent gateways, and overlooked the managers](maintenance-believed-silent-gateways.md)
 - [`maintenance on` called a reboot safe that gave errors](maintenance-called-a-reboot-safe.md)
 - [`maintenance off` succeeded before the reboot began](maintenance-ended-before-the-reboot.md)
+- [`maintenance off` ended while its server still counted as down](maintenance-ended-under-a-verdict.md)
 - [`maintenance off` returned while the server was down](maintenance-ended-with-the-server-down.md)
 - [A manager panicked on an entry that it could not decode](manager-panics-on-a-later-format.md)
 - [Managers from before the first key were not found out](managers-from-before-the-first-key.md)
@@ -121,6 +125,7 @@
 - [A starting `attach` believed a revoked gateway](starting-attach-believed-a-revoked-gateway.md)
 - [`status` worded all copies that were set aside alike](status-had-no-way-back.md)
 - [`status` offered to undo older acceptances as the way back](status-offered-to-undo-older-acceptances.md)
+- [A serial shown as a name, two dates for one rebuild, and needless advice to revoke](three-misleading-messages.md)
 - [A crawling resync had a second left](time-left-of-a-crawling-resync.md)
 - [The trash made gateways forget their receipts](trash-made-gateways-forget.md)
 - [A second gateway of one name hid the first one's clients](two-gateways-of-one-name.md)

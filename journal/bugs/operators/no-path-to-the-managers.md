@@ -25,3 +25,6 @@ and pointed out that P4's opening sentence promises otherwise. We undid both cha
 | Otherwise | It wrote 2.2 s after the cut, or 3.1 s for `attach`, while a running leader still listed it as fenced |
 
 No data was wrong. But a server set aside a committed decision because a time-out had passed, and no promise may rest on one. So we keep the `EIO`, which needs every manager and every other gateway out of reach.
+
+**A third try used no time-out:** a fenced gateway offered its requests to the primary twice a second, and left the choice to it. With primaries as they are, the client still got `EIO`.
+With primaries that take a fenced gateway's request, since its arrival shows a working link, the write landed, and `TestAFenceOutlastsTheManagers` failed. A primary is in the same state in both tests, which want opposite answers. We kept neither change.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestARemovalThatLetsAReaderWriteMustSaySo` and `TestARepeatedChangeOfListsStillSaysWhoCanWrite`.
 
-**Cost.** None. The log's note of a call has no room for the entries, so a change of leader between two attempts still loses the warning. The command prints the resulting lists.
+**Cost.** None. A change of leader between two attempts [still lost the warning](a-new-leader-lost-the-warning-about-a-reader.md).
