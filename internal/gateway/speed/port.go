@@ -63,6 +63,8 @@ func (j *Judge) checkPort(ctx context.Context) (_ *wire.Slowness, rest time.Dura
 	if quicker == nil {
 		return nil, restAfterTrial
 	}
+	// A burst lasts as long as its slowest echo, so one narrow server would pass for a narrow port here.
+	panel = slices.DeleteFunc(panel, func(n *cluster.Node) bool { return !slices.Contains(quicker, n.ID) })
 	rate, err := j.fillPort(ctx, panel, enough)
 	if err != nil || rate >= enough {
 		return nil, restAfterTrial
@@ -150,11 +152,16 @@ func (j *Judge) echo(ctx context.Context, panel []*cluster.Node, lane link.Lane,
 }
 
 // awaitWidePort tries the port now and then, since an idle one looks wide.
+// Every other try has just one server, so that a narrow one cannot keep the finding standing.
 func (j *Judge) awaitWidePort(ctx context.Context, found wire.Work) {
 	enough := min(returnTimes*float64(found.Bytes)/found.Took.Seconds(), 2*wideRate)
-	for wait.Sleep(ctx, restAfterTrial/2) {
+	for alone := false; wait.Sleep(ctx, restAfterTrial/2); alone = !alone {
+		panel := j.panel(cluster.Server)
+		if alone {
+			panel = panel[:min(len(panel), 1)]
+		}
 		trying, cancel := context.WithTimeout(ctx, timing.MaxKeep)
-		rate, err := j.fillPort(trying, j.panel(cluster.Server), enough)
+		rate, err := j.fillPort(trying, panel, enough)
 		cancel()
 		if err == nil && rate >= enough {
 			return
