@@ -8,6 +8,6 @@
 
 **Fix.** The burst goes only to the servers that have just passed their trial. While a finding stands, every other burst goes to one server alone.
 
-**Tests.** `TestAGatewayIsNotSlowForOneServersNarrowPort` and `TestAMendedGatewayIsNotKeptSlowByOneServersNarrowPort`. Their first versions had one gateway, which never got a verdict.
+**Tests.** `TestAGatewayIsNotSlowForOneServersNarrowPort` and `TestAMendedGatewayIsNotKeptSlowByOneServersNarrowPort`. Their first versions had one gateway, which never got a verdict. A resync showed the bug only now and then, so distance makes the requests late instead: 6 of 6 failed without the fix.
 
 **Cost.** None.
