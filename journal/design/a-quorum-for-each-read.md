@@ -33,7 +33,7 @@ Eight gain little, and would multiply the calls to a fleet that is short of CPU.
 `TestAManagerRefusesAReplacedProcessBeforeItHasStoredThat` and `TestARestartedManagerStillRefusesAReplacedProcess` guard the refusals.
 The tester's script for the fourth now passes in both forms, and `cloned-machine-with-gateway-diverges` still does.
 
-**Cost.** An only copy's reads take one more round trip, and are as slow as its writes under heavy loss. A manager whose disk was put back, and that has yet to hear a leader, can agree to a process that was replaced.
+**Cost.** An only copy's reads take [one more round trip](../../docs/performance.md#guarding-against-clones), and are as slow as its writes under heavy loss. A manager whose disk was put back, and that has yet to hear a leader, can agree to a process that was replaced.
 
 ## An only copy with no quorum: still open
 

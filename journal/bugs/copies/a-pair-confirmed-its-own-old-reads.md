@@ -15,6 +15,19 @@
 **Wrong guesses.** A snapshot breaks the connections to just those managers that remember. We expected a read to give up on them after 100 ms, before the links had mended, and built a fresh handshake at 40 ms.
 Without it the process stopped after 16 ms, so it was taken out again. A first form of the test forked only the primary, and failed with the fix too: no manager had heard from its secondary.
 
-**Cost.** A round trip to the managers for each batch of reads: see [performance](../../../docs/performance.md#guarding-against-snapshots). When most managers fall silent, reads now stall for 100 ms once, as writes did.
+**Cost.** A round trip to the managers for each batch of reads, which is dear. When most managers fall silent, reads now stall for 100 ms once, as writes did. `never_put_back` waives it.
+`bench io` and `bench cuts` ran as in [performance](../../../docs/performance.md#guarding-against-snapshots), in turn, on an idle virtual machine with 32 EPYC cores. The new build has other fixes too. Large reads and a large fleet were not timed.
+
+| | c42e6f0d | `4603122f` |
+| --- | --- | --- |
+| Reads of 4 KiB for each core | 27,563; 28,349; 29,368 | 7,552; 7,778; 7,747 |
+| The same, in all | 122,088; 123,556; 126,640 | 75,794; 77,507; 77,206 |
+| Their p50, ms | 0.75; 0.75; 0.73 | 1.25; 1.21; 1.23 |
+| Stall at a cut link, ms | 18; 14; 15 | 21; 20; 17 |
+| At a killed server | 31; 32; 30 | 38; 33; 37 |
+| At an isolated server | 64; 70; 64 | 169; 69; 62 |
+| At a paused server | 315; 306; 312 | 321; 311; 312 |
+
+The stall of 169 ms was not traced. In that run the machine waited 5 s for its host's CPUs, and under 1 s in the others.
 
 **What remains.** A pair that reaches no manager who remembers, or that was not waiting for the managers at the snapshot because they were late or slow. It is then as one that was paused while they were, and must serve.
