@@ -35,6 +35,8 @@ type Observation struct {
 type Fault struct {
 	Condition
 	Volumes []string
+	// StuckAt has, for an Outage, the gateways whose requests get no answer.
+	StuckAt []string
 	// Over means that it does not hold, or may not: it is known only to have held from Since to Until.
 	Over  bool
 	Until Time
@@ -132,7 +134,9 @@ func (b *Book) homeOf(now Time, f *Fault) *Incident {
 	goesOn := func(c *Cause) bool { return c.Holds && c.covers(*f) }
 	recurring := func(c *Cause) bool { return now.Sub(c.Last) <= recurs && c.covers(*f) }
 	// A bad link may stand for weeks, and explains nothing else that befalls its ends.
-	related := func(c *Cause) bool { return c.Holds && c.Kind != Link && overlap(c.Nodes, f.Nodes) }
+	related := func(c *Cause) bool {
+		return c.Holds && c.Kind != Link && (overlap(c.Nodes, f.Nodes) || overlap(c.Nodes, f.StuckAt))
+	}
 	// What follows from other faults goes with one that has just begun, sooner than with its own last time.
 	follows := f.Kind == Outage || f.Kind == Behind
 	return b.newest(

@@ -285,14 +285,14 @@ func (o *observer) seeOutage(seen *incident.Observation, e Evidence) {
 	case !mayHaveOutage(e):
 		o.outage = nil
 	case !began.Before(o.recount):
-		o.outage = o.countUnserved(seen.Now, e.State)
+		o.outage = o.countUnserved(seen.Now, e)
 		o.recount = began.Add(min(outageRest*time.Since(began), longestOutageRest))
 	}
 	seen.Faults = append(seen.Faults, o.outage...)
 }
 
-func (o *observer) countUnserved(now incident.Time, s *placement.State) []incident.Fault {
-	service := o.planner.Service()
+func (o *observer) countUnserved(now incident.Time, e Evidence) []incident.Fault {
+	s, service := e.State, o.planner.Service()
 	if service.Unavailable == service.Unknown {
 		return nil
 	}
@@ -307,5 +307,10 @@ func (o *observer) countUnserved(now incident.Time, s *placement.State) []incide
 		return nil
 	}
 	f.Nodes = s.Names(slices.Sorted(maps.Keys(primaries)))
+	for n, said := range e.Reporting(cluster.Gateway) {
+		if len(said.Survey.Stuck) > 0 {
+			f.StuckAt = append(f.StuckAt, n.Name)
+		}
+	}
 	return []incident.Fault{f}
 }

@@ -105,6 +105,7 @@
 - [The repeat of a call that had succeeded was refused](repeat-refused-by-an-early-check.md)
 - [A repeated idempotency key acted again](repeated-key-acted-again.md)
 - [A repeated revocation had another mark](repeated-revocation-had-another-mark.md)
+- [A returning gateway's errors went into a second incident](returning-gateway-split-its-incident.md)
 - [A process with a reused ID could join the kernel's writer](reused-process-ids.md)
 - [Two kinds of revocation revoked nothing](revocations-that-revoked-nothing.md)
 - [`credential revoke` cut off a writer without asking](revoke-cut-off-a-writer-unasked.md)
