@@ -1,6 +1,6 @@
 # Both copies lost a sector of checksums, and an old copy could not help
 
-This is what [an earlier fix](secondary-got-no-proofs.md) left open. The simulation showed it.
+This is what [an earlier fix](secondary-got-no-proofs.md) left open. Its developer (a model) found it in the simulation.
 
 **How it showed.** Both current copies lose the same sector of checksums, after a resync has ended the primary's change log. An old copy has those 512 KiB unchanged, and they gave `EIO`.
 

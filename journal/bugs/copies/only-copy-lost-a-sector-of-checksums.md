@@ -1,6 +1,6 @@
 # An only copy lost a sector of checksums, and its source could not help
 
-This is what [the fix for two copies](both-copies-lost-a-sector-of-checksums.md) left. The simulation showed it.
+This is what [the fix for two copies](both-copies-lost-a-sector-of-checksums.md) left. Its developer (a model) found it in the simulation.
 
 **How it showed.** Those 512 KiB gave `EIO`, though the only copy still held their bytes, and a replaced copy had the same under sound checksums.
 

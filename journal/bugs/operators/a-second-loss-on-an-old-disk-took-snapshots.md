@@ -1,6 +1,6 @@
 # A second accepted loss, on a disk that was put back, took whole snapshots
 
-This is what [the earlier fix](second-loss-took-whole-snapshots.md) left. It was known from reading.
+This is what [the earlier fix](second-loss-took-whole-snapshots.md) left. Its developer (a model) found it by reading.
 
 **How it showed.** A unit has once accepted a half-filled copy. Later its only disk is put back, and accepted. The snapshots from between the two gave `EIO`, though the copy had all of them.
 

@@ -1,6 +1,6 @@
 # Through attach, reads of a bad block held up sound ones
 
-A known issue. While a bad block's other copy was away, 40 reads of it kept a sound read of the unit waiting for 4 s.
+It was found by the developers (models), who listed it as a known issue. While a bad block's other copy was away, 40 reads of it kept a sound read of the unit waiting for 4 s.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Large requests that lost their route held up other volumes'
 
-A known issue. Sixteen requests of 32 MiB, for two volumes, lost their route while they had their memory. Every other request of over 4 MiB then waited until their deadline.
+It was found by the developers (models), who listed it as a known issue. Sixteen requests of 32 MiB, for two volumes, lost their route while they had their memory. Every other request of over 4 MiB then waited until their deadline.
 
 ## Cause
 

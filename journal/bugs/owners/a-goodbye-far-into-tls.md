@@ -1,6 +1,6 @@
 # A goodbye far into a TLS connection was not heard
 
-A known issue. In an outage, a client sent `DISC` behind a full connection and kept its socket open. Through TLS it stayed the owner for as long as its requests waited.
+It was found by the developers (models), who listed it as a known issue. In an outage, a client sent `DISC` behind a full connection and kept its socket open. Through TLS it stayed the owner for as long as its requests waited.
 
 ## Cause
 
