@@ -53,6 +53,12 @@ func (r *rounds) tell(floors []wire.Floor) {
 	}
 }
 
+func (r *rounds) ping() {
+	for _, manager := range r.member.View().Managers {
+		r.member.peer(manager.Name).Probe()
+	}
+}
+
 // call needs r.mu.
 func (r *rounds) call(manager string) {
 	number, peer := r.number, r.member.peer(manager)

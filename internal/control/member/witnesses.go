@@ -72,6 +72,8 @@ type audience interface {
 	tell(floors []wire.Floor)
 	// heard waits for most managers to answer it, and returns the least lag of the log that any of those has found.
 	heard(ctx context.Context, within time.Duration) (logLag time.Duration, ok bool)
+	// ping has each of them send a packet, if it can.
+	ping()
 	// gap is the least time between two rounds.
 	gap() time.Duration
 }
@@ -161,10 +163,18 @@ func (w *Witnesses) round(ctx context.Context) (prompt bool) {
 	return false
 }
 
-// hearBriefly holds it against the managers that they are unheard only once the server hears somebody else, as it does
-// whoever waits for it. A deaf server that gave up would answer its callers so late that it passed for one with a full port.
+// hearBriefly holds it against the managers that they are unheard only once the server hears somebody. A deaf server that
+// gave up would answer its callers so late that it passed for one with a full port. Those may not ping it in time, so it pings the managers.
 func (w *Witnesses) hearBriefly(ctx context.Context) (logLag time.Duration, prompt bool) {
-	logLag, prompt = w.managers.heard(ctx, timing.QuorumRead)
+	const forPing = 2 * timing.Stall
+	logLag, prompt = w.managers.heard(ctx, timing.QuorumRead-forPing)
+	if prompt {
+		return logLag, true
+	}
+	if w.links.DeafFor(timing.Stall) {
+		w.managers.ping()
+	}
+	logLag, prompt = w.managers.heard(ctx, forPing)
 	for waited := timing.QuorumRead; !prompt && waited < timing.Retry && w.links.DeafFor(waited-timing.Stall); waited += timing.Stall {
 		logLag, prompt = w.managers.heard(ctx, timing.Stall)
 	}

@@ -9,6 +9,9 @@ So in the middle of its trial it had "just answered somebody", which is the lead
 
 **Fix.** That the managers are unheard counts against them only once the server has had a packet from somebody since the wait's first 20 ms. Whoever waits for a server pings it, so a server that is not deaf waits no longer than before. A deaf one waits a second, and is convicted meanwhile.
 
+**A wrong guess.** A packet from those who wait does not always come in time. `TestOnlyOneWriteWaitsForMostManagers` then failed 2 runs of 12, by 20 or 40 ms. So a server that has waited 60 ms, and hears nobody, pings the managers itself.
+That test then failed none of 39 runs, and the two with a deaf server none of 155. With every manager away, the wait can still be a little longer.
+
 **Not chosen.** The leader could ignore answers from a trial's first 100 ms. But those are also what saves a server whose port really is full.
 
 **Test.** `TestStallOfAServerThatGoesDeafAsAWriteAwaitsTheManagers` failed 9 runs of 40 without the fix, and none of 40 with it. It cannot fail every time, since over half of all trials end within 100 ms. The first case then failed none of 400 runs, and took 150 ms at most.
