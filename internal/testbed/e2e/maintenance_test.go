@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
 	"os/exec"
 	"strings"
@@ -57,4 +58,23 @@ func TestTheLastGatewayIsDrainedOnlyByForce(t *testing.T) {
 	r.do("node drain g1")
 	r.refused("node drain g2", "no gateway")
 	r.do("node drain g2 --force")
+}
+
+func TestMaintenanceOffWaitsForARebootThatHasNotBegun(t *testing.T) {
+	r := newRigWith(t, smallLab)
+	r.do("maintenance on s1 --force")
+	off := exec.CommandContext(r.Context(), binary, "maintenance", "off", "s1", "--dir", r.Lab.Dir())
+	notes, err := off.StderrPipe()
+	r.must(err)
+	r.must(off.Start())
+	waits := false
+	for lines := bufio.NewScanner(notes); !waits && lines.Scan(); {
+		waits = strings.Contains(lines.Text(), "no restart of s1")
+	}
+	if !waits {
+		t.Fatalf("it ended before the restart, with %v", off.Wait())
+	}
+	r.do("lab stop s1")
+	r.do("lab start s1")
+	r.must(off.Wait())
 }

@@ -11,7 +11,7 @@ After two minutes it refuses, and maintenance stays on. Its first line names `--
 
 **Rejected.** Succeeding after some time would break no script, but would again claim what is not known. Asking systemd whether the machine is stopping misses a delayed or remote reboot.
 
-**Tests.** `TestMaintenanceDoesNotEndBeforeTheRebootBegins` and `TestMaintenanceForACableNeedsNoReboot`. On a lab, the command waited through the stop, and returned after the start.
+**Tests.** `TestMaintenanceDoesNotEndBeforeTheRebootBegins` and `TestMaintenanceForACableNeedsNoReboot`. `TestMaintenanceOffWaitsForARebootThatHasNotBegun` runs the command on a lab.
 
 **Cost.** A script that ends maintenance with no reboot, or after rebooting only part of a rack, needs `--no-wait`. Three of the project's own checks did so.
 
