@@ -82,7 +82,8 @@ func (t *testimony) convicts(least time.Duration) bool {
 	}
 	// A lone witness's earlier wait may be due to a cut of its own.
 	return 2*t.count(func(a account) bool {
-		return a.missedFor >= least && max(a.waitedFor, a.missedFor+t.screened) >= patience
+		probed, inRound := a.missedFor >= wire.WitnessProbe, t.screened+a.missedFor
+		return probed && inRound >= least && max(a.waitedFor, inRound) >= patience
 	}) > t.panel ||
 		t.count(func(a account) bool { return a.missedFor >= patience+minorityPatience }) > 0
 }
