@@ -11,3 +11,13 @@ func (p *Peer) GaveUpOnDetours() bool {
 	defer p.mu.Unlock()
 	return p.steering.allLossy()
 }
+
+// RacksInTurn returns the racks of the nodes that this one's monitor visits, in order.
+func (n *Node) RacksInTurn() (racks []string) {
+	n.monitor.mu.Lock()
+	defer n.monitor.mu.Unlock()
+	for _, p := range n.monitor.others.peers {
+		racks = append(racks, p.address().Rack)
+	}
+	return racks
+}
