@@ -11,7 +11,7 @@ is the link to its server behind one, or is the gateway's own port full? But a g
 **A node whose kernel times a round trip of 250 ms or more allows four such trips. Every pong passes on what is left of that. A request's deadline grows by the greatest allowance since it began.**
 
 It is one number for each node (`link/allowance.go`), and nobody asks where the queue is.
-It counts from when the ping left, so it never grows by going round. Only kernels' timings start it, so a cut that heals, or a paused process, gives none.
+It counts from when the ping left, so it never grows by going round. Only kernels' timings start it, so a paused process gives none. A cut that heals needed [a rule of its own](../bugs/overload/a-healed-cut-passed-for-a-queue.md).
 That is where [the last try](../bugs/overload/queue-at-a-relay.md) failed: it went by detours' round trips.
 
 The same number has four more uses.

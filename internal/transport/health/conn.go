@@ -60,6 +60,7 @@ type Conn struct {
 // Opened takes a connection that this node has dialled, and the round trip that its handshake or echo took.
 func (l *Link) Opened(c *Conn, trip time.Duration) {
 	c.ProvenAt, c.lastTrip, c.UsualTrip = l.now, trip, trip
+	c.queue.expected = trip >= timing.MaxPatience
 	if c.Relayed {
 		c.queueing.note(l.now, trip)
 	}

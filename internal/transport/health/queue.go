@@ -22,6 +22,9 @@ import (
 // QueueMemory is how long a queue is expected back. It comes and goes with every large request.
 const QueueMemory = 2 * timing.Memory
 
+// suddenQueue is the longest silence that is put down to a queue which has only just grown.
+const suddenQueue = 2 * LateAfter
+
 // PathQueue remembers that the direct link to a peer has delivered packets late rather than not at all.
 // The lanes to that peer share it, so it is safe for concurrent use.
 type PathQueue struct{ last atomic.Pointer[queueSample] }
@@ -62,6 +65,7 @@ type queueWatch struct {
 	rechecked   bool          // the last pong was late, and another has been asked for
 	sampled     resends       // see sampleResends
 	atBriskPong resends
+	expected    bool // see mayBeHealedCut
 }
 
 // LookForQueue does so on a direct connection, which may be nil, that owes a pong. It takes
@@ -79,9 +83,11 @@ func (l *Link) LookForQueue(c *Conn) {
 	if trip < timing.Queue {
 		return
 	}
+	w.expected = w.expected || waited < suddenQueue
 	if trip >= timing.MaxPatience {
 		q.longUntil = l.nodeNow + timing.Memory
-		if l.deliversLate(c) {
+		if l.deliversLate(c) && !c.mayBeHealedCut() {
+			trip = min(trip, 2*waited) // the kernel's average remembers a cut for many round trips
 			l.host.SawQueue(trip)
 		}
 	}
@@ -102,6 +108,7 @@ func (l *Link) LookForQueue(c *Conn) {
 func (l *Link) noteQueue(c *Conn) (recheck bool) {
 	q, w, trip := &l.queue, &c.queue, l.now-c.PingedAt
 	l.LookForQueue(c)
+	w.expected = trip >= timing.MaxPatience
 	if trip >= timing.Queue {
 		recheck = q.doubted == c && !w.rechecked
 		w.rechecked = true
@@ -139,7 +146,7 @@ func (l *Link) MayBeQueued() bool {
 	if c != nil && c.Relayed && c.HeardAt-began >= timing.Cut+SlackTrips*c.lastTrip+l.Slack(c) {
 		return false // a detour has overtaken it
 	}
-	return l.Queued() && lasted < 2*LateAfter+SlackTrips*l.QueueLength()
+	return l.Queued() && lasted < suddenQueue+SlackTrips*l.QueueLength()
 }
 
 // BehindQueue reports whether the peer's packets have lately waited in a long queue, and the link has not been cut since.

@@ -63,6 +63,13 @@ func (l *Link) deliversLate(c *Conn) bool {
 	return total.again == 0 || whileLate.sent >= fairSample/2 && whileLate.seldom()
 }
 
+// mayBeHealedCut reports whether a long round trip may only span a cut, in which TCP resends just one packet at each time-out.
+// A queue is expected if the connection's last ping was late too, or the kernel timed a slow trip early in this one's wait.
+// So one that comes with neither sign counts from the next ping on.
+func (c *Conn) mayBeHealedCut() bool {
+	return !c.queue.expected && resendsOf(c).since(c.queue.atBriskPong).again > 0
+}
+
 // LosesHeavily reports whether loss, and not a queue, is why the direct link is in trouble. A queue makes TCP resend a few packets too.
 func (l *Link) LosesHeavily() bool {
 	c := l.host.Observed()

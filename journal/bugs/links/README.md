@@ -9,6 +9,7 @@
 
 <!-- generated: titles -->
 - [A higher count replaced the proof that a process was put back](a-higher-count-hid-a-snapshot.md)
+- [A sample within one rack hid a bad row](a-sample-within-one-rack.md)
 - [`attach` stayed at a lossy gateway](attach-stayed-at-a-lossy-gateway.md)
 - [A rack that flapped briefly got verdicts on single links](brief-flaps-get-link-verdicts.md)
 - [Changes of route put off a deadline](changes-of-route-put-off-a-deadline.md)
@@ -47,5 +48,6 @@
 - [A stopping gateway answered `EIO`](stopping-gateway-errors.md)
 - [A survey's answer began a search again](survey-restarted-a-search.md)
 - [A sweep's probe was lost behind a visit](sweep-was-lost-behind-a-visit.md)
+- [The leader's own look put off a verdict](the-leaders-look-put-off-a-verdict.md)
 - [One credential could hold any number of links](unlimited-links.md)
 <!-- end -->

@@ -12,6 +12,7 @@
 - [A clone's error came at twice the deadline](a-clone-had-two-deadlines.md)
 - [A clone's own blocks waited for its parent](a-clone-waited-for-its-parent.md)
 - [A deep queue cost QEMU its iSCSI session](a-closed-window-cost-the-session.md)
+- [A healed cut passed for a queue](a-healed-cut-passed-for-a-queue.md)
 - [One narrow server passed for a gateway's narrow port](a-narrow-server-passed-for-a-slow-gateway.md)
 - [Overload through attach fed itself](attach-overload.md)
 - [Through attach, reads of a bad block held up sound ones](bad-reads-kept-attachs-room.md)
