@@ -9,6 +9,7 @@ import (
 	"causeway/internal/control/manager"
 	"causeway/internal/control/matrix"
 	"causeway/internal/control/placement"
+	"causeway/internal/testbed/known"
 )
 
 func TestAtLevel6ANewProcessIsNoRouteToAManagerThatOthersHaveLost(t *testing.T) {
@@ -36,4 +37,13 @@ func TestAtLevel6ANewProcessIsNoRouteToAManagerThatOthersHaveLost(t *testing.T) 
 			t.Errorf("%s: linked is %v", step.process, linked)
 		}
 	}
+}
+
+func TestAtLevel6NodesThatRestartTogetherAreNoRouteToAManager(t *testing.T) {
+	gateway := &placement.Node{}
+	gateway.ID, gateway.Role = 1, cluster.Gateway
+	r := remainder{Evidence: manager.Evidence{Matrix: matrix.New()}, nodes: []*placement.Node{gateway}, level: 6}
+	r.Matrix.SetNodes([]cluster.Node{gateway.Node})
+	r.Matrix.Report(0, gateway.ID, wire.Report{Joined: 1})
+	known.Bug(t, known.Always, r.linkedToManager("m1")(gateway), "a process that has yet to try a manager counts as a route to it")
 }

@@ -104,9 +104,14 @@ func checkLasting(ctx context.Context, target Target, record *history.History, c
 		err = o.awaitAnswer(ctx)
 	}
 	run.Stop()
-	if err = errors.Join(err, setRebuildAfter(cluster.DefaultSettings().RebuildAfter), o.end()); err == nil {
+	reset := setRebuildAfter(cluster.DefaultSettings().RebuildAfter)
+	if err = errors.Join(err, o.end()); err == nil {
 		err = AwaitWhole(ctx, target)
 	}
+	if len(o.hit) > 1 && admin.IsPending(reset) { // two faults can leave a single rack to save it
+		reset = setRebuildAfter(cluster.DefaultSettings().RebuildAfter)
+	}
+	err = errors.Join(err, reset)
 	if err == nil {
 		err = load.ReadBack(ctx, []load.Client{{Volume: volume, Dial: target.Dial("inspector", target.Fleet().Gateways[0])}})
 	}
