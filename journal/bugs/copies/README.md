@@ -44,6 +44,7 @@
 - [A bad block was not taken from a slow server that had it](bad-block-from-a-slow-copy.md)
 - [A bad block was never fetched from a copy that was set aside](bad-block-in-a-set-aside-copy.md)
 - [Both copies lost a sector of checksums, and an old copy could not help](both-copies-lost-a-sector-of-checksums.md)
+- [Brief delays cost third copies](brief-delays-cost-third-copies.md)
 - [One brief restart called off `disk-lost`](brief-restart-called-off-disk-lost.md)
 - [A busy primary kept a hung secondary](busy-primary-kept-a-hung-secondary.md)
 - [The command to change back rolled a live namesake back](change-back-hit-a-live-namesake.md)

@@ -23,6 +23,7 @@
 - [Deep queues collapsed a gateway](deep-queues.md)
 - [Fast reads filled the connection for heartbeats, and a live owner was fenced](fast-reads-filled-the-heartbeats-lane.md)
 - [Fenced gateways' pieces were outside a gateway's budget](fenced-gateways-and-memory.md)
+- [Three floods that stay unfair](floods-that-stay-unfair.md)
 - [Forged reports of use stopped a limit's other clients](forged-use-stopped-a-limits-other-clients.md)
 - [A gateway's memory grew with every attach](gateway-memory-and-workstations.md)
 - [A hundred capped servers kept light clients waiting for 14 s](hundred-narrow-ports.md)
@@ -48,6 +49,7 @@
 - [A stale copy behind a narrow port failed its unit's writers](narrow-stale-copy-failed-its-writers.md)
 - [A port that has just narrowed passes for a dead machine](narrowed-port-passes-for-dead.md)
 - [TCP's back-off held up a plain NBD client](nbd-back-off.md)
+- [A narrow gateway has the servers test each other](needless-tests-beside-a-narrow-gateway.md)
 - [A change of primary failed writes that only waited](new-primary-failed-waiting-writes.md)
 - [Newer requests could keep one waiting for ever](newer-requests-kept-one-waiting.md)
 - [One client could use up a gateway's descriptors, or a manager's memory](one-client-used-up-descriptors.md)
@@ -57,6 +59,7 @@
 - [Padded probes filled a gateway's narrow port](padded-probes-filled-a-narrow-port.md)
 - [A paused primary put off errors](paused-primary-put-off-errors.md)
 - [Pieces with no route held up a workstation's healthy ones](pieces-with-no-route-fill-a-gateway.md)
+- [Probes keep a shared network full](probes-kept-a-shared-network-full.md)
 - [Questions about a large volume held up the log](questions-held-up-the-log.md)
 - [Requests got EIO behind a queue at a relay](queue-at-a-relay.md)
 - [Reads wait behind 64 MiB of their connection's stalled writes](reads-behind-stalled-writes.md)
@@ -78,5 +81,6 @@
 - [Trimming an incomplete unit flooded its primary](trim-floods-its-primary.md)
 - [Long trims outgrew a connection's memory](trims-outgrow-memory.md)
 - [Reads that waited for an absent copy held up sound reads](waiting-reads-filled-their-flow.md)
+- [A lost rack and a server's return make too much work](work-that-grows-with-a-fleet.md)
 - [Writes that had lost their session held up a gateway's other units](writes-with-no-session-held-a-gateways-connection.md)
 <!-- end -->

@@ -39,4 +39,5 @@ On a busy machine, `slow-server` in the check from outside showed the same at 1 
 - Three other tests require the verdict to come with the approval, and had to be changed.
 - The server still lost its copies, and was named `slow` in only 7 runs of 16. In the rest it had no verdict at all.
 
-Waiting with the approval too would stall clients that long at every loss of power. It was not built.
+We then let the approval wait too, until a machine that accepts no connection had been unheard for 200 ms. The server was not called `down` in 6 runs of 6.
+But a loss of power, an isolation, a deaf server and a lost rack then all broke their bounds in `TestStallOfADeath`, the first three of which are 120 ms. That is less than the narrow port's first packet takes, so no wait meets both. It was not kept.
