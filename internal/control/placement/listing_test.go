@@ -112,8 +112,10 @@ func TestAReleaseForgetsNoCacheThatIsConnected(t *testing.T) {
 
 		f.expect("the resumed guest", f.arrive("host", asListedProcess).listTag("vm"), wire.Interrupted)
 		f.expect("the viewer's return", f.turn("/viewer", asSystemInitiator), wire.Interrupted)
-		f.expect("a tag that had no connection", f.arrive("away", asListedProcess).listTag("saved"), 0)
-		f.expect("a viewer that had none", f.turn("/gone", asSystemInitiator), 0)
+		f.expect("a viewer that had no connection", f.turn("/gone", asSystemInitiator), 0)
+		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+		f.must(Command{Release: &Release{Name: "v", NoBar: true}}) // of the free volume
+		f.expect("a tag that had none", f.arrive("away", asListedProcess).listTag("saved"), 0)
 	}
 }
 

@@ -463,6 +463,7 @@ func (t *txn) release(c *Release) error {
 //
 // To take a volume from its owner is how a crashed guest is started again, and how a tool that sends no goodbye
 // is ended. That says nothing of a guest that is saved or only frozen, so guests and hashed tags stay then.
+// So do the tags of other workstations' sockets, which may be asleep.
 func (t *txn) forgetClients(v *volume, c *Release, from []string) {
 	if d := t.describeClients(v); d.Restricted || len(d.Listed) > 0 || d.Hashed != 0 {
 		open := t.epoch()
@@ -479,7 +480,8 @@ func (t *txn) forgetClients(v *volume, c *Release, from []string) {
 		return r.forget(func(e visit) bool {
 			neighbour := e.Process && !t.lost(e) && !v.Ownership.ownedBy(e.Writer) && slices.Contains(tagged, e.Identity)
 			gone := t.lost(e) && !connected(e) || slices.Contains(from, e.Identity) && !neighbour
-			return gone && (!owned || !e.Guest)
+			mayBeFrozen := e.Guest || e.OnSocket && !slices.Contains(from, cluster.Principal(e.Identity))
+			return gone && (!owned || !mayBeFrozen)
 		})
 	})
 }

@@ -53,3 +53,14 @@ func TestAReleaseForgetsTheProcessesOfAHostThatIsGone(t *testing.T) {
 	f.expect("the colleague", f.turn("/colleague", asTool), 0)
 	f.expect("a new process", f.arrive("host", asListedProcess).write(), 0)
 }
+
+func TestReleasingAColleagueForgetsNoTagOfASleepingHost(t *testing.T) {
+	release := Command{Release: &Release{Name: "v", NoBar: true, AllAnswered: true}}
+	f := withVolume(t, false, 1)
+	guest, tool := f.arrive("host", asListedProcess), f.arrive("host", asListedProcess)
+	f.expect("the tag and the tool", guest.listTag("vm")+tool.write(), 0)
+	f.must(release)
+	f.expect("the colleague", f.arrive("/colleague", asTool).write(), 0)
+	f.must(release)
+	f.expect("the resumed guest", f.arrive("host", asListedProcess).listTag("vm"), wire.Interrupted)
+}

@@ -25,6 +25,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [The listing after the upgrade took an outdated process's tag for current](a-late-listing-cleared-an-outdated-process.md)
 - [A look made the log forget a tag's open connection](a-look-cleared-the-mark-of-an-open-connection.md)
 - [A volume that took a new name forgot who was outdated](a-new-name-forgot-who-was-outdated.md)
+- [Releasing a colleague forgot a sleeping workstation's tag](a-release-forgot-a-sleeping-workstations-tag.md)
 - [`release --no-bar` forgot caches that were connected](a-release-forgot-connected-caches.md)
 - [`release --no-bar` forgot the tags of a host that was connected](a-release-forgot-the-tags-of-a-connected-host.md)
 - [`release --no-bar` kept a dead process, which then shut its socket out](a-release-kept-a-dead-process.md)
