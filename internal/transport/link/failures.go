@@ -70,7 +70,7 @@ func (s *steering) checkFailures() {
 	noEcho := s.search != nil && p.quiet(p.carrier) >= timing.Stall+2*timing.Tick
 	enough := count >= manyFailures || count >= manyFailures/2 && p.health.Strikes() == 0
 	failFast := (enough || count >= severalFailures && noEcho) && !p.health.Queued()
-	failSlowly := s.soundRoute.soughtInVain(p.clock) && p.health.LosesHeavily()
+	failSlowly := s.soundRoute.soughtInVain(p.clock) && p.health.LosesHeavily() && !s.awaitsNarrowPath()
 	if !failFast && !failSlowly {
 		return
 	}

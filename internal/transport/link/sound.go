@@ -21,8 +21,9 @@ type soundRoute struct {
 	left            int // how many were failures of the sound path
 	firstAt, lastAt time.Duration
 
-	survey *route.Search // may be nil
-	// path is the last that the survey found, if any. It is given until tryUntil to take the calls, and searches begin with it until preferUntil.
+	survey    *route.Search // may be nil
+	lastFound route.Path
+	// path is the last such finding that was believed, if any. It is given until tryUntil to take the calls, and searches begin with it until preferUntil.
 	path                  route.Path
 	tryUntil, preferUntil time.Duration
 	confirmed             bool // the survey before found it too
@@ -89,12 +90,24 @@ func (s *steering) seekSound() time.Duration {
 	p.node.routing(func(*route.Router, time.Duration) { found = m.survey.Found() })
 	if found != nil {
 		s.endSoundSurvey()
-		s.offerSound(found)
-		m.confirmed = slices.Equal(found, m.path)
-		m.path, m.tryUntil, m.preferUntil = found, p.clock+timing.Retry, p.clock+timing.Memory
-		m.settled = m.uses(c) && !silent
+		s.foundSound(found, silent)
 	}
 	return timing.Retry
+}
+
+// foundSound takes a survey's path. A link that has been idle passes for sound until the survey's own test
+// of it has ended. So a narrow path, which is surveyed again and again, yields only to one that is found twice running.
+func (s *steering) foundSound(found route.Path, silent bool) {
+	p, m := s.peer, &s.soundRoute
+	again := slices.Equal(found, m.lastFound)
+	m.lastFound, m.tryUntil = found, p.clock+timing.Retry
+	if s.awaitsNarrowPath() && !again && !slices.Equal(found, m.path) {
+		return
+	}
+	s.offerSound(found)
+	m.confirmed = slices.Equal(found, m.path)
+	m.path, m.preferUntil = found, p.clock+timing.Memory
+	m.settled = m.uses(p.carrier) && !silent
 }
 
 // offerSound brings a path that has just been found to the search, if there is one. A new search would begin with
@@ -155,7 +168,7 @@ func (s *steering) tookDetour(c *conn) {
 // keepsSound reports whether the calls are on the sound path, and the direct link is no match for it.
 func (s *steering) keepsSound() bool {
 	p := s.peer
-	return s.soundRoute.settled && s.soundRoute.uses(p.carrier) && !p.health.Sound(p.node.now())
+	return (s.soundRoute.settled || s.awaitsNarrowPath()) && s.soundRoute.uses(p.carrier) && !p.health.Sound(p.node.now())
 }
 
 // Sound reports whether the direct link works, and has not lately lost packets. It takes the lock.
@@ -176,6 +189,14 @@ func (s *steering) soundLeeway() time.Duration {
 		return timing.MaxKeep / 2 << min(m.left, 1)
 	}
 	return 0
+}
+
+// awaitsNarrowPath reports whether the calls are on the sound path, and its queue explains any silence so far.
+// That silence counts as faults, to have the path surveyed again. But it is no reason to leave.
+// Heavy loss can pass for a queue, so some node must also have timed one that loss does not explain.
+func (s *steering) awaitsNarrowPath() bool {
+	p := s.peer
+	return p.quiet(p.carrier) < s.soundLeeway() && p.node.QueueAllowance() > 0
 }
 
 // testSound is testDirect with the largest probes. A link that is known to lose packets needs none.

@@ -42,6 +42,7 @@
 - [An attach never let its only, narrow gateway finish](narrow-gateway-starved-an-attach.md)
 - [One narrow server starved the resyncs to others](narrow-partner-starved-resyncs.md)
 - [Of two equally narrow ports, one passed for a lossy one](narrow-port-passed-for-a-lossy-one.md)
+- [A narrow sound route was given up as lossy](narrow-route-was-given-up-as-lossy.md)
 - [A narrow route was left before its queue was timed](narrow-route-was-left-before-it-was-timed.md)
 - [A narrow clean route was left when the direct link was dead](narrow-route-with-a-dead-direct-link.md)
 - [Resent writes kept servers' narrow ports full](narrow-server-ports-stay-full.md)
