@@ -138,6 +138,8 @@ func (w *Witnesses) Run(ctx context.Context) {
 		again = nil
 		if len(w.held) > 0 {
 			again = time.After(timing.QuorumRead)
+		} else if w.slow.steady() { // or an idle server would never find them prompt again
+			again = time.After(wire.ReportEvery)
 		}
 		if rest := w.managers.gap() - time.Since(began); rest > 0 {
 			wait.Sleep(ctx, rest)

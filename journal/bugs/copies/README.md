@@ -36,6 +36,7 @@
 - [The runbook's advice could discard only copies](advice-to-empty-a-disk.md)
 - [The `accept-loss` that `status` printed also took empty copies](advised-acceptance-took-empty-copies.md)
 - [An evacuated server stopped a later rebuild in its rack](an-evacuated-server-stopped-a-later-rebuild.md)
+- [An idle server went on doing without managers that were prompt again](an-idle-server-went-on-skipping-the-managers.md)
 - [A disk from just before a snapshot was trusted](an-old-disk-lost-a-snapshot.md)
 - [A disk from before two rollbacks brought the discarded data back](an-old-disk-undid-a-rollback.md)
 - [Another disk's copy was taken for the one that was set aside](another-disks-copy-taken-for-the-one-set-aside.md)

@@ -202,7 +202,7 @@ func TestAnOnlyCopyIsServedThoughEveryQuorumIsLate(t *testing.T) {
 				delayGrants(s, delay)
 				time.Sleep(delay)
 				s.Expect(c, '1')
-				for _, b := range []byte("23") {
+				for _, b := range []byte("234") {
 					s.Write(c, b)
 					s.Expect(c, b)
 				}

@@ -96,3 +96,26 @@ func TestManagersThatAreSteadilySlowAreSoonNotWaitedFor(t *testing.T) {
 		})
 	}
 }
+
+func TestAnIdleServerFindsThatSlowManagersArePromptAgain(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		delayManagers := func(trip time.Duration) {
+			for _, manager := range s.Named("m") {
+				s.Net.Delay(manager, trip/2)
+			}
+		}
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		delayManagers(40 * time.Millisecond)
+		waitsOfWrites(s, c, 10*time.Millisecond)
+		time.Sleep(200 * time.Millisecond)
+		const brisk = 10 * time.Millisecond
+		delayManagers(brisk)
+		time.Sleep(5 * time.Second)
+		began := time.Now()
+		s.Expect(c, '2')
+		if took := time.Since(began); took < brisk {
+			s.Errorf("a read took %v, so it did not wait for the managers", took)
+		}
+	})
+}
