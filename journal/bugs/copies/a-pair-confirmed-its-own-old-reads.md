@@ -31,3 +31,5 @@ Without it the process stopped after 16 ms, so it was taken out again. A first f
 The stall of 169 ms was not traced. In that run the machine waited 5 s for its host's CPUs, and under 1 s in the others.
 
 **What remains.** A pair that reaches no manager who remembers, or that was not waiting for the managers at the snapshot because they were late or slow. It is then as one that was paused while they were, and must serve.
+
+Large requests were timed later, at 30f8c873, in three alternate runs against c42e6f0d. For each core, 1 MiB reads gave 453, 474 and 503 MiB/s against 526, 532 and 564. Writes gave 268, 272 and 304 against 349, 358 and 365.
