@@ -51,6 +51,9 @@ type Reply struct {
 	Stale  bool            `json:"stale"`
 	Result json.RawMessage `json:"result,omitempty"`
 	Error  *Error          `json:"error,omitempty"`
+
+	// standing is set by a client, from the headers of the answer.
+	standing standing
 }
 
 // Code sorts errors by what the caller should do next.

@@ -104,6 +104,7 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 
 	start := time.Now()
 	var stale, pending *Reply
+	var ambiguous bool // a manager cannot tell whether its cluster is meant
 	cause := errors.New("no manager answered")
 	for {
 		select {
@@ -116,6 +117,12 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 				if !errors.As(cause, &refusal) {
 					cause = fmt.Errorf("no manager answered (%w)", a.err)
 				}
+			case a.reply.standing == outnumbered && a.reply.Error != nil:
+				cause, ambiguous = a.reply.Error, true
+				if stale != nil && stale.standing == unjoined {
+					stale = nil
+				}
+			case ambiguous && a.reply.knowsNoCluster(): // it would pass for an outage, and hide the remedy
 			case a.reply.Error != nil && a.reply.Error.Pending:
 				pending = &a.reply
 			case a.reply.Error != nil && a.reply.Error.Code == Unavailable && *a.reply.Error != errRestoring: // only an operator ends a restore

@@ -58,7 +58,7 @@ func (s *Service) answerHTTP(w http.ResponseWriter, r *http.Request) Reply {
 		s.auditTurnedAway(call, r.RemoteAddr, refusal)
 		return s.failed(refusal)
 	}
-	if refusal := s.checkIntended(r.Header); refusal != nil {
+	if refusal := s.checkIntended(r.Header, w.Header()); refusal != nil {
 		return s.failed(refusal)
 	}
 	if !ok {

@@ -3,6 +3,7 @@ package admin
 import (
 	"net/http"
 	"slices"
+	"sync"
 
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
@@ -18,7 +19,30 @@ const (
 	// clusterHeader carries the ID in the caller's cluster file, and managerHeader the name of each manager there.
 	clusterHeader = "Causeway-Cluster"
 	managerHeader = "Causeway-Manager"
+	// standingHeader carries a manager's standing in its answer. unjoinedHeader names, in a call, those that last answered unjoined.
+	standingHeader = "Causeway-Standing"
+	unjoinedHeader = "Causeway-Unjoined"
 )
+
+// standing is why a manager cannot answer for the caller's cluster.
+type standing string
+
+const (
+	unjoined    standing = "unjoined"    // it belongs to no cluster yet
+	outnumbered standing = "outnumbered" // its cluster lacks too many of the caller's managers
+)
+
+// standings has each manager's latest standing, for one client.
+type standings struct{ byName sync.Map }
+
+// nameUnjoined tells a manager which of the others are known to be no other cluster's.
+func (s *standings) nameUnjoined(h http.Header) {
+	for name, latest := range s.byName.Range {
+		if latest == unjoined {
+			h.Add(unjoinedHeader, name.(string))
+		}
+	}
+}
 
 func headersFor(file *config.Cluster) http.Header {
 	h := http.Header{clusterHeader: {cluster.FormatID(file.ID())}}
@@ -31,19 +55,25 @@ func headersFor(file *config.Cluster) http.Header {
 // checkIntended refuses a call for another cluster, in a way that has the client ask its other managers.
 // With no ID to go by, that is any call to a cluster which has never had a server, and lacks a manager that the caller lists.
 // One that has had servers must outnumber the managers that it lacks, which no two clusters of one file can both do.
-func (s *Service) checkIntended(h http.Header) *Error {
+// Those that it has removed do not count there, nor those that wait to be added.
+func (s *Service) checkIntended(h, answer http.Header) *Error {
 	var own string
 	var hadServer bool
 	s.manager.View(func(state *placement.State) {
 		own = cluster.FormatID(state.Cluster())
 		hadServer = slices.ContainsFunc(state.Nodes(), func(n *placement.Node) bool { return n.Role == cluster.Server })
 	})
-	members := s.manager.Status().Members
+	status := s.manager.Status()
 	strangers := slices.DeleteFunc(slices.Clone(h.Values(managerHeader)), func(name string) bool {
-		return slices.ContainsFunc(members, func(m consensus.Member) bool { return m.Name == name })
+		return slices.ContainsFunc(status.Members, func(m consensus.Member) bool { return m.Name == name })
+	})
+	rivals := slices.DeleteFunc(slices.Clone(strangers), func(name string) bool {
+		return slices.Contains(status.Former, name) || slices.Contains(h.Values(unjoinedHeader), name)
 	})
 	switch wanted := h.Get(clusterHeader); {
-	case own == "" || wanted == own:
+	case own == "":
+		answer.Set(standingHeader, string(unjoined))
+	case wanted == own:
 	case wanted != "":
 		return &Error{Code: Unavailable, Message: s.name + " manages cluster " + own + ", and not the one that cluster.toml names: correct that file, " +
 			"or if the managers have lost their disks, run `causeway managers restore`"}
@@ -51,9 +81,15 @@ func (s *Service) checkIntended(h http.Header) *Error {
 		return &Error{Code: Unavailable, Message: s.name + " manages a cluster with no servers, and without " + words.And(strangers) + ". " +
 			"To add it to another, start it on an empty folder, with only that one's managers in its settings. " +
 			"To use this one, put `cluster = \"" + own + "\"` in cluster.toml"}
-	case len(strangers) > 0 && len(strangers) >= len(members):
-		return &Error{Code: Unavailable, Message: s.name + " manages a cluster without " + words.And(strangers) + ", so cluster.toml may list the managers of two. " +
+	case len(rivals) > 0 && len(rivals) >= len(status.Members):
+		answer.Set(standingHeader, string(outnumbered))
+		return &Error{Code: Unavailable, Message: s.name + " manages a cluster without " + words.And(rivals) + ", so cluster.toml may list the managers of two. " +
 			"To use this one, take those out, or put `cluster = \"" + own + "\"` there"}
 	}
 	return nil
+}
+
+// knowsNoCluster reports whether a reply says only that its manager has yet to be added.
+func (r Reply) knowsNoCluster() bool {
+	return r.standing == unjoined && (r.Stale || r.Error != nil && r.Error.Code == Unavailable && !r.Error.Pending)
 }

@@ -1,11 +1,14 @@
 package admin
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"causeway/internal/cluster"
@@ -57,6 +60,25 @@ func TestAClusterWithServersAnswersNoCallForOtherManagers(t *testing.T) {
 		}
 		if status := f.postAs(anOperator(t), "create-volume", aNewVolume, "m1", "m7", "m8"); status != http.StatusOK {
 			t.Errorf("a caller that still lists two replaced managers got %d", status)
+		}
+	})
+}
+
+// fixedReply is a manager that always answers the same.
+type fixedReply Reply
+
+func (r fixedReply) Call(context.Context, Call) (Reply, error) { return Reply(r), nil }
+
+func TestAManagerThatWaitsToBeAddedHidesNoRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		refusal := &Error{Code: Unavailable, Message: "name the cluster"}
+		member, waiting := fixedReply{Error: refusal, standing: outnumbered}, fixedReply{Stale: true, Result: []byte("{}"), standing: unjoined}
+		for _, c := range []*Client{NewClient(member, waiting), NewClient(waiting, member)} {
+			for _, c.AcceptStale = range []bool{false, true} {
+				if _, err := c.Status(t.Context()); !errors.Is(err, refusal) {
+					t.Errorf("got %v", err)
+				}
+			}
 		}
 	})
 }

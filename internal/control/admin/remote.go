@@ -44,9 +44,10 @@ func Dial(creds *pki.Credentials, file *config.Cluster) *Client {
 	v := &vetting{file: file}
 	pool, witnesses := &connections{creds: creds, vet: v.byAll}, &connections{creds: creds, vet: v.byFolder}
 	endpoints := make([]Endpoint, len(file.Managers))
+	heard := &standings{}
 	for i, m := range file.Managers {
-		endpoints[i] = remote{pool, m.Address, headersFor(file)}
-		v.witnesses = append(v.witnesses, remote{witnesses, m.Address, headersFor(file)})
+		endpoints[i] = remote{pool, m.Name, m.Address, headersFor(file), heard}
+		v.witnesses = append(v.witnesses, remote{witnesses, m.Name, m.Address, headersFor(file), heard})
 	}
 	return NewClient(endpoints...)
 }
@@ -89,8 +90,10 @@ func (c *connections) dial(ctx context.Context, network, addr string) (net.Conn,
 // remote is an Endpoint over HTTP.
 type remote struct {
 	pool    *connections
+	name    string
 	addr    string
 	headers http.Header
+	heard   *standings
 }
 
 func (r remote) Call(ctx context.Context, c Call) (reply Reply, err error) {
@@ -99,6 +102,7 @@ func (r remote) Call(ctx context.Context, c Call) (reply Reply, err error) {
 		return reply, err
 	}
 	req.Header = r.headers.Clone()
+	r.heard.nameUnjoined(req.Header)
 	req.Header.Set("Content-Type", "application/json")
 	if c.ID != 0 {
 		req.Header.Set(idHeader, fmt.Sprint(c.ID))
@@ -114,5 +118,7 @@ func (r remote) Call(ctx context.Context, c Call) (reply Reply, err error) {
 	if err := json.NewDecoder(resp.Body).Decode(&reply); err != nil {
 		return reply, fmt.Errorf("%s: %s is not the admin API's answer: %w", r.addr, resp.Status, err)
 	}
+	reply.standing = standing(resp.Header.Get(standingHeader))
+	r.heard.byName.Store(r.name, reply.standing)
 	return reply, nil
 }

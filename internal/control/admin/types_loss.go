@@ -22,6 +22,6 @@ type Risk struct {
 	InTrash bool `json:"in_trash"`
 	// Second is set for a copy that use-aside set aside beside the primary's.
 	Second bool `json:"second"`
-	// Uncompared is set for a copy that was current when a loss was accepted, and has not served since.
+	// Uncompared is set for a copy that was current when a loss was accepted, and has not served since, or of which a restore cannot rule that out.
 	Uncompared bool `json:"uncompared,omitempty"`
 }

@@ -220,6 +220,7 @@ func (n *Node) publish() {
 		Leading:   n.leadership != nil && n.leadership.end != nil,
 		Applied:   n.applied.Index,
 		Members:   n.roster.Members,
+		Former:    n.roster.Former,
 		Waiting:   n.waiting(),
 		OtherLog:  n.hasOtherLog(),
 		Stalled:   n.stalled(),

@@ -78,6 +78,8 @@ type Status struct {
 	// Applied is the index of the last entry that the Machine has.
 	Applied uint64
 	Members []Member
+	// Former names the latest managers to have been removed. It is not sent to others.
+	Former []string `cbor:"-" json:"-"`
 	// Waiting says why this manager does not vote yet. It is empty once it does.
 	Waiting string
 	// OtherLog means that it waits because the leader has another cluster's log. No release ends that.
