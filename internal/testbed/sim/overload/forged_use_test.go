@@ -40,5 +40,20 @@ func TestAnAttachThatForgesItsUseStopsNobodyForLong(t *testing.T) {
 		if took := time.Since(began); took < 8*time.Second || took > 45*time.Second {
 			s.Errorf("beside a debt of %v, a colleague takes %v for 10 s of the limit", debt, took)
 		}
+
+		_, err = s.Admin().SetLimit(s.Context(), "v", admin.Limit{Rate: 2 * sim.MiB})
+		s.Must(err)
+		began = time.Now()
+		s.Must(c.Read(make([]byte, 4096), 0))
+		if took := time.Since(began); took > sim.Prompt {
+			s.Errorf("once the limit is changed, a read takes %v", took)
+		}
+		for range 20 {
+			s.Must(c.Read(make([]byte, sim.MiB), 0))
+		}
+		if took := time.Since(began); took > 13*time.Second {
+			s.Errorf("the debt outlasts its limit: a colleague takes %v for 10 s of the new one", took)
+		}
+		s.Expect(c, '1')
 	})
 }

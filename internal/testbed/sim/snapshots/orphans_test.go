@@ -8,7 +8,7 @@ import (
 )
 
 // With "lost" for its parent, the log gets the entry that it got at level 6.
-func TestACloneThatWasRecoveredAtLevel6IsJoinedToItsParent(t *testing.T) {
+func TestACloneThatWasRecoveredWithoutItsParentIsJoinedToIt(t *testing.T) {
 	sim.Tell(t, twoUnits, func(s *sim.Story) {
 		restore := s.BackUp()
 		f, snapshot, clone := withClone(s)
