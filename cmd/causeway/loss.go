@@ -157,7 +157,7 @@ func nameUncompared(risks []admin.Risk) string {
 	if len(uncompared) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("; those of %s were current when their loss was accepted, and have NOT been compared "+
+	return fmt.Sprintf("; those of %s were current when their loss was accepted, and have NOT been compared, or a restore cannot rule that out "+
 		"(docs/runbook.md#compare-a-copy-that-was-set-aside)", describeRisks(uncompared))
 }
 

@@ -59,3 +59,14 @@ func TestMaintenanceForACableNeedsNoReboot(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatedMaintenanceWaitsForItsOwnReboot(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		for range 2 {
+			switchA(s, true)
+			expectRebootAhead(s)
+			s.Restart(s.A)
+			s.Must(awaitRebootOfA(s))
+		}
+	})
+}

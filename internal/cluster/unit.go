@@ -108,7 +108,8 @@ type Aside struct {
 	NotServing bool `cbor:",omitempty" json:",omitempty"`
 	// LedUntil is set, from level 7, if it was the primary's when another copy was accepted. It is the epoch of that. Only advice rests on it.
 	LedUntil Epoch `cbor:",omitempty" json:",omitempty"`
-	// Uncompared is set, from level 7, if it was current when a loss was accepted, and has not served since. Only advice rests on it.
+	// Uncompared is set, from level 7, if it was current when a loss was accepted, and has not served since,
+	// or if a restore cannot rule that out. Only advice rests on it.
 	Uncompared bool `cbor:",omitempty" json:",omitempty"`
 	// Written is the epoch of its last write, if a Join or a restore has shown that.
 	Written Epoch `cbor:",omitempty"`

@@ -200,6 +200,9 @@ func (t *txn) maintenance(sw Switch) error {
 			return err
 		}
 		d.Servers, flag = []string{n.Name}, &n.Maintenance
+		if sw.On && !t.before(7) { // each announces a reboot, and `maintenance off` looks for that after the last decision
+			n.Maintenance = false
+		}
 	}
 	t.flip(flag, sw.On, d)
 	return nil

@@ -76,6 +76,7 @@ func (r *restoration) placeUnits() {
 	var lost []cluster.UnitID
 	diverged, withAside := 0, 0
 	for u := range r.Units() {
+		asideInBackup, acceptedInBackup := slices.Clone(u.Aside), u.Accepted
 		copies := r.recall(u, r.copies[u.ID])
 		switch rivals := r.line.fork.rivals(copies); {
 		case rivals != nil:
@@ -92,6 +93,7 @@ func (r *restoration) placeUnits() {
 		}
 		keepUnplaced(u, copies)
 		r.dateAside(u)
+		r.recallComparisons(u, asideInBackup, acceptedInBackup)
 		r.heedLosses(u, copies)
 		r.showHeads(u)
 		if len(u.Aside) > len(u.Spares()) {
@@ -121,6 +123,22 @@ func keepUnplaced(u *Unit, copies []found) {
 	for _, c := range copies {
 		if !c.Empty && !u.Holds(c.server) {
 			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: u.Incomplete, Spare: c.Kept == wire.KeptAsSpare && !u.Lost})
+		}
+	}
+}
+
+// recallComparisons keeps the backup's advice on the copies that are set aside. The disks have none,
+// so after a later acceptance any of them may be one that nobody has compared.
+func (r *restoration) recallComparisons(u *Unit, inBackup []cluster.Aside, accepted cluster.Epoch) {
+	for i := range u.Aside {
+		aside := &u.Aside[i]
+		known := slices.IndexFunc(inBackup, func(a cluster.Aside) bool { return a.Server == aside.Server })
+		switch {
+		case r.before(7), aside.Spare:
+		case u.Accepted != accepted:
+			aside.Uncompared = true
+		case known >= 0:
+			aside.Uncompared, aside.LedUntil = inBackup[known].Uncompared, inBackup[known].LedUntil
 		}
 	}
 }

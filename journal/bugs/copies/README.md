@@ -150,6 +150,7 @@
 - [A primary with one stuck write refused everything](stuck-primary-refused-everything.md)
 - [A swap left the only copy on the server that it was to relieve](swap-left-the-only-copy-behind.md)
 - [A gateway that missed `use-aside` let an open client read on](swap-that-a-gateway-missed.md)
+- [The runbook compared half of a loss at a time](the-runbook-compared-half-a-loss.md)
 - [The runbook discarded copies that nobody had compared](the-runbook-discarded-uncompared-copies.md)
 - [A third copy was dropped again as it returned](third-copy-was-dropped-as-it-returned.md)
 - [The trash went first where a link set the pace](trash-filled-the-line-for-room.md)

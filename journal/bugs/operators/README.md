@@ -17,6 +17,7 @@
 - [Before `upgrade finish`, a restart still ended the wait of `maintenance on`](a-restart-ended-maintenances-wait-at-level-6.md)
 - [A gateway's restart ended the wait of `maintenance on`](a-restart-ended-maintenances-wait.md)
 - [A second accepted loss, on a disk that was put back, took whole snapshots](a-second-loss-on-an-old-disk-took-snapshots.md)
+- [A second reboot in one maintenance was not waited for](a-second-reboot-was-not-waited-for.md)
 - [Adding a lock to a schedule destroyed a snapshot](added-lock-destroyed-a-snapshot.md)
 - [Alert timers restarted with the leader](alert-timers-restarted.md)
 - [A replica's answers left during its panic](answers-during-a-panic.md)
@@ -105,6 +106,7 @@
 - [The repeat of a call that had succeeded was refused](repeat-refused-by-an-early-check.md)
 - [A repeated idempotency key acted again](repeated-key-acted-again.md)
 - [A repeated revocation had another mark](repeated-revocation-had-another-mark.md)
+- [Replacing managers looked like an outage](replacing-managers-looked-like-an-outage.md)
 - [A returning gateway's errors went into a second incident](returning-gateway-split-its-incident.md)
 - [A process with a reused ID could join the kernel's writer](reused-process-ids.md)
 - [Two kinds of revocation revoked nothing](revocations-that-revoked-nothing.md)

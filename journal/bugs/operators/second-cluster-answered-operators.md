@@ -15,6 +15,6 @@ The line is optional, so a cluster that has never had a server does the same if 
 **Cost.** Until its first server joins, a cluster refuses a file that lists a manager which it lacks, unless that file has its ID. The refusal gives the ID.
 
 **A second cluster with servers** still answered a file with no `cluster` line. Such a cluster must now have more managers than it lacks of those listed, which two clusters in one file cannot both do (`TestAClusterWithServersAnswersNoCallForOtherManagers`).
-That does refuse the real cluster of one manager above, until its file has the ID or lists only that one.
+That also refused real clusters [while their managers were replaced](replacing-managers-looked-like-an-outage.md).
 
 **Test.** `TestAClusterAnswersNoCallThatIsMeantForAnother`, which fails without the fix.

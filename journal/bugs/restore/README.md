@@ -82,6 +82,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A restore forgot maintenance, paused moves and a lost server's kept files](restore-forgot-maintenance.md)
 - [A restore forgot snapshots' readers](restore-forgot-snapshots-readers.md)
 - [A restore forgot the source of missing blocks, and cooldowns](restore-forgot-sources-and-cooldowns.md)
+- [A restore forgot which copies had not been compared](restore-forgot-uncompared-copies.md)
 - [A restore grew a volume with an incomplete unit](restore-grew-a-volume.md)
 - [A backup was restored into a manager that its settings did not list](restore-into-an-unlisted-manager.md)
 - [A restore left a volume to a client that had moved](restore-left-a-volume-to-a-moved-client.md)

@@ -15,7 +15,7 @@ To store the parent in each copy would need nobody's word. But it needs a new st
 **Cost.** The operator must know the snapshot, as with the sizes: a wrong one serves the wrong bytes. The command's field needs level 7, and a restore below it says so.
 
 **A clone that is already recovered,** by the last release or with `--parent lost`, takes the same command again. The leader asks its primaries whether they leave blocks to a parent, and each one's reach must fit the snapshot.
-`TestACloneThatWasRecoveredAtLevel6IsJoinedToItsParent` reads and flattens one.
+`TestACloneThatWasRecoveredAtLevel6IsJoinedToItsParent` joins one after the upgrade, and `TestACloneThatWasRecoveredWithoutItsParentIsJoinedToIt` reads and flattens one.
 
 **Test.** `TestARecoveredCloneIsJoinedToItsParent`, which also recovers a flattened clone.
 
