@@ -154,7 +154,6 @@ func (c *clients) finish() {
 	needsQuorum := p.needsQuorum()
 	if needsQuorum {
 		c.askQuorum(committed)
-		confirmed = min(confirmed, p.quorum.confirmed)
 	}
 	if c.local.horizonAt <= committed {
 		p.fenced = c.local.writers.Horizon
@@ -172,6 +171,9 @@ func (c *clients) finish() {
 	c.answerCommits(committed)
 	c.settleConforming(committed)
 	for c.reads.Len() > 0 && c.reads.Peek().number <= confirmed {
+		if needsQuorum && !p.quorum.agreesTo(c.reads.Peek()) {
+			break
+		}
 		c.finishRead(c.popRead())
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"causeway/internal/cluster"
@@ -14,7 +15,7 @@ import (
 // the managers. A later process serves only once the log has it and every gateway has heard of it (placement/heard.go).
 // So no quorum is then left for this one, unless all its members were cloned too.
 //
-//   - A read is answered only once a quorum has agreed to a question that was sent after it arrived.
+//   - A read is answered only once a quorum has agreed to a question that was sent after it first arrived.
 //     So the successor had acknowledged no write when that read began.
 //   - A write is acknowledged, or read, only once a quorum has its receipt. The successor asks every manager
 //     and gateway for those (trust.go). So if its disk was copied before that write, it serves nothing.
@@ -37,12 +38,17 @@ type quorum struct {
 	// keeps is the highest head that it is known to keep, and confirmed the last read that it has agreed to.
 	keeps     cluster.Head
 	confirmed ReadNumber
+	arrivals  arrivals
 	// waited is how long it has owed an answer and given none. It is silent once that is too long.
 	waited time.Duration
 	silent bool
 }
 
 func (q *quorum) owes() bool { return q.asked.Receipt != wire.Receipt{} || q.asked.reads > q.confirmed }
+
+func (q *quorum) agreesTo(read *Request) bool {
+	return cmp.Or(read.firstNumber, read.number) <= q.confirmed
+}
 
 func (p *primary) needsQuorum() bool { return p.rec.Alone() && p.isPrimary() && p.Host.HasQuorums() }
 

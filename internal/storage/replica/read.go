@@ -5,9 +5,12 @@ import "causeway/internal/cluster/wire"
 // startRead has the blocks read, and asks the followers to confirm at the same time. The gateway
 // may do the asking instead if only secondaries are required, since it knows of no learner.
 func (c *clients) startRead(q *Request) {
+	q.firstNumber = c.primary.firstArrival(q)
+	hasQuorum := q.firstNumber != 0 && c.primary.quorum.agreesTo(q)
 	switch secondaries, learners := c.primary.required(); {
-	case c.primary.needsQuorum():
+	case c.primary.needsQuorum() && !hasQuorum:
 		q.number = c.primary.confirmRead()
+		c.primary.noteArrival(q)
 		c.reads.Push(q)
 		c.askQuorum(0)
 	case !learners && q.IO.Op == wire.ReadParallel && q.IO.Length <= wire.ParallelLimit:

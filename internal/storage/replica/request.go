@@ -18,6 +18,8 @@ type Request struct {
 	Data buf.Buf
 	// Call is the caller's own.
 	Call any
+	// Sending, if set, must stay valid until the Answer.
+	Sending Sending
 	// Access, if set, is asked about a write each time that it is admitted.
 	Access Access
 	Result
@@ -35,6 +37,8 @@ type Request struct {
 	// A read is answered when it has been read, and its number has been confirmed.
 	unread bool
 	number ReadNumber // zero if it waits for no confirmation
+	// firstNumber is the one that it had when it came before, or zero. See resent.go.
+	firstNumber ReadNumber
 	// spoilt is set once a hedged read is bound to be refused.
 	spoilt bool
 }

@@ -55,7 +55,7 @@ func (s *Server) handleIO(call *link.Request) {
 		call.Expect(int(min(q.IO.Numbers(), writers.Window)) * bytesPerHalf)
 	}
 	s.noteRequest(call, &q.IO)
-	q.call, q.Call, q.Gateway, q.Data = call, q, call.From.Name, call.Body
+	q.call, q.Call, q.Sending, q.Gateway, q.Data = call, q, call, call.From.Name, call.Body
 	u.mu.Lock()
 	if q.IO.Op.Writes() {
 		q.Access, u.need = &s.access, q.IO.Demand.Need
