@@ -26,5 +26,6 @@ An ordinary unit stores only the last number, as before. The gateway need not kn
 ## Test and cost
 
 `TestATrimOfAnIncompleteUnitLandsOnceAcrossAFailover` read zeros in place of `B` five times of five before the fix. Its first draft throttled the secondary so hard that it was dropped, and tested nothing.
+In 3 runs of 1,800 its set-up failed, as the whole trim landed. In the one that we traced, the primary had gone round the throttled link, and the relay delivered the rest after its death. That is a right outcome, so the story now cuts the relays first.
 
 The wire's meaning changes. A writer has at most 16,384 numbers open on a unit, so its trims there now go 8 GiB at a time, on ordinary units too. The time that this costs was not measured.

@@ -39,6 +39,11 @@ func TestATrimOfAnIncompleteUnitLandsOnceAcrossAFailover(t *testing.T) {
 		s.Write(other, 'A')
 		primary, secondary := s.Unit().Copies[0], s.Unit().Copies[1]
 
+		for _, relay := range s.Names { // which could hold the whole trim, and deliver it after the primary's death
+			if relay != primary && relay != secondary && relay != "g1" {
+				s.Must(s.Cut([][2]string{{primary, relay}}, true))
+			}
+		}
 		s.Must(s.Throttle(secondary, 4*sim.MiB))
 		trimmed := make(chan error, 1)
 		s.Must(trimmer.Start(&nbdclient.Request{Command: load.Zero, Length: size, Done: func(err error) { trimmed <- err }}))
