@@ -27,7 +27,7 @@ So the copy waits 3 s and twice as long as answers have lately taken. After a sl
 | One question in flight | 2.3 to 4.6 | 2.0 to 3.5 | 1 of 4 |
 | Up to eight, 200 ms apart | 2.0 to 3.4 | 0.01 to 2.7 | 1 of 8 |
 
-Eight gain little, and would multiply the calls to a fleet that is short of CPU. So there are two. To let a repeated read count from its first arrival, reads would need names. That was not built.
+Eight gain little, and would multiply the calls to a fleet that is short of CPU. So there are two. A repeated read now [counts from its first arrival](../bugs/links/a-resent-read-waited-for-a-new-quorum.md).
 
 **Tests.** `TestAnOnlyCopyAnswersNoReadOnAQuorumsEarlierWord`, `TestAnOnlyCopyIsServedThoughEveryQuorumIsLate`, `TestAnOnlyCopyServesOnTheWordOfManagersThatCommitNothing`. The first and third fail with their rule taken out.
 `TestAManagerRefusesAReplacedProcessBeforeItHasStoredThat` and `TestARestartedManagerStillRefusesAReplacedProcess` guard the refusals.

@@ -1,7 +1,5 @@
 package replica
 
-import "causeway/internal/transport/timing"
-
 // A link sends its calls again whenever it changes its route. Under heavy loss it does so more often than a quorum answers,
 // so a read that waited anew each time would seldom be answered.
 //
@@ -13,6 +11,9 @@ type Sending interface {
 	// Name is comparable. It is the same each time that the call is sent, and no other call has it. It is nil if unknown.
 	Name() any
 }
+
+// slowQuorum is how long answers must take before reads are worth remembering.
+const slowQuorum = 5 * TickEvery
 
 // maxArrivals bounds a unit's memory. A read that is forgotten waits anew.
 const maxArrivals = 1024
@@ -30,7 +31,7 @@ func (p *primary) firstArrival(q *Request) ReadNumber {
 
 // noteArrival takes a read that has just been numbered.
 func (p *primary) noteArrival(q *Request) {
-	if p.Host.QuorumTook() < timing.QuorumRead {
+	if p.Host.QuorumTook() < slowQuorum {
 		p.quorum.arrivals = nil
 		return
 	}
