@@ -14,6 +14,7 @@
 - [A deep queue cost QEMU its iSCSI session](a-closed-window-cost-the-session.md)
 - [A healed cut passed for a queue](a-healed-cut-passed-for-a-queue.md)
 - [One narrow server passed for a gateway's narrow port](a-narrow-server-passed-for-a-slow-gateway.md)
+- [A healthy server is marked down when all ports narrow at once](all-ports-narrow-at-once.md)
 - [Overload through attach fed itself](attach-overload.md)
 - [Through attach, reads of a bad block held up sound ones](bad-reads-kept-attachs-room.md)
 - [A coarse window stalled reads](coarse-window-stalled-reads.md)
@@ -59,6 +60,7 @@
 - [Overload took healthy units to one copy](overload-drops-healthy-copies.md)
 - [Padded probes filled a gateway's narrow port](padded-probes-filled-a-narrow-port.md)
 - [A paused primary put off errors](paused-primary-put-off-errors.md)
+- [Pausing routine probes does not start a starved fleet in time](pausing-probes-in-a-starved-fleet.md)
 - [Pieces with no route held up a workstation's healthy ones](pieces-with-no-route-fill-a-gateway.md)
 - [Probes keep a shared network full](probes-kept-a-shared-network-full.md)
 - [Questions about a large volume held up the log](questions-held-up-the-log.md)
