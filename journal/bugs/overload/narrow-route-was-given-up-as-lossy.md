@@ -28,3 +28,7 @@ The last two rows' builds, and those labs, also had [fixes for a narrow gateway]
 
 **What remains.** One of the third fix's 400 runs took over 9 s of its 10, so the test may still fail rarely. Simulated surveys are often wrong, probably because `socket.Segments` reads only a real kernel.
 So a simulated probe that is repaired quickly shows no loss. Giving the simulation that counter comes next.
+
+**A later attempt, which failed.** With those fixes the test failed 1 run of 2,000. In three slow runs that we traced, the calls left the right path for the direct link within the first 15 s, since every route counted as lossy.
+The three other slowest runs and the failing one, traced only from 20 s on, kept their route. So what is late is probably the backlog of those first seconds.
+We let `awaitsNarrowPath` overrule `allLossy` in `held`. Then 2 runs of 500 had a call of 6 s or more, beside 4 without, and one of each took over 9 s. That shows no gain, so it is not in the product.
