@@ -20,6 +20,8 @@ const (
 	portWatch, lookEvery = 2 * timing.Recent, timing.Recent / 2
 	// wideRate, in bytes a second, is under half of what gigabit Ethernet carries. No port with that much is narrow.
 	wideRate = 50 << 20
+	// trialTime is the longest that a server's trial lasts. At wideRate that is five times leastBurst.
+	trialTime = portWatch / 4
 	// restAfterTrial follows a check that has sent anything.
 	restAfterTrial = timing.Memory
 	// A narrow port is wide again at returnTimes its rate.
@@ -33,33 +35,29 @@ var body = buf.Buf{B: make([]byte, 64<<10)}
 
 // checkPort returns a finding if the port is full, and the servers can carry ten times as much among
 // themselves. The cheapest test comes first, and the one that adds to the clients' queue comes last.
+//
+// Each call waits in the port's queue. So each dear test has its own time limit: a common one would throw away those that had passed.
 func (j *Judge) checkPort(ctx context.Context) (_ *wire.Slowness, rest time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timing.MaxKeep)
+	looking, cancel := context.WithTimeout(ctx, timing.MaxKeep)
 	defer cancel()
 	panel := j.panel(cluster.Server)
-	rate, late := j.watchPort(ctx)
+	rate, late := j.watchPort(looking)
 	if !late || rate >= wideRate {
 		return nil, 0
 	}
-	if !j.echoIsSlow(ctx, panel) {
+	if !j.echoIsSlow(looking, panel) {
 		return nil, restAfterTrial
 	}
 	// However little this port carried, theirs must be wide.
 	bar := max(rate, wideRate/wire.SlowTimes)
 	// While a queue is still growing, the port seems to carry only half of its rate.
 	enough := min(3*bar, wideRate)
-	if j.othersAreNarrow(ctx, enough) {
+	if j.othersAreNarrow(looking, enough) {
 		return nil, restAfterTrial
 	}
-	trial := workAt(bar).Trial(wire.SlowTimes, portWatch)
+	trial := workAt(bar, trialTime).Trial(wire.SlowTimes, trialTime)
 	trial.Link, trial.OneWay, trial.Calm = true, true, timing.Stall
-	oneAtATime := make(chan struct{}, 1) // trials that meet at a narrow server's port crowd its clients out
-	quicker := j.most(panel, func(server *link.Peer) bool {
-		oneAtATime <- struct{}{}
-		defer func() { <-oneAtATime }()
-		passed, err := link.Ask[wire.Trial, bool](ctx, server, wire.KindTrial, trial)
-		return err == nil && passed
-	})
+	quicker := j.mostPass(ctx, panel, trial)
 	if quicker == nil {
 		return nil, restAfterTrial
 	}
@@ -69,7 +67,27 @@ func (j *Judge) checkPort(ctx context.Context) (_ *wire.Slowness, rest time.Dura
 	if err != nil || rate >= enough {
 		return nil, restAfterTrial
 	}
-	return &wire.Slowness{Link: true, Work: workAt(rate), Quicker: quicker}, 0
+	return &wire.Slowness{Link: true, Work: workAt(rate, portWatch), Quicker: quicker}, 0
+}
+
+// mostPass returns just enough of a panel that pass a trial, or nil. They take it one at
+// a time, since trials that meet at a narrow server's port crowd its clients out.
+func (j *Judge) mostPass(ctx context.Context, panel []*cluster.Node, trial wire.Trial) (passed []cluster.NodeID) {
+	for i, n := range panel {
+		if untried := len(panel) - i; len(passed)+untried < mostOfPanel {
+			break
+		}
+		trying, cancel := context.WithTimeout(ctx, timing.MaxKeep)
+		passes, err := link.Ask[wire.Trial, bool](trying, j.peer(n), wire.KindTrial, trial)
+		cancel()
+		if err == nil && passes {
+			passed = append(passed, n.ID)
+		}
+		if len(passed) == mostOfPanel {
+			return passed
+		}
+	}
+	return nil
 }
 
 // othersAreNarrow reports whether there are other gateways, and none of a few shows that its port carries a rate.
@@ -94,8 +112,8 @@ func (j *Judge) answerRate(ctx context.Context, _ cluster.Identity, asked int64)
 	return err == nil && rate >= enough, wire.OK
 }
 
-func workAt(rate float64) wire.Work {
-	return wire.Work{Bytes: int64(rate * portWatch.Seconds()), Took: portWatch}
+func workAt(rate float64, span time.Duration) wire.Work {
+	return wire.Work{Bytes: int64(rate * span.Seconds()), Took: span}
 }
 
 // meter returns a function that gives the port's rate from now on, in its busier direction.
@@ -127,6 +145,8 @@ func (j *Judge) echoIsSlow(ctx context.Context, panel []*cluster.Node) bool {
 // fillPort returns all that the port can carry, or any rate that is enough. Its bursts double
 // until one is long, so that neither distance nor a light load passes for a narrow port.
 func (j *Judge) fillPort(ctx context.Context, panel []*cluster.Node, enough float64) (float64, error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.MaxKeep)
+	defer cancel()
 	err := j.echo(ctx, panel, link.Bulk, len(panel), buf.Buf{}) // which makes the connections
 	for bodies := 1; err == nil; bodies *= 2 {
 		began, meter := time.Now(), j.meter()
@@ -160,9 +180,7 @@ func (j *Judge) awaitWidePort(ctx context.Context, found wire.Work) {
 		if alone {
 			panel = panel[:min(len(panel), 1)]
 		}
-		trying, cancel := context.WithTimeout(ctx, timing.MaxKeep)
-		rate, err := j.fillPort(trying, panel, enough)
-		cancel()
+		rate, err := j.fillPort(ctx, panel, enough)
 		if err == nil && rate >= enough {
 			return
 		}

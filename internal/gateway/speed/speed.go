@@ -23,8 +23,11 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// panelSize is how many servers the gateway compares itself with.
-const panelSize = 3
+// panelSize is how many servers the gateway compares itself with, and mostOfPanel how many must do better.
+const (
+	panelSize   = 3
+	mostOfPanel = panelSize/2 + 1
+)
 
 // Judge is one gateway's. The zero Judge has no finding.
 type Judge struct {
@@ -111,7 +114,7 @@ func (j *Judge) most(panel []*cluster.Node, passes func(*link.Peer) bool) (passe
 	}
 	tries.Wait()
 	passed = slices.DeleteFunc(passed, func(id cluster.NodeID) bool { return id == 0 })
-	if 2*len(passed) <= panelSize {
+	if len(passed) < mostOfPanel {
 		return nil
 	}
 	return passed

@@ -27,7 +27,11 @@ const suddenQueue = 2 * LateAfter
 
 // PathQueue remembers that the direct link to a peer has delivered packets late rather than not at all.
 // The lanes to that peer share it, so it is safe for concurrent use.
-type PathQueue struct{ last atomic.Pointer[queueSample] }
+type PathQueue struct {
+	last atomic.Pointer[queueSample]
+	// explainsUntil is when the allowance ends for its last long round trip that was not due to loss.
+	explainsUntil atomic.Int64
+}
 
 // queueSample is immutable.
 type queueSample struct{ longest, until time.Duration }
@@ -89,6 +93,7 @@ func (l *Link) LookForQueue(c *Conn) {
 		if l.deliversLate(c) && !c.mayBeHealedCut() {
 			trip = min(trip, 2*waited) // the kernel's average remembers a cut for many round trips
 			l.host.SawQueue(trip)
+			q.path.explainsUntil.Store(max(q.path.explainsUntil.Load(), int64(l.nodeNow+SlackTrips*trip)))
 		}
 	}
 	if q.doubted == nil {
@@ -127,6 +132,9 @@ func (l *Link) noteQueue(c *Conn) (recheck bool) {
 
 // Queued reports whether the direct link has lately had a queue.
 func (l *Link) Queued() bool { return l.queue.path.QueuedAt(l.nodeNow) }
+
+// QueueExplains reports whether the direct link has just delivered its packets very late, and lost few. Deadlines are put off for as long.
+func (l *Link) QueueExplains() bool { return int64(l.nodeNow) < l.queue.path.explainsUntil.Load() }
 
 // QueueLength is the longest wait in that queue.
 func (l *Link) QueueLength() time.Duration { return l.queue.path.read().longest }

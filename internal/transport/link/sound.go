@@ -82,6 +82,8 @@ func (s *steering) seekSound() time.Duration {
 		return never
 	case p.clock < m.tryUntil:
 		return m.tryUntil - p.clock
+	case m.survey == nil && p.health.QueueExplains(): // it would have every node test its links for a loss that is not there
+		return timing.Retry
 	case m.survey == nil:
 		p.node.routing(func(r *route.Router, now time.Duration) { m.survey = r.SeekSound(now, p.name) })
 		wait.Signal(p.node.router.survey)

@@ -39,11 +39,9 @@ func fillSpread(s *sim.Story, c *nbdclient.Client) {
 }
 
 // sentToServers counts all the bytes that nodes have sent them.
-func sentToServers(s *sim.Story) int64 { return sentToServersBy(s, s.Names) }
-
-func sentToServersBy(s *sim.Story, senders []string) (bytes int64) {
+func sentToServers(s *sim.Story) (bytes int64) {
 	for _, to := range s.Named("s") {
-		for _, from := range senders {
+		for _, from := range s.Names {
 			bytes += s.Net.Sent(from, to)
 		}
 	}
@@ -64,7 +62,7 @@ func TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste(t *testing.T) {
 				for _, node := range s.Named(narrowed) {
 					s.Net.Choke(node, sim.MiB)
 				}
-				before, amongBefore, began := sentToServers(s), sentToServersBy(s, s.Named("s")), time.Now()
+				before, began := sentToServers(s), time.Now()
 				fillSpread(s, c)
 				needed, sent := 2*sim.Spread.Size, sentToServers(s)-before
 				s.Logf("the writes took %v, and %d%% of the bytes needed", time.Since(began).Round(time.Second), 100*sent/needed)
@@ -74,11 +72,7 @@ func TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste(t *testing.T) {
 				if named := s.NamedSlow(); len(named) > 0 {
 					s.Errorf("the servers %v are named slow", named)
 				}
-				if narrowed == "g1" { // it is rightly named slow, by trials among the servers' wide ports
-					extra := sentToServersBy(s, s.Named("s")) - amongBefore - sim.Spread.Size
-					known.Bug(s, known.Always, sent > 2*needed, fmt.Sprintf("the servers sent each other %d MiB besides the data", extra/sim.MiB))
-					sent -= extra
-				} else {
+				if narrowed != "g1" { // which is rightly named slow
 					s.BlamesNobody()
 				}
 				if sent > 2*needed {
