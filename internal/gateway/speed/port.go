@@ -105,6 +105,8 @@ func (j *Judge) answerRate(ctx context.Context, _ cluster.Identity, asked int64)
 		return false, wire.Busy
 	}
 	defer j.trying.Unlock()
+	j.trialsBegun.Add(1)
+	defer j.trialsEnded.Add(1)
 	ctx, cancel := context.WithTimeout(ctx, timing.Retry)
 	defer cancel()
 	enough := min(float64(asked), wideRate)
@@ -123,14 +125,15 @@ func (j *Judge) meter() func() float64 {
 }
 
 // watchPort returns the port's rate, and whether requests were late all the while.
+// A watch that meets a trial for another gateway shows nothing, since those bursts would pass for the clients' load.
 func (j *Judge) watchPort(ctx context.Context) (_ float64, late bool) {
-	rate := j.meter()
+	rate, trialsBefore := j.meter(), j.trialsEnded.Load()
 	for range portWatch / lookEvery {
 		if !wait.Sleep(ctx, lookEvery) || !j.late.Swap(false) {
 			return 0, false
 		}
 	}
-	return rate(), true
+	return rate(), j.trialsBegun.Load() == trialsBefore
 }
 
 // echoIsSlow reports whether one body goes to a server and back at less than a wide port's rate.

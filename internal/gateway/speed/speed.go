@@ -37,7 +37,8 @@ type Judge struct {
 	finding atomic.Pointer[wire.Slowness]
 	late    atomic.Bool
 	// trying is held during a trial for another gateway.
-	trying sync.Mutex
+	trying                   sync.Mutex
+	trialsBegun, trialsEnded atomic.Uint64
 }
 
 // Finding returns nil unless the gateway is slow.
