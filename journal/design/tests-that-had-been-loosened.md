@@ -11,7 +11,7 @@ A developer (a model) who wrote none of those changes compared each with its str
 | `TestHundredsOfConnectionsOfOneIdentityAreAnsweredAtOnce`, 0b6f43d5: the last connection need not be served | The same, since the others write too. | **Safe, but one bug hid there.** The last may now get no error, its repeat must land within the same 2 s, and each acknowledged write is read back. Beside eight connections that *never* write it is hung up on too, and needlessly: `TestTheOnlyWriterAmongManyConnectionsOfOneIdentityIsServed`. |
 | `TestFloods`, e0e3bf30: a floor of 33%, not 50 | The row `copies` gets 47%, and 38 to 54 over 20 seeds. | **An open bug.** The excuse was that the flood has too few requests. But with the other clients stopped it gets 88 to 95% by the same measure. Under 33% still fails. The row `backups` had the same excuse, gets 55 to 68%, and is back at 50. |
 | `TestAStreamThatStartsFarBehindCatchesUp`, 185654a9: deleted | It was already expected to fail. | **As strict.** `TestAStreamWithAVeryLongBufferCatchesUp` has its 8 s and its check. The case of 1 s, which that commit excused, is a plain test again. |
-| `TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste`, 3031e0e7: no bound on bytes beside a narrow gateway | The servers are sent 289 to 338% of what they need, and 200 are allowed. | **An open bug.** The gateway wastes nothing: it sends 25 MiB for 24. The servers send each other 78 to 99 MiB besides the data, probably as trials. Only those are excused, and the bound is back for the rest. |
+| `TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste`, 3031e0e7: no bound on bytes beside a narrow gateway | The servers are sent 289 to 338% of what they need, and 200 are allowed. | **A bug, [since fixed](../bugs/overload/needless-tests-beside-a-narrow-gateway.md).** The servers sent each other 78 to 99 MiB besides the data. The bound is back. |
 | `TestAMoveKeepsItsTargetsDiskQueueShort`, 9c621fe7: five chunks, not four | It passed 558 runs of 558, with 17 to 37 ms of its 40. | **Restored.** |
 | `TestAGoodbyeFailsNoWriteThatWaitsBehindOtherVolumes`, cb730818: echoes in place of volumes | The write succeeds, but passes the others in 0.9 s, which shows nothing. | **Restored,** with a write of 16 MiB that waits 38 s among the same six volumes. The test with echoes stays. |
 | `TestAGoodbyeFailsNoWriteThatASlowDiskPutsOff`, cb730818: smaller pieces | With the old pieces it succeeds after 7 s, within the deadline. | **As strict.** Its neighbour is a real volume, and the write waits 42 to 47 s. |

@@ -14,6 +14,7 @@
 - [A deep queue cost QEMU its iSCSI session](a-closed-window-cost-the-session.md)
 - [A healed cut passed for a queue](a-healed-cut-passed-for-a-queue.md)
 - [One narrow server passed for a gateway's narrow port](a-narrow-server-passed-for-a-slow-gateway.md)
+- [A trial for another gateway passed for the clients' load](a-trial-for-another-gateway-passed-for-load.md)
 - [A healthy server is marked down when all ports narrow at once](all-ports-narrow-at-once.md)
 - [Overload through attach fed itself](attach-overload.md)
 - [Through attach, reads of a bad block held up sound ones](bad-reads-kept-attachs-room.md)
@@ -51,7 +52,7 @@
 - [A stale copy behind a narrow port failed its unit's writers](narrow-stale-copy-failed-its-writers.md)
 - [A port that has just narrowed passes for a dead machine](narrowed-port-passes-for-dead.md)
 - [TCP's back-off held up a plain NBD client](nbd-back-off.md)
-- [A narrow gateway has the servers test each other](needless-tests-beside-a-narrow-gateway.md)
+- [A narrow gateway had the servers test each other](needless-tests-beside-a-narrow-gateway.md)
 - [A change of primary failed writes that only waited](new-primary-failed-waiting-writes.md)
 - [Newer requests could keep one waiting for ever](newer-requests-kept-one-waiting.md)
 - [One client could use up a gateway's descriptors, or a manager's memory](one-client-used-up-descriptors.md)

@@ -1,12 +1,10 @@
-# A narrow gateway has the servers test each other
-
-Still open. The fixes below worked in a scratch build, and are not in the product: they are not yet merged with a later change to the gateway's check of its port.
+# A narrow gateway had the servers test each other
 
 **Found by** a developer (a model), who put back a bound that an independent tester (a model) had [listed as loosened](../../design/tests-that-had-been-loosened.md).
 
 **How it showed.** While one gateway's port carried 1 MiB/s, the servers sent each other about 95 MiB in 36 s, besides 24 MiB of data.
 
-## Causes, and the fixes that were tried
+## Causes and fixes
 
 Each row adds to the last. The figure is what the servers were sent, as a share of what they needed. The test allows 200%.
 
@@ -19,9 +17,13 @@ Each row adds to the last. The figure is what the servers were sent, as a share 
 
 The first also names the gateway `slow` 8 s sooner.
 
-**Test.** `TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste` shows it in every run. With all three fixes its case of a gateway passed 100 runs of 100. The shorter trial was not checked on real processes.
+**Test.** `TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste` showed it in every run. Its case of a gateway now passed 360 of 360.
 
-**Their cost.** If a link with a queue turns lossy, the survey begins up to four of that queue's round trips later. Deadlines grow by as much.
+**On real processes,** on busy cores, a gateway with readers found itself slow after 1.4 s at 10 MiB/s and 5.0 s at 1 MiB/s, with the fixes and without (one run each).
+The row `gateway-narrow` of `bench cuts`, at 1,000 IOPS, missed its goal on both builds, with no error. It had the verdict `slow` in 1 trial of 2 before, and in none of 4 after.
+That is too few to say whether busy servers fail the shorter trial more often.
+
+**Cost.** If a link with a queue turns lossy, the survey begins up to four of that queue's round trips later. Deadlines grow by as much.
 Servers must be within 6 ms of each other to pass a trial for a very narrow gateway, where 20 would do (computed).
 
 ## Wrong guesses
