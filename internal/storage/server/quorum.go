@@ -21,13 +21,15 @@ const (
 	gapPerGateway = 200 * time.Microsecond
 	// maxQuorumQuestions may be in flight, since an answer that is late must not hold up the next question.
 	maxQuorumQuestions = 2
+	// credibleAnswer is the most that one slow answer counts for, since it may span an outage. Each further one adds a little.
+	credibleAnswer = 4 * time.Second
 	// warnOfNoQuorum is how long a question is unanswered before that is logged.
 	warnOfNoQuorum = 5 * time.Second
 )
 
 // quorum is what the server's only copies want of one. See replica/quorum.go.
 type quorum struct {
-	// took is how long the last answer took, or three quarters of what it was before if that is more.
+	// took is how long the last answer took, as far as is credible, or three quarters of what it was before if that is more.
 	took atomic.Int64
 	// warned is set from the warning of a late answer until one comes in time.
 	warned atomic.Bool
@@ -66,7 +68,9 @@ func (q *quorum) noteAnswer(took time.Duration) {
 	if took < warnOfNoQuorum {
 		q.warned.Store(false)
 	}
-	took = max(took, time.Duration(q.took.Load())*3/4)
+	before := time.Duration(q.took.Load())
+	credible := max(credibleAnswer, before+timing.Retry)
+	took = max(min(took, credible), before*3/4)
 	q.took.Store(int64(took))
 	if took >= timing.Cut {
 		wait.Signal(q.wake)
