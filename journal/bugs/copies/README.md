@@ -21,6 +21,7 @@
 - [A write of a unit's last sector zeroed the rest of a clone's block](a-last-sector-zeroed-a-clones-block.md)
 - [A manager that was behind the log dropped floors](a-manager-that-was-behind-dropped-floors.md)
 - [A pair that was put back with its memory confirmed its own reads](a-pair-confirmed-its-own-old-reads.md)
+- [A quorum's outage passed for one slow answer](a-quorums-outage-passed-for-a-slow-answer.md)
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
 - [A rebuild waited for a cooldown after its target died](a-rebuild-waited-after-its-target-died.md)
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
@@ -39,6 +40,7 @@
 - [An idle server went on doing without managers that were prompt again](an-idle-server-went-on-skipping-the-managers.md)
 - [A disk from just before a snapshot was trusted](an-old-disk-lost-a-snapshot.md)
 - [A disk from before two rollbacks brought the discarded data back](an-old-disk-undid-a-rollback.md)
+- [An only copy that misses `upgrade finish` serves beside its clone](an-only-copy-missed-the-end-of-an-upgrade.md)
 - [Another disk's copy was taken for the one that was set aside](another-disks-copy-taken-for-the-one-set-aside.md)
 - [A rack's approval outlived the removal of its servers](approval-outlived-a-removed-server.md)
 - [A bad block gave `EIO` at once while its other copy was away for a moment](bad-block-failed-while-its-partner-was-away.md)

@@ -8,6 +8,6 @@
 
 **Not tried yet.** The command could stay pending until every server with an only copy has heard, or has been declared lost.
 
-**Test.** `TestAnOnlyCopyThatMissesTheEndOfAnUpgradeStopsBeforeItsCloneServes` is expected to fail.
+**Test.** `TestAnUpgradeIsNotFinishedUntilEveryOnlyCopyHasHeard` is expected to fail. It shows the command succeed, not the old data: the simulation, which can clone nodes, cannot start at level 6.
 
 **Cost.** None, since nothing has changed.
