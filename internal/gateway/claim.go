@@ -27,6 +27,11 @@ func (next waiter) unwanted() bool {
 	return next.givenUp.Load() || next.job != nil && next.job.req.Failed()
 }
 
+// withGrace returns a beginning that leaves the write time to try a route.
+func (next waiter) withGrace() time.Time {
+	return later(next.began, time.Now().Add(min(grace-next.timeout, 0)))
+}
+
 // submit starts a write, or queues it until the log has made this writer the owner.
 func (w *Writer) submit(next waiter) {
 	w.mu.Lock()
@@ -101,7 +106,7 @@ func (w *Writer) claim() {
 		more = len(w.waiting) > 0
 		codes := make([]wire.Code, len(ending))
 		for i, next := range ending { // none has tried a route yet
-			ending[i].began = later(next.began, time.Now().Add(min(grace-next.timeout, 0)))
+			ending[i].began = next.withGrace()
 			codes[i] = w.start(ending[i])
 			if codes[i] == wire.TimedOut && errors.Is(err, wire.Denied) { // an attach has lost its access, which it may get back
 				codes[i] = wire.Denied
@@ -162,6 +167,11 @@ func (w *Writer) own(wanted context.Context) error {
 	fenced, replaces, beside := w.fenced, w.replaces, w.beside
 	w.listed, w.holds = true, true
 	w.mu.Unlock()
+	if replaces != 0 {
+		if err := w.outwaitSiblings(wanted, beside); err != nil {
+			return err
+		}
+	}
 	for contested, proven := replaces != 0, false; ; {
 		if (fenced || contested) && !proven {
 			if err := w.stillWanted(wanted); err != nil {
@@ -185,7 +195,7 @@ func (w *Writer) own(wanted context.Context) error {
 		switch {
 		case err != nil:
 			return err
-		case owning.Refusal == 0 && replaces != 0 && !w.registry.StayedIdle(ctx, w.volume.ID, beside):
+		case owning.Refusal == 0 && replaces != 0 && !w.siblingsStayedIdle(ctx, beside):
 			return wire.Replaced // which hangs up on it
 		case owning.Refusal == 0:
 			w.replaced(owning.Fence)
@@ -291,7 +301,7 @@ func (w *Writer) renew(ctx context.Context) error {
 
 func (w *Writer) beginNumbering() {
 	w.writing = true
-	w.numbers.use(w.record.Generation, cluster.Generation(w.fence.Load()))
+	w.numbers.use(w.record.Generation, cluster.Generation(w.fence.Load()), w.overtaken)
 }
 
 func (w *Writer) refuse(why wire.Refusal) {

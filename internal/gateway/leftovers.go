@@ -48,8 +48,8 @@ func (w *Writer) hasUnreadLeftovers() bool {
 	return slices.ContainsFunc(w.exports, func(e *export) bool { return e.mayHaveUnreadWrites() && e.session.Closed() })
 }
 
-// hasLeftovers also counts those that have been read, and have not ended.
-func (w *Writer) hasLeftovers() bool {
+// HasLeftovers reports whether it has any, unread or unfinished.
+func (w *Writer) HasLeftovers() bool {
 	return w.hasUnreadLeftovers() || w.goodbyeProgress().busy || !w.Standing().Connected && w.unfinished.Load() > 0
 }
 
@@ -75,7 +75,7 @@ func (w *Writer) goodbyeProgress() (p progress) {
 func (w *Writer) AwaitClosed(ctx context.Context) bool { return outwait(ctx, w.hasUnreadLeftovers) }
 
 // AwaitLeftovers is for one that is to replace it. It reports whether they all ended before ctx did.
-func (w *Writer) AwaitLeftovers(ctx context.Context) bool { return outwait(ctx, w.hasLeftovers) }
+func (w *Writer) AwaitLeftovers(ctx context.Context) bool { return outwait(ctx, w.HasLeftovers) }
 
 func outwait(ctx context.Context, lasts func() bool) bool {
 	for lasts() {

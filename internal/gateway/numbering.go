@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -41,6 +42,7 @@ type numbering struct {
 
 	mu                sync.Mutex
 	generation, fence cluster.Generation
+	overtaken         cluster.Generation // as in Writer
 	units             map[cluster.UnitID]*sequence
 }
 
@@ -103,11 +105,11 @@ func (s *sequence) blocks(p *piece) bool {
 	return slices.ContainsFunc(s.open, func(o opened) bool { return p.overlaps(o.from, o.to) })
 }
 
-// use sets the generation that writes carry from now on, and the fence that it relies on.
-func (n *numbering) use(generation, fence cluster.Generation) {
+// use sets the generation that writes carry from now on, the fence that it relies on, and the last one that was overtaken.
+func (n *numbering) use(generation, fence, overtaken cluster.Generation) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.generation, n.fence = generation, fence
+	n.generation, n.fence, n.overtaken = generation, fence, overtaken
 }
 
 func (n *numbering) submit(p *piece) {
@@ -131,7 +133,13 @@ func (n *numbering) submit(p *piece) {
 	n.dispatcher.submit(p)
 }
 
+// number stamps a write, which comes with the generation under which it started. If that has been overtaken, the write
+// is given up unsent: the present generation would carry it past the fence that it was too far back in line to meet.
 func (n *numbering) number(s *sequence, p *piece) {
+	if n.overtaken != 0 && p.io.Writer.Generation <= n.overtaken {
+		p.givenUp = new(atomic.Bool)
+		p.givenUp.Store(true)
+	}
 	first := s.last + 1
 	s.last += p.io.Numbers()
 	s.open = append(s.open, opened{seq: s.last, first: first, from: p.io.Offset, to: p.io.Offset + p.io.Length})

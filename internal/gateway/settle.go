@@ -196,7 +196,7 @@ func (g *Gateway) answerLife(ctx context.Context, _ cluster.Identity, q wire.Ask
 	switch {
 	case q.Writer.Attach:
 		return wire.LifeSign{Life: g.attached.ask(ctx, q)}, wire.OK
-	case w != nil && q.Passive && !q.Ousted && w.volume.Shared && w.hasLeftovers():
+	case w != nil && q.Passive && !q.Ousted && w.volume.Shared && w.HasLeftovers():
 		return wire.LifeSign{Life: wire.Unsure, Leftovers: true}, wire.OK
 	case w != nil && q.Passive && !wait.Happened(w.ended):
 		return wire.LifeSign{Life: wire.Alive, Writes: new(w.CountWrites(q.Ousted))}, wire.OK

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -47,7 +48,7 @@ func (g *Gateway) mayStillWrite(ctx context.Context, volume cluster.VolumeID, si
 		return siblings, nil
 	}
 	signs := g.askSiblings(ctx, volume, siblings, false)
-	for began := time.Now(); slices.ContainsFunc(signs, func(s wire.LifeSign) bool { return s.Leftovers }); {
+	for began := time.Now(); slices.ContainsFunc(signs, showsLeftovers); {
 		wait.Sleep(ctx, min(lookEvery+time.Since(began), askAgainAfter))
 		signs = g.askSiblings(ctx, volume, siblings, false)
 		if err := ctx.Err(); err != nil {
@@ -62,9 +63,41 @@ func (g *Gateway) mayStillWrite(ctx context.Context, volume cluster.VolumeID, si
 	return open, nil
 }
 
+func showsLeftovers(s wire.LifeSign) bool { return s.Leftovers }
+func uncounted(s wire.Sibling) bool       { return s.Writes == nil }
+
+// outwaitSiblings keeps a first write from fencing the writes before a sibling's goodbye. Those may need the memory that
+// this connection holds. So if they last, it is hung up on before it has fenced anybody, and its client's next handshake waits instead.
+func (w *Writer) outwaitSiblings(wanted context.Context, siblings []wire.Sibling) error {
+	ctx, cancel := context.WithTimeout(wanted, OpenWait)
+	defer cancel()
+	for began := time.Now(); w.registry.HaveLeftovers(wanted, w.volume.ID, siblings); {
+		if !wait.Sleep(ctx, min(lookEvery+time.Since(began), askAgainAfter)) {
+			return cmp.Or[error](wanted.Err(), wire.Replaced)
+		}
+		w.mu.Lock()
+		for i, next := range w.waiting {
+			w.waiting[i].began = next.withGrace()
+		}
+		w.mu.Unlock()
+	}
+	return wanted.Err()
+}
+
+// HaveLeftovers implements Registry. It does not wait again for those that gave the handshake no answer.
+func (d direct) HaveLeftovers(ctx context.Context, volume cluster.VolumeID, siblings []wire.Sibling) bool {
+	counted := slices.DeleteFunc(slices.Clone(siblings), uncounted)
+	return slices.ContainsFunc(d.g.askSiblings(ctx, volume, counted, false), showsLeftovers)
+}
+
+// siblingsStayedIdle takes a full list for doubt: there may be more, which nobody has counted.
+func (w *Writer) siblingsStayedIdle(ctx context.Context, siblings []wire.Sibling) bool {
+	return len(siblings) < wire.MaxBeside && w.registry.StayedIdle(ctx, w.volume.ID, siblings)
+}
+
 // StayedIdle implements Registry.
 func (d direct) StayedIdle(ctx context.Context, volume cluster.VolumeID, siblings []wire.Sibling) bool {
-	if slices.ContainsFunc(siblings, func(s wire.Sibling) bool { return s.Writes == nil }) {
+	if slices.ContainsFunc(siblings, uncounted) {
 		return false
 	}
 	for i, sign := range d.g.askSiblings(ctx, volume, siblings, true) {

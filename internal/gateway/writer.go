@@ -23,6 +23,8 @@ type Registry interface {
 	Leave(context.Context, wire.Leave) error
 	// StayedIdle reports whether none of a writer's siblings has sent a write since it opened. The log must have fenced them.
 	StayedIdle(context.Context, cluster.VolumeID, []wire.Sibling) bool
+	// HaveLeftovers reports whether any of them is known to have writes left to carry out. See leftovers.go.
+	HaveLeftovers(context.Context, cluster.VolumeID, []wire.Sibling) bool
 }
 
 // Writer is a client that may write: one NBD connection to a gateway, or one

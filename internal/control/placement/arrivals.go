@@ -11,12 +11,33 @@ import (
 // its client may have given those up unseen, and written the same blocks through another attach with the credential.
 // So from level 7 a renewal says whether another writer of the identity has opened since, and then nothing is repeated.
 
-// arrival is the last writer to have opened a shared volume, of an identity that has done so on an attach's socket.
+// maxOpenArrivals bounds the writers of one identity that may yet turn out to have only looked.
+const maxOpenArrivals = 8
+
+// arrival has the writers that have opened a shared volume, of an identity that has done so on an attach's socket.
 type arrival struct {
-	Identity           string
+	Identity string
+	// Generation is the latest with which one opened that may have written, and is not in Open.
+	Generation cluster.Generation
+	// Open are the last ones that have not left, oldest first.
+	Open []openArrival `cbor:",omitempty" json:",omitempty"`
+}
+
+type openArrival struct {
 	Token, Incarnation cluster.Nonce
-	// Generation is its first. If it leaves with no write, that goes back to Previous.
-	Generation, Previous cluster.Generation
+	Generation         cluster.Generation // its first
+}
+
+func (a *arrival) find(token, incarnation cluster.Nonce) int {
+	return slices.IndexFunc(a.Open, func(o openArrival) bool { return o.Token == token && o.Incarnation == incarnation })
+}
+
+// remove takes a writer out of Open. Unless it is known to have been idle, it counts for good.
+func (a *arrival) remove(at int, idle bool) {
+	if !idle {
+		a.Generation = max(a.Generation, a.Open[at].Generation)
+	}
+	a.Open = slices.Concat(a.Open[:at], a.Open[at+1:])
 }
 
 func (v *volume) arrivalOf(identity string) *arrival {
@@ -29,26 +50,36 @@ func (v *volume) arrivalOf(identity string) *arrival {
 
 // arrived takes a first registration, or a repeat of one.
 func (v *volume) arrived(w cluster.Writer, socket bool) {
-	switch a := v.arrivalOf(w.Identity); {
-	case a != nil && a.Token == w.Token && a.Incarnation == w.Incarnation:
-		a.Generation = max(a.Generation, w.Generation)
-	case a != nil:
-		a.Token, a.Incarnation, a.Generation, a.Previous = w.Token, w.Incarnation, max(a.Generation, w.Generation), a.Generation
-	case socket && len(v.Arrivals) < maxVisits:
-		v.Arrivals = append(v.Arrivals, arrival{Identity: w.Identity, Token: w.Token, Incarnation: w.Incarnation, Generation: w.Generation})
+	if v.arrivalOf(w.Identity) == nil && socket && len(v.Arrivals) < maxVisits {
+		v.Arrivals = append(v.Arrivals, arrival{Identity: w.Identity})
 	}
+	a := v.arrivalOf(w.Identity)
+	if a == nil {
+		return
+	}
+	if at := a.find(w.Token, w.Incarnation); at >= 0 {
+		a.Open[at].Generation = max(a.Open[at].Generation, w.Generation)
+		return
+	}
+	if len(a.Open) == maxOpenArrivals {
+		a.remove(0, false)
+	}
+	a.Open = append(a.Open, openArrival{w.Token, w.Incarnation, w.Generation})
 }
 
+// forgetIdleArrival takes a writer's end. Only one that never wrote leaves no trace.
 func (v *volume) forgetIdleArrival(q *wire.Leave) {
-	if a := v.arrivalOf(q.Identity); a != nil && q.Idle && a.Token == q.Token && a.Incarnation == q.Incarnation {
-		a.Generation = a.Previous
+	if a := v.arrivalOf(q.Identity); a != nil {
+		if at := a.find(q.Token, q.Incarnation); at >= 0 {
+			a.remove(at, q.Idle)
+		}
 	}
 }
 
 // overtaken is wire.Registered.Overtaken.
 func (v *volume) overtaken(q *wire.Register) bool {
 	if a := v.arrivalOf(q.Writer.Identity); a != nil {
-		return a.Generation > q.Since
+		return a.Generation > q.Since || slices.ContainsFunc(a.Open, func(o openArrival) bool { return o.Generation > q.Since })
 	}
 	return len(v.Arrivals) >= maxVisits
 }

@@ -36,6 +36,16 @@ func (p *program) countSiblings(siblings []wire.Sibling) {
 	}
 }
 
+// HaveLeftovers implements gateway.Registry.
+func (p *program) HaveLeftovers(context.Context, cluster.VolumeID, []wire.Sibling) bool {
+	for _, other := range p.siblings {
+		if other.HasLeftovers() {
+			return true
+		}
+	}
+	return false
+}
+
 // StayedIdle implements gateway.Registry.
 func (p *program) StayedIdle(_ context.Context, _ cluster.VolumeID, siblings []wire.Sibling) bool {
 	for _, s := range siblings {

@@ -126,3 +126,44 @@ func TestAnOwnerThatDiesBehindItsGoodbyeCanReturn(t *testing.T) {
 		})
 	}
 }
+
+// At the lower rate, the writes take longer than the other connection waits.
+func TestASharersOpenConnectionDropsNoWriteBeforeItsGoodbye(t *testing.T) {
+	for _, limit := range []admin.Limit{{IOPS: 5}, {IOPS: 1}} {
+		plainWays(t, func(s *sim.Story, dial load.Dialer) {
+			setLimit(s, limit)
+			old, want := s.Tagged(dial, "editor"), map[int64]byte{}
+			s.Write(old, '0')
+			next := s.Tagged(dial, "editor")
+			for i := range int64(40) {
+				s.BeginWrite(old, i*4096, 4096, '1')
+				want[i*4096] = '1'
+			}
+			leaveInHaste(s, old)
+			s.ExpectHungUpOn(next, next.Write(sim.BlockOf('x'), 0))
+			time.Sleep(25 * time.Second)
+			s.ExpectAt(s.Tagged(dial, "editor"), want)
+		})
+	}
+}
+
+func TestAFirstWriteFollowsTheLeftoversFromBeforeItsConnectionOpened(t *testing.T) {
+	plainWays(t, func(s *sim.Story, dial load.Dialer) {
+		setLimit(s, admin.Limit{IOPS: 5})
+		old := s.Tagged(dial, "editor")
+		s.Write(old, '0')
+		for i := range int64(40) {
+			s.BeginWrite(old, i*4096, 4096, '1')
+		}
+		time.Sleep(100 * time.Millisecond)
+		next := s.Tagged(dial, "editor")
+		leaveInHaste(s, old)
+		if err := next.Write(sim.BlockOf('2'), 39*4096); err != nil { // some were unread as it opened
+			s.ExpectHungUpOn(next, err)
+			next = s.Tagged(dial, "editor")
+			s.Must(next.Write(sim.BlockOf('2'), 39*4096))
+		}
+		time.Sleep(10 * time.Second)
+		s.ExpectAt(next, map[int64]byte{38 * 4096: '1', 39 * 4096: '2'})
+	})
+}

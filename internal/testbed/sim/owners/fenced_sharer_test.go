@@ -208,3 +208,44 @@ func TestAWriteToASharedVolumeOutwaitsALookThatStays(t *testing.T) {
 		s.Expect(c, '3')
 	})
 }
+
+// The second write waits behind the first, and so never meets the fence itself.
+func TestAHeldWriteIsNotSentAfterATwinHasWritten(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		c, _, detach := s.AttachWatched(time.Hour)
+		defer detach()
+		s.Write(c, '1')
+		s.Isolate(true, "w1")
+		first, held := s.BeginWrite(c, 0, 4096, '2'), s.BeginWrite(c, 0, 4096, '3')
+		twin, detachTwin := s.ConnectByAttach("w1+c")
+		defer detachTwin()
+		s.Write(twin, '4')
+		twin.Disconnect(s.Context())
+		s.Isolate(false, "w1")
+		if !s.GaveEIO(first()) || !s.GaveEIO(held()) {
+			s.Error("a write was sent under the new generation")
+		}
+		s.Expect(c, '4')
+		s.Write(c, '5')
+		s.Expect(c, '5')
+	})
+}
+
+func TestAWriteToASharedVolumeOutwaitsTwoLooksThatOverlap(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		c, _, detach := s.AttachWatched(time.Hour)
+		defer detach()
+		s.Write(c, '1')
+		s.Isolate(true, "w1")
+		outcome := s.BeginWrite(c, 0, 4096, '2')
+		first, detachFirst := s.ConnectByAttach("w1+b")
+		defer detachFirst()
+		second, detachSecond := s.ConnectByAttach("w1+c")
+		defer detachSecond()
+		first.Disconnect(s.Context())
+		second.Disconnect(s.Context())
+		s.Isolate(false, "w1")
+		s.Must(outcome())
+		s.Expect(c, '2')
+	})
+}

@@ -1,0 +1,28 @@
+package placement
+
+import (
+	"testing"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+func TestNoNumberOfLooksHidesATwinThatMayHaveWritten(t *testing.T) {
+	for looks := range 20 {
+		for _, twinLeaves := range []bool{false, true} {
+			var v volume
+			const sleeper, twin = 1, 2
+			for n := sleeper; n <= twin+looks; n++ {
+				v.arrived(cluster.Writer{Identity: "w", Token: cluster.Nonce(n), Generation: cluster.Generation(n)}, true)
+			}
+			for n := twin; n <= twin+looks; n++ {
+				if n != twin || twinLeaves {
+					v.forgetIdleArrival(&wire.Leave{Identity: "w", Token: cluster.Nonce(n), Idle: n != twin})
+				}
+			}
+			if !v.overtaken(&wire.Register{Writer: cluster.Writer{Identity: "w"}, Since: sleeper}) {
+				t.Errorf("%d looks hid the twin (it left: %v)", looks, twinLeaves)
+			}
+		}
+	}
+}
