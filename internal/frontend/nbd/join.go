@@ -73,6 +73,7 @@ func (c *conn) continuation(r *request) (next *request, err error) {
 	taken, ok := c.Try(core.Need{Op: frontend.OpWrite, Length: int64(h.Length)})
 	if ok {
 		r.Joined++
+		c.noteStarted() // the present write stays counted until all are submitted
 		next = c.newRequest(h, taken)
 		_, err = io.ReadFull(c.In, raw[:])
 	}
