@@ -3,6 +3,8 @@ package workstation
 import (
 	"cmp"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"causeway/internal/cluster"
 	"causeway/internal/gateway"
@@ -11,5 +13,13 @@ import (
 // place is the same after a reboot, and differs between two attaches that run at once.
 func (o Options) place() cluster.Nonce {
 	host, _ := os.Hostname() // without it, another host's attach may be taken for this one's successor
-	return gateway.NonceFor(host + " " + cmp.Or(o.Listen, o.ISCSI))
+	listen := cmp.Or(o.Listen, o.ISCSI)
+	if path, isUnix := strings.CutPrefix(listen, "unix:"); isUnix {
+		absolute, err := filepath.Abs(path)
+		if err != nil {
+			return cluster.NewNonce() // so it is nobody's successor
+		}
+		listen = "unix:" + absolute
+	}
+	return gateway.NonceFor(host + " " + listen)
 }
