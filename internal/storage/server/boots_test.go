@@ -1,10 +1,12 @@
 package server
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"causeway/internal/storage/disk"
+	"causeway/internal/testbed/known"
 )
 
 func TestAStartAndAStopAreRecordedWithoutNewRoom(t *testing.T) {
@@ -23,4 +25,25 @@ func TestAStartAndAStopAreRecordedWithoutNewRoom(t *testing.T) {
 		}
 		m.SetCapacity(1)
 	}
+}
+
+// fullWithoutSpares returns a full disk with one start recorded, as c42e6f0d leaves it.
+func fullWithoutSpares(t *testing.T) *disk.Mem {
+	m := disk.NewMem(1)
+	if _, err := recordBoot(m, "s1", false); err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range []string{bootsFile, bootsCopy} {
+		_ = m.Remove(file + ".tmp") // there may be none
+	}
+	m.SetCapacity(1)
+	return m
+}
+
+func TestAStartIsRecordedOnAFullDiskThatHasNoSpares(t *testing.T) {
+	_, err := recordBoot(fullWithoutSpares(t), "s1", false)
+	if err != nil && !errors.Is(err, disk.ErrFull) {
+		t.Fatal(err)
+	}
+	known.Bug(t, known.Always, err != nil, "the start needs room for new files")
 }

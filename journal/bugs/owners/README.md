@@ -22,9 +22,11 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A goodbye failed requests that were being served](a-goodbye-failed-requests-that-were-being-served.md)
 - [A goodbye far into a TLS connection was not heard](a-goodbye-far-into-tls.md)
 - [A guest that is put back, and a client with no tag at a new address](a-guest-put-back-and-a-new-address.md)
+- [A write that waited behind a fenced one undid a twin's](a-held-write-went-round-the-fence.md)
 - [The listing after the upgrade took an outdated process's tag for current](a-late-listing-cleared-an-outdated-process.md)
 - [A look made the log forget a tag's open connection](a-look-cleared-the-mark-of-an-open-connection.md)
 - [A volume that took a new name forgot who was outdated](a-new-name-forgot-who-was-outdated.md)
+- [A given-up write undid an acknowledged one, past eight siblings on attach's port](a-ninth-sibling-on-attachs-port-was-never-asked.md)
 - [Releasing a colleague forgot a sleeping workstation's tag](a-release-forgot-a-sleeping-workstations-tag.md)
 - [`release --no-bar` forgot caches that were connected](a-release-forgot-connected-caches.md)
 - [`release --no-bar` forgot the tags of a host that was connected](a-release-forgot-the-tags-of-a-connected-host.md)
@@ -40,6 +42,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [An aborted write kept a volume locked for an hour](aborted-write-locked-the-volume.md)
 - [An unforced `volume access` cut off an owner whose credential was renewed](access-cut-off-an-owner-after-a-renewal.md)
 - [After a restore, `volume show` advised a command that was refused](advice-to-readmit-an-address-was-refused.md)
+- [A sharer's open connection dropped the writes before a goodbye](an-open-sibling-fenced-the-writes-before-a-goodbye.md)
 - [An outdated tag wrote under another host's certificate](an-outdated-tag-wrote-from-another-host.md)
 - [`attach` could not write after an undelete](attach-after-undelete.md)
 - [attach could crash after a failed registration](attach-crash-after-a-failed-registration.md)
@@ -143,6 +146,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [Two clients of the check from outside shut each other out](steady-cut-clients-shared-a-tag.md)
 - [Two attaches shared a generation](two-attaches-one-generation.md)
 - [An old QEMU loses a write after a resize, and a saved guest cannot move back](two-finds-that-were-not-causeways-faults.md)
+- [Two overlapping looks cost a silent sharer EIO](two-overlapping-looks-cost-an-error.md)
 - [An unforced change of access cut off an owner whose gateway was down](unforced-change-cut-off-an-owner.md)
 - [Unread writes before a goodbye undid a later one](unread-writes-undid-a-later-one.md)
 - [Ending a volume's sharing shut its guest out, and did not say so](unsharing-shut-a-guest-out-unsaid.md)

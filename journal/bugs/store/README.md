@@ -57,6 +57,7 @@
 - [Small writes onto lost blocks were cut off the data files](small-writes-onto-lost-blocks-were-truncated-away.md)
 - [Sparse writes stopped the stores on a disk with room](sparse-writes-without-a-journal.md)
 - [Whole-chunk overwrites could deadlock a nearly full store](staged-overwrites-deadlock.md)
+- [The first start after the upgrade did not join on a full XFS](the-first-start-of-an-upgrade-needed-new-files.md)
 - [Trimming or flattening a clone hung full servers for good](trimming-a-clone-hung-full-servers.md)
 - [Unaligned `NO_HOLE` made holes](unaligned-zeros-made-holes.md)
 - [A server accepted file systems that lose synced writes](unfit-file-systems.md)

@@ -12,6 +12,7 @@ These lie in what systemd and the kernel do, so test them on a real kernel.
 
 <!-- generated: titles -->
 - [A reader that reconnected was given another snapshot of the same name](a-reader-was-given-another-snapshot-of-its-name.md)
+- [With a relative socket path, a second attach passed for a restart](a-relative-socket-path-passed-for-a-restart.md)
 - [`attach` in a container took all processes for one](attach-in-a-container.md)
 - [`attach` started again in another cluster](attach-started-again-in-another-cluster.md)
 - [`attach` took either of two clusters](attach-took-either-of-two-clusters.md)
@@ -27,6 +28,7 @@ These lie in what systemd and the kernel do, so test them on a real kernel.
 - [After a hand-over, a service could take the volume back](hand-over-left-the-mount-wanted.md)
 - [The hand-over disconnected a file system that a container still had](hand-over-under-a-container.md)
 - [The hand-over succeeded on a volume that had lost its mount](hand-over-vouched-for-an-unmounted-volume.md)
+- [Joined writes were still counted as ahead of a goodbye](joined-writes-stayed-ahead-of-a-goodbye.md)
 - [Replies would have hung before Linux 5.4](kernels-without-a-window.md)
 - [Linux's iSCSI initiator gave up long before its hour](linux-gave-up-long-before-its-hour.md)
 - [A poweroff unmounted early if the mount's path had a link](mount-behind-a-link.md)
