@@ -23,15 +23,30 @@ func SwapIn(folder FS, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
+	if err := fill(f, data); err != nil {
+		return errors.Join(err, folder.Remove(spare)) // its block may be bad
+	}
+	return folder.Exchange(spare, name)
+}
+
+// Overwrite replaces a small file in place. A crash may leave it damaged.
+func Overwrite(folder FS, name string, data []byte) error {
+	f, err := OpenOrCreate(folder, name)
+	if err != nil {
+		return err
+	}
+	return fill(f, data)
+}
+
+// fill makes data a file's whole content, durably, and closes it.
+func fill(f File, data []byte) error {
 	// Whole pages are written without reading them, so a bad sector there does no harm.
-	if _, err = f.WriteAt(slices.Concat(data, make([]byte, Alignment-len(data)%Alignment)), 0); err == nil {
+	_, err := f.WriteAt(slices.Concat(data, make([]byte, Alignment-len(data)%Alignment)), 0)
+	if err == nil {
 		err = f.Truncate(int64(len(data)))
 	}
 	if err == nil {
 		err = f.Sync()
 	}
-	if err := errors.Join(err, f.Close()); err != nil {
-		return errors.Join(err, folder.Remove(spare)) // its block may be bad
-	}
-	return folder.Exchange(spare, name)
+	return errors.Join(err, f.Close())
 }

@@ -104,10 +104,25 @@ func (b *boots) confirm(id cluster.Nonce, server string) (changed bool) {
 	return true
 }
 
-// save makes no new file, since another program may keep the disk full.
+// outlastsCrash reports whether one of the two files is sound, and durable. A killed process may have left it unsynced.
+func outlastsCrash(fsys disk.FS, file string) bool {
+	f, err := fsys.Open(file)
+	if err != nil || errors.Join(f.Sync(), f.Close(), fsys.SyncDir()) != nil {
+		return false
+	}
+	data, err := disk.ReadFile(fsys, file)
+	return err == nil && wire.UnmarshalFile(data, new(boots))
+}
+
+// save needs no new file, since another program may keep the disk full. If there is no spare and no room for one, it
+// writes in place. A crash then leaves the other file, which at worst is behind.
 func (b *boots) save(fsys disk.FS) error {
-	for _, file := range []string{bootsFile, bootsCopy} {
-		err := disk.SwapIn(fsys, file, wire.MarshalFile(b))
+	files, data := []string{bootsFile, bootsCopy}, wire.MarshalFile(b)
+	for i, file := range files {
+		err := disk.SwapIn(fsys, file, data)
+		if errors.Is(err, disk.ErrFull) && outlastsCrash(fsys, files[1-i]) {
+			err = disk.Overwrite(fsys, file, data)
+		}
 		if err == nil {
 			err = fsys.SyncDir()
 		}

@@ -1,12 +1,10 @@
 package server
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"causeway/internal/storage/disk"
-	"causeway/internal/testbed/known"
 )
 
 func TestAStartAndAStopAreRecordedWithoutNewRoom(t *testing.T) {
@@ -41,9 +39,31 @@ func fullWithoutSpares(t *testing.T) *disk.Mem {
 }
 
 func TestAStartIsRecordedOnAFullDiskThatHasNoSpares(t *testing.T) {
-	_, err := recordBoot(fullWithoutSpares(t), "s1", false)
-	if err != nil && !errors.Is(err, disk.ErrFull) {
+	for _, lost := range []string{bootsFile, bootsCopy} {
+		m := fullWithoutSpares(t)
+		b, err := recordBoot(m, "s1", false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		m = m.Crash()
+		if err := m.Remove(lost); err != nil {
+			t.Fatal(err)
+		}
+		saved, err := readBoots(m, "", "s1")
+		if err != nil || !slices.Equal(saved.Nonces, b.Nonces) {
+			t.Errorf("without %s the disk has %+v (%v)", lost, saved, err)
+		}
+	}
+}
+
+func TestTheOnlyRecordOfStartsIsNotOverwrittenInPlace(t *testing.T) {
+	m := fullWithoutSpares(t)
+	if err := m.Remove(bootsCopy); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, known.Always, err != nil, "the start needs room for new files")
+	_, failure := recordBoot(m, "s1", false)
+	saved, err := readBoots(m, "", "s1")
+	if failure == nil || err != nil || len(saved.Nonces) != 1 {
+		t.Errorf("the start gave %v, and the disk has %+v (%v)", failure, saved, err)
+	}
 }

@@ -81,9 +81,6 @@ func (s *Store) enqueue(t *task) error {
 	if t.Writers != nil && s.format.Load() < fencedFormat {
 		t.Writers.Fenced = nil // so after a restart their writes' fates are unknown
 	}
-	if t.Writers != nil && s.format.Load() < fencedFormat {
-		t.Writers.Fenced = nil // so after a restart their writes' fates are unknown
-	}
 	if t.Blocks.Empty() { // before the lock, since a long range takes a while
 		t.cost = s.costOf(&t.record)
 	}

@@ -4,6 +4,7 @@ import "causeway/internal/storage/disk"
 
 // keptBlocks returns, for each slot that a replay changes, the blocks that keep their room once the index has taken all of it.
 // What the others contain is never read. A first slot keeps the room of blocks that are at home in the second, since a join on a full disk needs it.
+// A block that is trimmed and then made bad gets no room back.
 func (x *index) keptBlocks(replayed []effect) map[slot]Mask {
 	changed, kept := changedSlots(replayed), map[slot]Mask{}
 	if len(changed) == 0 {
@@ -12,13 +13,15 @@ func (x *index) keptBlocks(replayed []effect) map[slot]Mask {
 	for _, u := range x.units {
 		for _, r := range u.regions {
 			for _, e := range r.entries {
-				if changed[e.slot] {
-					kept[e.slot] = r.expand(e).blocks
+				if trimmed, ok := changed[e.slot]; ok {
+					c := r.expand(e)
+					kept[e.slot] = c.blocks.Without(c.bad.And(trimmed))
 				}
 			}
 			for index, second := range r.splits {
-				if changed[second.slot] {
-					kept[second.slot] = r.get(index).blocks.And(second.homed)
+				if trimmed, ok := changed[second.slot]; ok {
+					c := r.get(index)
+					kept[second.slot] = c.blocks.Without(c.bad.And(trimmed)).And(second.homed)
 				}
 			}
 		}
@@ -26,14 +29,15 @@ func (x *index) keptBlocks(replayed []effect) map[slot]Mask {
 	return kept
 }
 
-func changedSlots(replayed []effect) map[slot]bool {
-	changed := map[slot]bool{}
+// changedSlots returns the slots that a replay changes, each with the blocks of its chunk that it trims.
+func changedSlots(replayed []effect) map[slot]Mask {
+	changed := map[slot]Mask{}
 	for _, e := range replayed {
 		if e.present {
-			changed[e.slot] = true
+			changed[e.slot] = changed[e.slot].Or(e.holes)
 		}
 		if e.split != nil {
-			changed[e.split.slot] = true
+			changed[e.split.slot] = changed[e.split.slot].Or(e.holes)
 		}
 	}
 	return changed

@@ -77,3 +77,27 @@ func TestAReplayKeepsTheRoomOfBlocksThatWereTrimmedAndWrittenAgain(t *testing.T)
 		killed.SetCapacity(1 << 40)
 	})
 }
+
+func TestAReplayTakesNoRoomForBlocksThatWereTrimmedAndThenMadeBad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const piece = 32
+		m := disk.NewMem(1)
+		s := open(t, m, Options{})
+		kept, gone := write(1, 0, 1, 1<<16), write(1, piece*blockSize, piece, 2<<16)
+		do(t, s, kept)
+		time.Sleep(time.Minute)
+		lost := trimOf(gone)
+		lost.Version, lost.Head.Seq, lost.Leaves = lost.Version+1, lost.Head.Seq+1, Lost
+		do(t, s, gone, trimOf(gone), lost)
+
+		killed := m.Clone()
+		killed.SetCapacity(1)
+		again := open(t, killed, Options{})
+
+		holds(t, again, kept)
+		if err := again.Read(1, gone.Offset, make([]byte, blockSize)); err == nil {
+			t.Error("a lost block was read")
+		}
+		killed.SetCapacity(1 << 40)
+	})
+}

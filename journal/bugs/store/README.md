@@ -18,6 +18,7 @@
 - [A power loss brought back room that had been freed](a-power-loss-brought-back-freed-room.md)
 - [A power loss could revive old blocks in a second slot](a-power-loss-revived-blocks-in-a-second-slot.md)
 - [A replay gave away the room of live blocks](a-replay-gave-away-the-room-of-live-blocks.md)
+- [A replay wrote blocks that had been trimmed and then made bad](a-replay-wrote-blocks-that-were-trimmed-and-made-bad.md)
 - [At level 6, the resync of a trimmed clone filled a server and never ended](a-resync-of-a-trimmed-clone-never-ended.md)
 - [A rollback stalled every volume on its servers](a-rollback-stalled-its-neighbours.md)
 - [A server that restarted on a full XFS did not serve](a-start-needed-new-files-on-a-full-disk.md)

@@ -10,5 +10,5 @@
 
 **Test.** `TestAStartAndAStopAreRecordedWithoutNewRoom` fails without the fix, and so does the tester's script.
 
-**Cost.** Two more files of one block. The first start after the upgrade must still create them.
+**Cost.** Two more files of one block. The first start after the upgrade creates them, [if it can](the-first-start-of-an-upgrade-needed-new-files.md).
 The catalog is still written as a new file. By reading, on such a disk the server warns that it cannot save that.

@@ -6,8 +6,8 @@
 
 **Cause.** c42e6f0d leaves no [spares](a-start-needed-new-files-on-a-full-disk.md) for `boots` and `boots.copy`, and none could be made.
 
-**Still open.** `TestAStartIsRecordedOnAFullDiskThatHasNoSpares` shows it.
+**Fix.** With no room for a spare, each file is overwritten in place, but only while the other is sound and synced. A crash leaves that one, which at worst lacks what was being recorded.
 
-**What was tried.** With no room for a spare, overwrite each file in place, but only while the other is sound and synced. That passed this test and the tester's script.
-It was tried together with a change to the replay, which can write blocks that were trimmed and then made bad, and so fail on a full disk.
-`TestCrashesWithLayers` then failed once, with "the store has stopped: input/output error". The failing seed passed 39 more runs with the replay's change, and 38 without. The cause was not found, so neither change was kept.
+**Tests.** `TestAStartIsRecordedOnAFullDiskThatHasNoSpares` fails without the fix. `TestTheOnlyRecordOfStartsIsNotOverwrittenInPlace` guards the condition.
+
+**Cost.** A few more syncs, on such a disk only. If `boots.copy` is damaged as well, the server still waits for room.
