@@ -139,6 +139,20 @@ func ReadFile(fs FS, name string) ([]byte, error) {
 	return data, err
 }
 
+// writeAndClose makes a write of a file's whole content durable. The first sync may report the error of
+// a killed process, which Linux keeps for it. A second proves something only because all is written again first.
+func writeAndClose(f File, writeAll func() error) (err error) {
+	for range 2 {
+		if err = writeAll(); err != nil {
+			break
+		}
+		if err = f.Sync(); err == nil {
+			break
+		}
+	}
+	return errors.Join(err, f.Close())
+}
+
 // WriteFile durably replaces a file. After a crash the file holds either its
 // old content or data, and name+".tmp" may be left over.
 func WriteFile(fs FS, name string, data []byte) error {
@@ -147,10 +161,11 @@ func WriteFile(fs FS, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(data, 0); err == nil {
-		err = f.Sync()
-	}
-	if err := errors.Join(err, f.Close()); err != nil {
+	err = writeAndClose(f, func() error {
+		_, err := f.WriteAt(data, 0)
+		return err
+	})
+	if err != nil {
 		return errors.Join(err, fs.Remove(tmp))
 	}
 	if err := fs.Rename(tmp, name); err != nil {

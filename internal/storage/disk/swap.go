@@ -40,13 +40,11 @@ func Overwrite(folder FS, name string, data []byte) error {
 
 // fill makes data a file's whole content, durably, and closes it.
 func fill(f File, data []byte) error {
-	// Whole pages are written without reading them, so a bad sector there does no harm.
-	_, err := f.WriteAt(slices.Concat(data, make([]byte, Alignment-len(data)%Alignment)), 0)
-	if err == nil {
-		err = f.Truncate(int64(len(data)))
-	}
-	if err == nil {
-		err = f.Sync()
-	}
-	return errors.Join(err, f.Close())
+	return writeAndClose(f, func() error {
+		// Whole pages are written without reading them, so a bad sector there does no harm.
+		if _, err := f.WriteAt(slices.Concat(data, make([]byte, Alignment-len(data)%Alignment)), 0); err != nil {
+			return err
+		}
+		return f.Truncate(int64(len(data)))
+	})
 }

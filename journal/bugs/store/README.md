@@ -21,6 +21,7 @@
 - [A replay wrote blocks that had been trimmed and then made bad](a-replay-wrote-blocks-that-were-trimmed-and-made-bad.md)
 - [At level 6, the resync of a trimmed clone filled a server and never ended](a-resync-of-a-trimmed-clone-never-ended.md)
 - [A rollback stalled every volume on its servers](a-rollback-stalled-its-neighbours.md)
+- [A spare file's old write error stopped a restarted store](a-spare-file-kept-an-old-write-error.md)
 - [A server that restarted on a full XFS did not serve](a-start-needed-new-files-on-a-full-disk.md)
 - [Bytes added by `resize` gave errors in a unit that was once accepted empty](added-bytes-gave-errors.md)
 - [An empty clone filled servers when it was trimmed or moved](an-empty-clone-filled-servers.md)
