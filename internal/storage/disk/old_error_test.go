@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 )
@@ -20,7 +21,7 @@ func TestAFileIsReplacedThoughAKilledProcessLostAWriteToItsSpare(t *testing.T) {
 		}
 		m.FailWriteBack(syscall.EIO)
 		m = m.Clone()
-		if err := replace(m, "f", []byte("new")); err != nil {
+		if err := errors.Join(replace(m, "f", []byte("new")), m.SyncDir()); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 		if got, err := ReadFile(m.Crash(), "f"); string(got) != "new" {
