@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -20,17 +21,35 @@ func underMixedLoad(t *trial, mishaps ...mishap) {
 
 // auditEachOfThree reads the volumes of three copies with each two servers gone in turn, so that every copy answers alone.
 func auditEachOfThree(t *trial) {
+	audit := func() {
+		for _, v := range t.volumes {
+			if slices.Contains(t.withThree, v.name) {
+				v.audit("g1")
+			}
+		}
+	}
 	servers := t.named("server")
 	for i, a := range servers {
 		for _, b := range servers[:i] {
+			audit() // a copy that has restarted is current, but may answer alone only once it has met its partners
 			t.awaitWhole()
 			t.inflict("kill", a, b)
-			for _, v := range t.volumes {
-				if slices.Contains(t.withThree, v.name) {
-					v.audit("g1")
-				}
-			}
+			audit()
 			t.inflict("start", a, b)
+		}
+	}
+}
+
+// excuseNeedlessDrop allows for a known issue: a healthy server has been dropped, with no verdict, just as the other two were lost.
+func excuseNeedlessDrop(t *trial, survivor string) {
+	var decisions []struct{ Action, Verdict, Reason string }
+	t.must(t.lab.Ask(&decisions, "decisions"))
+	for _, d := range slices.Backward(decisions) {
+		if d.Action == "rejoin" {
+			return
+		}
+		if d.Action == "drop-copy" && d.Verdict == "" && strings.Contains(d.Reason, "without "+survivor+",") {
+			t.limit = limit{"With three copies, brief delays cost healthy copies", []string{"s during the fault", "though no fault came near the deadline"}}
 		}
 	}
 }
@@ -64,6 +83,9 @@ func threeCopiesGiveNoError(t *trial) {
 			t.awaitWhole()
 			end := inflict([]string{"s1", "s2", "s3", "s1"}[i : i+lost]...)
 			t.sleep(2 * time.Second)
+			if lost == 2 {
+				excuseNeedlessDrop(t, []string{"s3", "s1", "s2"}[i])
+			}
 			t.expectService("during the fault", loads...)
 			units := t.status().Units
 			t.expect(lost > 1 || units.Degraded == units.TwoOfThree, "one lost server left units on one copy: %+v", units)

@@ -11,3 +11,5 @@
 **Rejected.** Running `use-aside` for every server: after two separate losses, one server's older copy replaced what another had just brought back.
 
 **Test.** The tester's lab with the new steps recovers 12 of 12 files with a clean `e2fsck`, also after changing back and forth. No Go test reads the recipe. `TestUseAsidePrintsTheCommandsThatUndoIt` covers its step 5.
+
+**Cost.** None: only the manual changed.

@@ -15,3 +15,5 @@ Still open. **Found by** a developer (a model), in [the work on queues](../../de
 In a scratch build the first was enough. It did not help, and it would delay verdicts in a real partition, so it was dropped.
 
 Those runs were not traced. Their cause may be that of any port so narrow, whose first packet takes longer than a verdict, and not that of the rare failure at 1 MiB/s.
+
+**Cost.** None, since no change was kept.

@@ -37,3 +37,5 @@ In four seeds of six they catch up within 5 s. In the other two they fall furthe
 **What failed.** Pauses between blocks of up to 240 ms, not 60, left them 1,015 ms late in the median of five seeds, against 1,001. Windows that shrink to a block from 10 ms, not 30, gave 1,021, and both 999.
 
 The first second's lateness is probably the 120 first requests, each of which passes for light. One gateway cannot know of the others', so the servers would have to put their replies in order.
+
+**Cost.** None, since no change was kept.

@@ -16,3 +16,5 @@ Each is one run, and the script looks every 5 s. Jobs of low priority shared the
 **Why it was not kept.** Clients still got `EIO` for 55 s, and one run cannot tell that gain from noise. The managers would also lack those links' cells for half a minute.
 
 **Next.** Repeat it on idle cores, and let a server and a gateway share one connection.
+
+**Cost.** None, since no change was kept.

@@ -40,3 +40,5 @@ The signs of loss seldom fired: stuck connections are replaced before they answe
 Counting the links in trouble does help. But a port with a wrong MTU has all its links in trouble too, and only padding keeps those from passing for healed. So it would trade this fault for a commoner one, and was not kept. We reasoned that, and did not run it.
 
 **Next:** probe bare first, and pad only on a path whose bare probe has just come back briskly. A wrong MTU passes that, and a full network mostly does not.
+
+**Cost.** None, since no change was kept.
