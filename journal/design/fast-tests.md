@@ -87,7 +87,7 @@ That split [starved the labs](../bugs/overload/starved-lab-missed-its-recovery.m
 | stage | packages | cores of 32 |
 | --- | --- | --- |
 | `units` | All but those below, four at a time | The last 8 |
-| `labs` | `e2e`, six tests at a time, after `units` | The same |
+| `labs` | `e2e`, four tests at a time, after `units` | The same |
 | `untimed` | The simulation, the models and the heavy pure cores | Those and the guests' 12, as `SCHED_IDLE` in a session of the least weight. So are the static checks. |
 
 Fuzzing stops after a count of inputs. With a time, busy cores tested less.
