@@ -24,12 +24,23 @@ type pendingEntry struct {
 
 // Settled reports whether the Machine has every entry about a subject that the log holds. It is CatchUp for that one subject,
 // but needs no working disk, and no vote. So it is wrong on a disk that was put back, until this manager finds that out.
+//
+// One unapplied change of membership does no harm. It adds or removes one voter, so most of the old and most of the new have one in
+// common. That one's log has whichever was committed first: an entry about the subject, or a second change.
 func (n *Node) Settled(subject string) (_ Quorum, settled bool) {
 	p := &n.pending
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	unapplied := slices.ContainsFunc(p.entries, func(e pendingEntry) bool { return e.changesMembers || e.subject == subject })
-	return p.quorum, p.answers && !unapplied
+	changes := 0
+	for _, e := range p.entries {
+		if e.subject == subject {
+			return p.quorum, false
+		}
+		if e.changesMembers {
+			changes++
+		}
+	}
+	return p.quorum, p.answers && changes <= 1
 }
 
 // notePending runs before entries go to the disk, and so before they can count towards a commit.
