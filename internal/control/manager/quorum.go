@@ -35,8 +35,8 @@ func (m *Manager) agreeToLatest(from cluster.Identity, q wire.Latest) (_ wire.Gr
 	quorum, settled := m.log.Settled(from.Name)
 	m.View(func(s *placement.State) {
 		_, code = caller(s, from)
-		if !settled || s.Restoring() || s.Cluster() != q.Cluster || superseded(s, from, q.Joined) {
-			code = wire.Busy
+		if code != wire.OK || !settled || s.Restoring() || s.Cluster() != q.Cluster || superseded(s, from, q.Joined) {
+			code = wire.Busy // never Denied, by which a server knows the last release
 		}
 	})
 	return wire.Granted{Roster: quorum.Roster, Voters: quorum.Voters}, code
@@ -46,7 +46,7 @@ func (m *Manager) agreeToLatest(from cluster.Identity, q wire.Latest) (_ wire.Gr
 // still run. The managers may then have agreed to that one's writes since they last gave their floors.
 func mayHaveWrittenAlone(s *placement.State, server cluster.Identity) bool {
 	n := s.Named(server.Name)
-	if n == nil || s.Level() < 7 || n.Overlap < n.Joined && !n.Contests {
+	if n == nil || n.Overlap < n.Joined && !n.Contests {
 		return false
 	}
 	return slices.ContainsFunc(s.Held(n.ID), func(u *placement.Unit) bool { return u.Degraded && u.Primary == n.ID })

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -12,10 +13,10 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// electorate is a set of nodes of which most must agree.
-type electorate struct {
+// grant is a manager's or a gateway's vote.
+type grant struct {
 	role cluster.Role
-	wire.Granted
+	vote vote
 }
 
 // AskQuorum reports whether most managers, or most gateways, agree to a wire.Latest before ctx ends. It also returns how many
@@ -31,11 +32,13 @@ func (m *Member) AskQuorum(ctx context.Context, receipts wire.Receipts) (granted
 func (m *Member) askQuorumOf(ctx context.Context, view *View, receipts wire.Receipts) (granted bool, gatewaysAsked int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	began, grants := time.Now(), make(chan electorate)
+	began, grants := time.Now(), make(chan grant)
 	question := wire.Latest{Cluster: m.joined.Cluster, Joined: m.joined.Epoch, Receipts: receipts}
+	ballots := map[cluster.Role]ballot{}
 	askEach := func(role cluster.Role, names []string) {
+		ballots[role] = newBallot(len(names))
 		for _, name := range names {
-			go m.seekGrant(ctx, name, question, electorate{role, wire.Granted{Voters: len(names)}}, grants)
+			go m.seekGrant(ctx, name, question, role, grants)
 		}
 	}
 	askEach(cluster.Manager, view.managerNames())
@@ -46,7 +49,6 @@ func (m *Member) askQuorumOf(ctx context.Context, view *View, receipts wire.Rece
 	}
 	review := time.NewTicker(timing.Retry)
 	defer review.Stop()
-	votes := map[electorate]int{}
 	for {
 		select {
 		case <-ctx.Done():
@@ -59,12 +61,12 @@ func (m *Member) askQuorumOf(ctx context.Context, view *View, receipts wire.Rece
 			gateways := view.gatewayNames()
 			gatewaysAsked = len(gateways)
 			askEach(cluster.Gateway, gateways)
-		case among := <-grants:
-			votes[among]++
-			if votes[among] <= among.Voters/2 {
+		case g := <-grants:
+			carried := ballots[g.role].add(g.vote)
+			if !carried {
 				continue
 			}
-			if among.role == cluster.Manager {
+			if g.role == cluster.Manager {
 				m.slowQuorums.note(time.Since(began))
 			} else {
 				m.slowQuorums.noteMissed()
@@ -75,13 +77,13 @@ func (m *Member) askQuorumOf(ctx context.Context, view *View, receipts wire.Rece
 }
 
 // seekGrant asks one node until it agrees or ctx ends. One that refuses may only be starting, or behind the log.
-func (m *Member) seekGrant(ctx context.Context, name string, question wire.Latest, among electorate, grants chan<- electorate) {
+func (m *Member) seekGrant(ctx context.Context, name string, question wire.Latest, role cluster.Role, grants chan<- grant) {
+	g := grant{role: role}
 	for pause := timing.Tick; ; pause = min(2*pause, timing.Retry) {
 		answer, err := link.Ask[wire.Latest, wire.Granted](ctx, m.peer(name), wire.KindLatest, question)
-		if err == nil {
-			if answer.Voters > 0 && among.role == cluster.Manager {
-				among.Granted = answer
-			}
+		runsLastRelease := errors.Is(err, wire.Denied) && m.View().Level < quorumLevel
+		if err == nil || runsLastRelease {
+			g.vote = answer
 			break
 		}
 		if !wait.Sleep(ctx, pause) {
@@ -89,7 +91,7 @@ func (m *Member) seekGrant(ctx context.Context, name string, question wire.Lates
 		}
 	}
 	select {
-	case grants <- among:
+	case grants <- g:
 	case <-ctx.Done():
 	}
 }

@@ -35,8 +35,7 @@ type Host interface {
 	Peer(cluster.NodeID) Peer
 	// HearsLeader reports whether the log's leader answered a moment ago. Asking has the server find out.
 	HearsLeader() bool
-	// HasQuorums is false at level 6, where nobody would answer an AskQuorum. QuorumTook is how long answers have lately taken.
-	HasQuorums() bool
+	// QuorumTook is how long answers to an AskQuorum have lately taken.
 	QuorumTook() time.Duration
 	// HoldBack adds to the bytes that this server's copies keep for want of room, and reports whether they are too many.
 	HoldBack(bytes int) (tooMany bool)

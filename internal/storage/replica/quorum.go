@@ -10,7 +10,7 @@ import (
 
 // Why an only copy and its clone do not both serve, even if a gateway is cloned with it.
 //
-// An only copy has no partner whose consent it could lose. So from level 7 a quorum stands in for one: most managers,
+// An only copy has no partner whose consent it could lose. So a quorum stands in for one: most managers,
 // or most gateways, none of which knows of a later process in the server's name. Gateways count so that service outlasts
 // the managers. A later process serves only once the log has it and every gateway has heard of it (placement/heard.go).
 // So no quorum is then left for this one, unless all its members were cloned too.
@@ -20,7 +20,7 @@ import (
 //   - A write is acknowledged, or read, only once a quorum has its receipt. The successor asks every manager
 //     and gateway for those (trust.go). So if its disk was copied before that write, it serves nothing.
 //
-// Both rules only ever refuse, and no clock takes part.
+// Both rules only ever refuse, and no clock takes part. They hold at every level: see member/ballot.go.
 
 // AskQuorum is an Output. The caller has a quorum agree and keep the receipt, however long that takes, and calls QuorumAgrees.
 // Each covers all that came before it.
@@ -50,7 +50,7 @@ func (q *quorum) agreesTo(read *Request) bool {
 	return cmp.Or(read.firstNumber, read.number) <= q.confirmed
 }
 
-func (p *primary) needsQuorum() bool { return p.rec.Alone() && p.isPrimary() && p.Host.HasQuorums() }
+func (p *primary) needsQuorum() bool { return p.rec.Alone() && p.isPrimary() }
 
 // lacksQuorum reports whether requests are to be refused for want of one.
 func (p *primary) lacksQuorum() bool { return p.quorum.silent && p.needsQuorum() }

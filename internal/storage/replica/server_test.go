@@ -98,7 +98,6 @@ func (p *process) Fence(cluster.VolumeID) *cluster.Fence    { return &p.fence }
 func (p *process) Peer(id cluster.NodeID) replica.Peer      { return peer{p, p.w.servers[id]} }
 func (p *process) ProbeHangs() bool                         { return p.hung && p.probing }
 func (p *process) DiskStalled() bool                        { return p.hung && !p.unnoticed && len(p.disk.pending) > 0 }
-func (p *process) HasQuorums() bool                         { return p.w.quorums }
 func (p *process) QuorumTook() time.Duration                { return p.w.quorumTook }
 func (p *process) HearsLeader() bool                        { return !p.w.leaderless }
 func (p *process) Slow() bool                               { return p.slow }
@@ -307,6 +306,10 @@ func (p *process) perform(r *replica.Replica, out replica.Output) {
 	case replica.AskManagers:
 		p.later(p.askManagers)
 	case replica.AskQuorum:
+		if !w.quorums {
+			r.QuorumAgrees(out)
+			break
+		}
 		w.send(p.id, theLog, "receipt", func() {
 			if p.replica == r {
 				p.do(func(r *replica.Replica) { r.QuorumAgrees(out) })

@@ -28,7 +28,7 @@ import (
 //	wait DURATION                lets time pass
 //	cut X Y..., heal [X Y]       X and Y are servers, gateway or log
 //	leaderless, leader           whether servers know that no leader answers
-//	quorums DURATION             has only copies need one, whose last answer took that long; the log stands for it
+//	quorums DURATION             has only copies wait for one, whose last answer took that long; the log stands for it
 //	crash S, start S             a crash loses what is not durable
 //	lose S                       its messages that are on their way never arrive
 //	save S, restore S            puts a disk back while its server is down

@@ -29,7 +29,7 @@ var (
 type world struct {
 	// leaderless is whether the servers know that no leader answers. A cut from the log alone leaves them believing in one.
 	leaderless bool
-	// quorums is whether only copies need one, and quorumTook how long the servers expect it to take.
+	// quorums is whether they answer by messages and not at once, and quorumTook how long the servers expect one to take.
 	quorums    bool
 	quorumTook time.Duration
 

@@ -9,14 +9,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"causeway/internal/base/wait"
-	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
 	"causeway/internal/transport/timing"
 )
 
 const (
-	quorumLevel cluster.Level = 7
 	// gapPerGateway paces the questions that go to every gateway, so that a server makes under 5,000 such calls a second.
 	gapPerGateway = 200 * time.Microsecond
 	// maxQuorumQuestions may be in flight, since an answer that is late must not hold up the next question.
@@ -76,8 +74,6 @@ func (q *quorum) noteAnswer(took time.Duration) {
 		wait.Signal(q.wake)
 	}
 }
-
-func (h host) HasQuorums() bool { return h.Level() >= quorumLevel }
 
 func (h host) QuorumTook() time.Duration { return time.Duration(h.s.quorum.took.Load()) }
 

@@ -20,7 +20,7 @@ func buildLastRelease(t *testing.T) string {
 	dir := t.TempDir()
 	for _, step := range [][]string{
 		{"tar", "-xzf", lastRelease, "--no-same-owner", "-C", dir},
-		{"go", "-C", dir, "build", "-ldflags", "-X main.version=last", "./cmd/causeway"},
+		{"go", "-C", dir, "build", "-trimpath", "-ldflags", "-X main.version=last", "./cmd/causeway"},
 	} {
 		if out, err := exec.Command(step[0], step[1:]...).CombinedOutput(); err != nil {
 			t.Fatalf("build the last release: %v\n%s", err, out)

@@ -28,6 +28,7 @@ func TestScripts(t *testing.T) {
 		alone  bool // it takes many cores, or gigabytes
 	}{
 		{name: "cloned-machine-with-gateway-diverges", fixed: true},
+		{name: "only-copy-misses-upgrade-finish", fixed: true},
 		{name: "eio-behind-very-narrow-gateway-ports", fixed: true},
 		{name: "eio-behind-one-narrow-gateway-port", fixed: true},
 	} {
