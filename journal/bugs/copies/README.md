@@ -40,7 +40,8 @@
 - [An idle server went on doing without managers that were prompt again](an-idle-server-went-on-skipping-the-managers.md)
 - [A disk from just before a snapshot was trusted](an-old-disk-lost-a-snapshot.md)
 - [A disk from before two rollbacks brought the discarded data back](an-old-disk-undid-a-rollback.md)
-- [An only copy that misses `upgrade finish` serves beside its clone](an-only-copy-missed-the-end-of-an-upgrade.md)
+- [An only copy that missed `upgrade finish` served beside its clone](an-only-copy-missed-the-end-of-an-upgrade.md)
+- [An unapplied change of managers stopped only copies](an-unapplied-change-of-managers-stopped-only-copies.md)
 - [Another disk's copy was taken for the one that was set aside](another-disks-copy-taken-for-the-one-set-aside.md)
 - [A rack's approval outlived the removal of its servers](approval-outlived-a-removed-server.md)
 - [A bad block gave `EIO` at once while its other copy was away for a moment](bad-block-failed-while-its-partner-was-away.md)

@@ -14,3 +14,12 @@ One slow round was not taken for enough, since a busy moment would then leave wr
 **Test.** `TestManagersThatAreSteadilySlowAreSoonNotWaitedFor`, for a pair and an only copy. It also checks that they are waited for again.
 
 **Cost.** While managers are that slow, a write can be acknowledged before they hear of it. A server whose own port or cores are full sees the same, and does the same. Managers that take under 20 ms are always awaited.
+
+**Managers that stall 90 ms of every 95** are still awaited, since a round that falls between two stalls begins the count again. On real processes, for 12 s each, no request failed:
+
+| pause between writes | a pair's median and longest write, ms | an only copy's |
+| --- | --- | --- |
+| None | 1, 96 | 1, 187 |
+| 33 ms | 62, 67 | 62, 66 |
+
+That was left so. Each round stays within the 100 ms that managers are given. A rule that forgave no quick round between slow ones would also fire on a busy machine, and would buy speed with writes that have no witness.
