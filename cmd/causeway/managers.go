@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -170,6 +171,7 @@ func (a *app) managersRestore() *cobra.Command {
 func (a *app) managersFinishRestore() *cobra.Command {
 	var yes bool
 	var gone []string
+	var keyFile string
 	cmd := a.operate("finish-restore", "End a restore: place each unit on its newest copy, and serve again", cobra.ExactArgs(0),
 		func(ctx context.Context, c *admin.Client, _ []string) error {
 			if len(gone) > 0 {
@@ -178,12 +180,26 @@ func (a *app) managersFinishRestore() *cobra.Command {
 					return err
 				}
 			}
-			e, err := c.FinishRestore(ctx, gone)
+			e, err := a.finishRestore(ctx, c, gone, keyFile)
 			if err != nil {
 				return err
 			}
 			return a.emit(e, func() { a.printExplanation(e) })
 		})
 	cmd.Flags().StringSliceVar(&gone, "gone", nil, "`servers` that will not come back, or are of a history that you give up")
+	cmd.Flags().StringVar(&keyFile, "key", "", "the `file` whose key consents to --gone: the authority, or the leader's credential (default: ca.pem in --dir)")
 	return yesFlag(cmd, &yes)
+}
+
+// finishRestore signs for the servers that are gone. If the folder has no key, the leader says which it takes.
+func (a *app) finishRestore(ctx context.Context, c *admin.Client, gone []string, keyFile string) (admin.Explanation, error) {
+	key, err := pki.LoadSigner(cmp.Or(keyFile, config.CAPath(a.dir)))
+	hasNone := keyFile == "" && errors.Is(err, os.ErrNotExist)
+	switch {
+	case len(gone) == 0 || hasNone:
+		return c.FinishRestore(ctx, gone)
+	case err != nil:
+		return admin.Explanation{}, err
+	}
+	return c.FinishRestoreWithConsent(ctx, gone, key)
 }

@@ -19,8 +19,8 @@ func (a *app) client() (*admin.Client, error) { return admin.Open(a.dir) }
 func (a *app) acceptStale(c *admin.Client) {
 	var once sync.Once
 	c.AcceptStale = true
-	c.OnStale = func(manager string) {
-		once.Do(func() { a.notef("warning: no leader is in reach; this is what %s last knew\n", manager) })
+	c.OnStale = func(warning string) {
+		once.Do(func() { a.notef("warning: %s\n", warning) })
 	}
 }
 

@@ -24,7 +24,9 @@ func (p *process) runManager(ctx context.Context) error {
 		return err
 	}
 	defer m.Close()
-	api := admin.NewService(m, p.link, p.settings.Self.Name, admin.Options{Log: p.log, OpenVolumes: os.Getenv(config.OpenVolumesVariable) == "1"})
+	api := admin.NewService(m, p.link, p.settings.Self.Name, admin.Options{
+		Log: p.log, Credentials: p.settings.Credentials, OpenVolumes: os.Getenv(config.OpenVolumesVariable) == "1",
+	})
 	p.health.registry.MustRegister(api.Collector())
 	limit := connlimit.HTTP(maxAdminConns)
 	p.serveHTTP(ctx, tls.NewListener(l, p.settings.Credentials.ServerTLS()), func(c net.Conn, state http.ConnState) {

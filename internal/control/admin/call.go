@@ -54,6 +54,10 @@ type Reply struct {
 
 	// standing is set by a client, from the headers of the answer.
 	standing standing
+	// shown is the credential of the manager that sent it, over HTTP.
+	shown cluster.Credential
+	// doubt, if set, says why a client cannot take it for the leader's.
+	doubt string
 }
 
 // Code sorts errors by what the caller should do next.

@@ -31,10 +31,11 @@ type Client struct {
 	AcceptStale bool
 	// Patience is how long such a question first waits for the leader's answer.
 	Patience time.Duration
-	// OnStale, if set, is told of each stale answer before it is returned.
-	OnStale func(manager string)
+	// OnStale, if set, is given a warning for each stale answer before it is returned.
+	OnStale func(warning string)
 
 	endpoints []Endpoint
+	vetting   *vetting     // nil unless they are remote
 	first     atomic.Int32 // the endpoint that last gave the leader's answer
 }
 
@@ -61,10 +62,13 @@ func do[Args, Result any](ctx context.Context, c *Client, o op[Args, Result], ar
 	case err != nil:
 		return result, fmt.Errorf("%w; check that the managers are running", err)
 	case reply.Stale && c.OnStale != nil:
-		c.OnStale(reply.Manager)
+		c.OnStale(cmp.Or(reply.doubt, "no leader is in reach; this is what "+reply.Manager+" last knew"))
 	}
 	if reply.Error == nil || reply.Error.Pending {
 		err = json.Unmarshal(reply.Result, &result)
+	}
+	if status, ok := any(&result).(*Status); ok && reply.doubt != "" {
+		status.Stale = true
 	}
 	if reply.Error != nil {
 		return result, reply.Error
@@ -117,6 +121,8 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 				if !errors.As(cause, &refusal) {
 					cause = fmt.Errorf("no manager answered (%w)", a.err)
 				}
+			case a.reply.doubt != "" && (!c.AcceptStale || call.ID != 0 || a.reply.Error != nil): // only an answer can be shown as stale
+				cause = errorf(Unavailable, "%s", a.reply.doubt)
 			case a.reply.standing == outnumbered && a.reply.Error != nil:
 				cause, ambiguous = a.reply.Error, true
 				if stale != nil && stale.standing == unjoined {
@@ -152,16 +158,25 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 }
 
 func (c *Client) keepAsking(ctx context.Context, endpoint int, call Call, attempts chan<- attempt) {
-	for {
-		reply, err := c.endpoints[endpoint].Call(ctx, call)
-		if ctx.Err() != nil {
-			return
-		}
+	tell := func(reply Reply, err error) {
 		select {
 		case attempts <- attempt{endpoint, reply, err}:
 		case <-ctx.Done():
+		}
+	}
+	for {
+		reply, err := c.endpoints[endpoint].Call(ctx, call)
+		if err == nil && c.vetting != nil && needsVouching(call, reply) {
+			err = c.vetting.awaitVouching(ctx, call, reply.shown, func(why string) {
+				doubted := reply
+				doubted.Stale, doubted.doubt = true, why
+				tell(doubted, nil)
+			})
+		}
+		if ctx.Err() != nil {
 			return
 		}
+		tell(reply, err)
 		if !wait.Sleep(ctx, retryPause) {
 			return
 		}

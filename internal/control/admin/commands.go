@@ -39,6 +39,7 @@ func (s *Service) handleCommands() {
 	handle(s, opSet, s.set)
 	s.handleLosses()
 	handle(s, opFinishRestore, s.finishRestore)
+	handle(s, opRestoreChallenge, s.restoreChallenge)
 	handle(s, opAddManager, s.addManager)
 	handle(s, opRemoveManager, s.removeManager)
 	handle(s, opReleaseManagers, s.releaseManagers)
@@ -206,6 +207,9 @@ func (a acceptance) units() []placement.Ref {
 }
 
 func (s *Service) finishRestore(ctx context.Context, c Call, r restoration) (e Explanation, err error) {
+	if err := s.checkConsent(c, r); err != nil {
+		return e, err
+	}
 	result, err := s.manager.FinishRestore(ctx, c.ID, c.Key, c.Operator, r.Gone)
 	if err == nil {
 		s.manager.View(func(state *placement.State) { e, err = explain(state, Done{result.Epoch}) })

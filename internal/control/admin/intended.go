@@ -29,6 +29,7 @@ type standing string
 
 const (
 	unjoined    standing = "unjoined"    // it belongs to no cluster yet
+	foreign     standing = "foreign"     // it belongs to another than the one that the caller names
 	outnumbered standing = "outnumbered" // its cluster lacks too many of the caller's managers
 )
 
@@ -75,6 +76,7 @@ func (s *Service) checkIntended(h, answer http.Header) *Error {
 		answer.Set(standingHeader, string(unjoined))
 	case wanted == own:
 	case wanted != "":
+		answer.Set(standingHeader, string(foreign))
 		return &Error{Code: Unavailable, Message: s.name + " manages cluster " + own + ", and not the one that cluster.toml names: correct that file, " +
 			"or if the managers have lost their disks, run `causeway managers restore`"}
 	case !hadServer && len(strangers) > 0:

@@ -16,6 +16,8 @@ var (
 
 type restoration struct {
 	Gone []string `json:"gone"`
+	// Consent goes with Gone. It signs "causeway finish-restore CHALLENGE SERVER,SERVER" with the authority's key, or the leader's.
+	Consent []byte `json:"consent,omitempty"`
 }
 
 type newManager struct {
@@ -45,7 +47,7 @@ func (c *Client) RemoveManager(ctx context.Context, name string) (Done, error) {
 // FinishRestore ends a restore from a backup, and says what it found. It is
 // refused while a server is unheard, unless gone gives that server's data up.
 func (c *Client) FinishRestore(ctx context.Context, gone []string) (Explanation, error) {
-	return do(ctx, c, opFinishRestore, restoration{gone})
+	return do(ctx, c, opFinishRestore, restoration{Gone: gone})
 }
 
 // ReleaseManagers ends the restarted managers' wait for those that they cannot

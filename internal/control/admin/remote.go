@@ -49,7 +49,9 @@ func Dial(creds *pki.Credentials, file *config.Cluster) *Client {
 		endpoints[i] = remote{pool, m.Name, m.Address, headersFor(file), heard}
 		v.witnesses = append(v.witnesses, remote{witnesses, m.Name, m.Address, headersFor(file), heard})
 	}
-	return NewClient(endpoints...)
+	c := NewClient(endpoints...)
+	c.vetting = v
+	return c
 }
 
 // connections are those that were made with the certificate now in use. Older ones are left to close when idle.
@@ -118,6 +120,7 @@ func (r remote) Call(ctx context.Context, c Call) (reply Reply, err error) {
 	if err := json.NewDecoder(resp.Body).Decode(&reply); err != nil {
 		return reply, fmt.Errorf("%s: %s is not the admin API's answer: %w", r.addr, resp.Status, err)
 	}
+	reply.shown, _ = pki.CredentialOf(resp.TLS.PeerCertificates[0]) // the handshake has checked it
 	reply.standing = standing(resp.Header.Get(standingHeader))
 	r.heard.byName.Store(r.name, reply.standing)
 	return reply, nil

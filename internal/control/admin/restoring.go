@@ -21,15 +21,18 @@ func (s *Service) awaitsRestore(c Call) (awaits bool) {
 }
 
 // awaitsRevocations holds a call back until a restored log has learned from every server who was revoked since its backup.
-// It passes only what leads there: a bare status, a release of the managers, and the end of a restore that gives servers up.
+// It passes only what leads there: a bare status, a release of the managers, and the end of a restore that gives servers up, which consent.go guards.
 func awaitsRevocations(c Call) *Error {
-	leadsOn := c.Op == opStatus.name || c.Op == opReleaseManagers.name || c.Op == opFinishRestore.name
+	leadsOn := guidesRestore(c) || c.Op == opReleaseManagers.name || c.Op == opFinishRestore.name
 	refusesItself := c.Op == opBackup.name
 	if !c.unchecked || leadsOn || refusesItself {
 		return nil
 	}
 	return &errRestoring
 }
+
+// guidesRestore reports whether a call is a question that an operator needs to end a restore.
+func guidesRestore(c Call) bool { return c.Op == opStatus.name || c.Op == opRestoreChallenge.name }
 
 // bare returns only what a status says of the managers, and how to go on with the restore. That names no volume or client.
 func (s *Status) bare() Status {

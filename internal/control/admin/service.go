@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/pki"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/consensus"
 	"causeway/internal/control/manager"
@@ -36,6 +38,7 @@ type Service struct {
 
 	admitted   admitted
 	turnedAway turnedAway
+	challenge  RestoreChallenge
 	// asideData holds the last status's.
 	asideData atomic.Value
 }
@@ -46,6 +49,8 @@ type Options struct {
 	Log *slog.Logger
 	// OpenVolumes takes a new volume with no access list to be open: see config.OpenVolumesVariable.
 	OpenVolumes bool
+	// Credentials are the manager's. Without them no operator can give servers up in a restore.
+	Credentials *pki.Credentials
 }
 
 type handler struct {
@@ -60,6 +65,7 @@ type handler struct {
 func NewService(m *manager.Manager, l *link.Node, name string, o Options) *Service {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	s := &Service{manager: m, link: l, name: name, options: o, handlers: map[string]handler{}, checking: semaphore.NewWeighted(1)}
+	s.challenge = RestoreChallenge{rand.Text()}
 	s.handleQuestions()
 	s.handleCommands()
 	s.handleRevocations()

@@ -14,10 +14,10 @@ import (
 
 // A manager whose credential is revoked can run on, and answer as a cluster of its own. It never says that it is revoked. So before a
 // client sends a manager anything, it looks in its own folder, and asks the other managers that it lists. One word against a manager
-// is enough: a liar can thus stop commands, with an error that names it, but cannot have one succeed.
+// is enough: a liar can thus stop commands, with an error that names it. vouching.go keeps it from having one succeed.
 
 const (
-	// witnessWait bounds the wait for the others. Commands must work while those are down, so their silence counts against nobody.
+	// witnessWait bounds the wait for the others. Some calls must work while those are down, so their silence stops none from being sent.
 	witnessWait = time.Second
 	// dissentWait is how much longer the rest get once most are in favour. Those may all be revoked.
 	dissentWait = 300 * time.Millisecond
@@ -30,6 +30,8 @@ type vetting struct {
 	file      *config.Cluster
 	witnesses []remote // as file.Managers; only the folder vets these
 	passed    sync.Map // from a serial number to when it last did
+	// vouchedFor has the serial numbers of those that are believed.
+	vouchedFor sync.Map
 }
 
 func (v *vetting) byFolder(_ context.Context, _ string, shown cluster.Credential) error {
@@ -47,7 +49,7 @@ func (v *vetting) byAll(ctx context.Context, addr string, shown cluster.Credenti
 		return nil
 	}
 	if accuser := v.findAccuser(ctx, addr, shown); accuser != "" {
-		return fmt.Errorf("%s says that the credential of %s is revoked: take the revoked manager out of cluster.toml, or give it a new one", accuser, shown.Name)
+		return accusation(accuser, shown)
 	}
 	if err := ctx.Err(); err != nil {
 		return err
@@ -60,26 +62,19 @@ func (v *vetting) byAll(ctx context.Context, addr string, shown cluster.Credenti
 func (v *vetting) findAccuser(ctx context.Context, addr string, shown cluster.Credential) string {
 	ctx, cancel := context.WithTimeout(ctx, witnessWait)
 	defer cancel()
-	type word struct {
-		from              string
-		answered, revoked bool
-	}
-	words, asked := make(chan word, len(v.witnesses)), 0
-	for i, witness := range v.witnesses {
+	testimonies, asked := make(chan testimony, len(v.witnesses)), 0
+	for place, witness := range v.witnesses {
 		if witness.addr != addr {
 			asked++
-			go func() {
-				all, answered := revocationsAt(ctx, witness)
-				words <- word{v.file.Managers[i].Name, answered, all.Covers(shown)}
-			}()
+			go func() { testimonies <- v.hear(ctx, place, shown) }()
 		}
 	}
 	for inFavour := 1; asked > 0; asked-- {
-		w := <-words
-		if w.revoked {
-			return w.from
+		t := <-testimonies
+		if t.stance == accuses {
+			return v.witnesses[t.place].name
 		}
-		inFavour += one(w.answered)
+		inFavour += one(t.stance == vouches)
 		if inFavour > len(v.witnesses)/2 {
 			time.AfterFunc(dissentWait, cancel)
 		}
@@ -87,15 +82,34 @@ func (v *vetting) findAccuser(ctx context.Context, addr string, shown cluster.Cr
 	return ""
 }
 
-// revocationsAt returns what a manager knows to be revoked, and whether that is the leader's word. A stale list is true as far as it goes.
-func revocationsAt(ctx context.Context, manager Endpoint) (all cluster.Revocations, fresh bool) {
-	ask := func(op string, result any) bool {
-		reply, err := manager.Call(ctx, Call{Op: op})
-		return err == nil && reply.Error == nil && json.Unmarshal(reply.Result, result) == nil && !reply.Stale
+func accusation(accuser string, shown cluster.Credential) error {
+	return fmt.Errorf("%s says that the credential of %s is revoked: take the revoked manager out of cluster.toml, or give it a new one", accuser, shown.Name)
+}
+
+// hear asks the manager at one place in the file what is revoked. A stale list is true as far as it goes.
+func (v *vetting) hear(ctx context.Context, place int, shown cluster.Credential) testimony {
+	var last Reply
+	ask := func(op string, result any) (fresh bool) {
+		var err error
+		last, err = v.witnesses[place].Call(ctx, Call{Op: op})
+		return err == nil && last.Error == nil && json.Unmarshal(last.Result, result) == nil && !last.Stale
 	}
+	var all cluster.Revocations
 	var names []RevokedName
 	hasSerials, hasNames := ask(opRevoked.name, &all.Serials), ask(opRevokedNames.name, &names)
 	slices.Sort(all.Serials)
 	all.Names = each(names, func(n RevokedName) cluster.RevokedName { return cluster.ParseMark(n.Name, n.Mark) })
-	return all, hasSerials && hasNames
+
+	t := testimony{place: place, by: last.shown.Name}
+	switch {
+	case all.Covers(shown):
+		t.stance = accuses
+	case hasSerials && hasNames:
+		t.stance = vouches
+	case last.standing == unjoined || last.standing == foreign:
+		t.stance = abstains
+	case last.Error != nil && *last.Error == errRestoring:
+		t.stance = cannotKnow
+	}
+	return t
 }

@@ -120,6 +120,7 @@
 - [A server that moved to another rack's machine counted as a second rack](server-moved-to-another-racks-machine.md)
 - [A server that ran but could not join still counted as a copy](server-that-cannot-join.md)
 - [A server with a manager's name took that manager out](server-with-a-managers-name.md)
+- [The others' silence vouched for a revoked manager](silence-vouched-for-a-revoked-manager.md)
 - [`rollback` and `delete` went ahead beside a sleeping `attach`](silent-attach-was-not-counted.md)
 - [A silent gateway was called drained](silent-gateway-called-drained.md)
 - [Restarted copies gave a silent gateway 2 s, and then served old data](silent-gateway-was-given-two-seconds.md)

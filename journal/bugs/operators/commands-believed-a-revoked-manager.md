@@ -14,4 +14,4 @@
 
 **Cost.** A command connects to every manager, and waits up to a second if the others hang.
 
-**What remains.** In another folder, a liar is believed if no honest manager answers in that second. It can also stop commands by accusing the others.
+**What remained.** In another folder, a liar was [believed if no honest manager answered](silence-vouched-for-a-revoked-manager.md) in that second. It can still stop commands by accusing the others.

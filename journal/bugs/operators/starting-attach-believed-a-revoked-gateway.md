@@ -17,4 +17,4 @@
 **What remains.** In that case a liar is still believed until another answers: `TestAnAttachThatReachesOnlyARevokedGatewayDoesNotUseIt`. One that accuses the others gets no data, but stops the start.
 
 **A failed attempt.** A trial build waited for its second gateway without end. It used no liar, but nor did it start through one honest gateway, which gives the same answers (`TestAnAttachStartsThroughTheOneGatewayThatItReaches`).
-A proof from the leader, signed over a number of the `attach`'s choosing, would part the two. It was not built: a gateway of level 6 has none to give, so a liar need only claim that level. The same goes for a command and its managers.
+A proof from the leader, signed over a number of the `attach`'s choosing, would part the two. It was not built: a gateway of level 6 has none to give, so a liar need only claim that level. Commands [do wait](silence-vouched-for-a-revoked-manager.md), since a leader needs most managers anyway.

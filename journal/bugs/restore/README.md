@@ -105,6 +105,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [Revoking a name missed a credential from a lost history](revoked-name-from-a-lost-history.md)
 - [A restore answered a revoked operator until a server reported](revoked-operator-before-the-first-server.md)
 - [A revoked operator was let in again during a restore](revoked-operator-during-a-restore.md)
+- [A revoked operator gave up the servers that knew of it](revoked-operator-gave-servers-up.md)
 - [The right disk was erased after a restore on an old one](right-disk-erased-after-a-restore.md)
 - [Old data was served beside the right disk](right-disk-stood-beside-old-data.md)
 - [Restoring the same backup again dropped the disk that had come back](same-backup-restored-twice.md)

@@ -21,5 +21,4 @@ The managers now change only once every server has reported, or the restore has 
 **Another.** Questions were still answered meanwhile, lest the operator who restores not learn which servers to start. But the bare `status` says that.
 So one rule now holds back both: every server that the backup or the catalogs name must have reported. The tester's script then passed on real processes. With a dead server, volumes can be listed only after `finish-restore --gone`.
 
-**What remains.** If servers of two racks missed the revocation and report alone, that operator can give up the rest (`TestARevokedOperatorCannotGiveUpTheServersThatKnowOfIt`, expected to fail).
-The managers then see just what they do in an honest restore without those servers, so refusing both would end all such restores. The disks that are given up stay as they are.
+**What remained.** If servers of two racks missed the revocation and reported alone, that operator could [give up the rest](revoked-operator-gave-servers-up.md).

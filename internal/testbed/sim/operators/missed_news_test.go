@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -55,6 +54,6 @@ func TestARevokedOperatorCannotGiveUpTheServersThatKnowOfIt(t *testing.T) {
 		informed := s.Besides("s", other, s.B)
 		restore(true, informed...)
 		reply := s.AsBob(s.Leader(), "finish-restore", `{"gone":["`+strings.Join(informed, `","`)+`"]}`)
-		known.Bug(s, known.Always, reply.Error == nil, "the operator finished the restore")
+		s.ExpectCode(reply, admin.Denied)
 	})
 }

@@ -1,0 +1,153 @@
+package admin
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/config"
+	"causeway/internal/cluster/pki"
+	"causeway/internal/testbed/known"
+)
+
+// standIn is a manager in a cluster file. It holds the credential of that name, and gives one answer to everything.
+type standIn struct {
+	name   string
+	answer http.HandlerFunc
+}
+
+func saying(reply Reply) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(standingHeader, string(reply.standing))
+		_ = json.NewEncoder(w).Encode(reply) // the client may have gone
+	}
+}
+
+var (
+	agrees       = saying(Reply{Result: []byte("null")})
+	lacksALeader = saying(Reply{Result: []byte("null"), Stale: true})
+	awaitsAdding = saying(Reply{Result: []byte("null"), Stale: true, standing: unjoined})
+	ofAnother    = saying(Reply{Error: errorf(Unavailable, "another cluster"), standing: "foreign"})
+	isRestoring  = saying(Reply{Error: &errRestoring})
+)
+
+func hangs(_ http.ResponseWriter, r *http.Request) {
+	_, _ = io.Copy(io.Discard, r.Body) // or the server would not notice that the client has gone
+	<-r.Context().Done()
+}
+
+func hangsUp(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+
+func clientOf(t *testing.T, managers ...standIn) *Client {
+	ca, dir := must(pki.NewCA())(t), t.TempDir()
+	var file config.Cluster
+	for i, m := range managers {
+		own := must(ca.Issue(cluster.Identity{Name: m.name, Role: cluster.Manager}))(t)
+		server := httptest.NewUnstartedServer(m.answer)
+		server.Listener, server.Config.ErrorLog = tls.NewListener(server.Listener, own.ServerTLS()), log.New(io.Discard, "", 0)
+		server.Start()
+		t.Cleanup(server.Close)
+		file.Managers = append(file.Managers, config.Endpoint{Name: fmt.Sprint("m", i+1), Address: server.Listener.Addr().String()})
+	}
+	must(dir, file.Save(dir))(t)
+	return Dial(must(ca.Issue(cluster.Identity{Name: "ann", Role: cluster.Admin}))(t), must(config.LoadCluster(dir))(t))
+}
+
+func TestTheOthersSilenceVouchesForNoManager(t *testing.T) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for name, others := range map[string][]standIn{
+		"they hang":                      {{"m2", hangs}, {"m3", hangs}},
+		"they are down":                  {{"m2", hangsUp}, {"m3", hangsUp}},
+		"they may have missed the news":  {{"m2", lacksALeader}, {"m3", lacksALeader}},
+		"they are being restored":        {{"m2", isRestoring}, {"m3", isRestoring}},
+		"one is empty, and one down":     {{"m2", awaitsAdding}, {"m3", hangsUp}},
+		"it has taken another's address": {{"m1", agrees}, {"m3", hangs}},
+		"two of five are revoked":        {{"m2", agrees}, {"m3", hangs}, {"m4", hangs}, {"m5", hangs}},
+	} {
+		c := clientOf(t, append([]standIn{{"m1", agrees}}, others...)...)
+		c.Timeout = 3 * witnessWait
+		running.Go(func() {
+			if _, err := c.Revoke(t.Context(), Revocation{Names: []string{"edit-7"}}); err == nil {
+				t.Errorf("%s: a command took m1's word", name)
+			}
+		})
+		running.Go(func() {
+			if _, err := c.Nodes(t.Context()); err == nil {
+				t.Errorf("%s: a question took m1's word", name)
+			}
+		})
+	}
+}
+
+func TestEnoughManagersVouchThoughSomeCannot(t *testing.T) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	awake := time.Now().Add(3 * witnessWait)
+	late := func(w http.ResponseWriter, r *http.Request) {
+		if time.Now().Before(awake) {
+			hangsUp(w, r)
+		}
+		agrees(w, r)
+	}
+	for name, others := range map[string][]standIn{
+		"one hangs":                      {{"m2", hangs}, {"m3", agrees}},
+		"one is late":                    {{"m2", hangs}, {"m3", late}},
+		"it has replaced the other":      {{"m2", hangsUp}},
+		"two wait to be added":           {{"m2", awaitsAdding}, {"m3", awaitsAdding}},
+		"two are another cluster's":      {{"m2", ofAnother}, {"m3", ofAnother}},
+		"two wait, and a member is down": {{"m2", agrees}, {"m3", hangsUp}, {"m4", awaitsAdding}, {"m5", awaitsAdding}},
+	} {
+		c := clientOf(t, append([]standIn{{"m1", agrees}}, others...)...)
+		c.Timeout = time.Minute
+		running.Go(func() {
+			if _, err := c.Revoke(t.Context(), Revocation{Names: []string{"edit-7"}}); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+}
+
+func TestALoneManagerIsShownAsStaleAndCanBeReleased(t *testing.T) {
+	c := clientOf(t, standIn{"m1", agrees}, standIn{"m2", hangsUp}, standIn{"m3", hangsUp})
+	var warning string
+	c.Timeout, c.Patience = time.Minute, 0
+	c.AcceptStale, c.OnStale = true, func(why string) { warning = why }
+	if s := must(c.Status(t.Context()))(t); !s.Stale || !strings.Contains(warning, "m2 and m3") {
+		t.Errorf("stale is %v, and the warning %q", s.Stale, warning)
+	}
+	must(c.ReleaseManagers(t.Context()))(t)
+}
+
+func TestARestoresStatusIsNotStale(t *testing.T) {
+	bare := func(w http.ResponseWriter, r *http.Request) {
+		if path.Base(r.URL.Path) == opStatus.name {
+			agrees(w, r)
+		} else {
+			isRestoring(w, r)
+		}
+	}
+	c := clientOf(t, standIn{"m1", agrees}, standIn{"m2", bare}, standIn{"m3", bare})
+	must(c.Status(t.Context()))(t)
+	c.Timeout = witnessWait
+	if _, err := c.Revoke(t.Context(), Revocation{Names: []string{"edit-7"}}); err == nil {
+		t.Error("what did for the status did for a command")
+	}
+}
+
+// They say just what two honest managers would while the third is down.
+func TestRevokedManagersThatAreHalfOfThoseListedAreNotBelieved(t *testing.T) {
+	c := clientOf(t, standIn{"m1", agrees}, standIn{"m2", agrees}, standIn{"m3", hangsUp})
+	_, err := c.Revoke(t.Context(), Revocation{Names: []string{"edit-7"}})
+	known.Bug(t, known.Always, err == nil, "the command took their word")
+}
