@@ -19,8 +19,10 @@ const (
 	// clusterHeader carries the ID in the caller's cluster file, and managerHeader the name of each manager there.
 	clusterHeader = "Causeway-Cluster"
 	managerHeader = "Causeway-Manager"
-	// standingHeader carries a manager's standing in its answer. unjoinedHeader names, in a call, those that last answered unjoined.
+	// standingHeader carries a manager's standing in its answer. If that is unjoined, awaitedHeader names the managers in its settings.
 	standingHeader = "Causeway-Standing"
+	awaitedHeader  = "Causeway-Awaited"
+	// unjoinedHeader passes those on in a call, each as made by awaiting.
 	unjoinedHeader = "Causeway-Unjoined"
 )
 
@@ -33,17 +35,19 @@ const (
 	outnumbered standing = "outnumbered" // its cluster lacks too many of the caller's managers
 )
 
-// standings has each manager's latest standing, for one client.
-type standings struct{ byName sync.Map }
+// standings has whom each manager last said that it awaits, for one client.
+type standings struct{ awaited sync.Map }
 
-// nameUnjoined tells a manager which of the others are known to be no other cluster's.
+// nameUnjoined tells a manager which of the others have no cluster, and whose they would join.
 func (s *standings) nameUnjoined(h http.Header) {
-	for name, latest := range s.byName.Range {
-		if latest == unjoined {
-			h.Add(unjoinedHeader, name.(string))
+	for name, awaited := range s.awaited.Range {
+		for _, other := range awaited.([]string) {
+			h.Add(unjoinedHeader, awaiting(name.(string), other))
 		}
 	}
 }
+
+func awaiting(manager, awaited string) string { return manager + " " + awaited }
 
 func headersFor(file *config.Cluster) http.Header {
 	h := http.Header{clusterHeader: {cluster.FormatID(file.ID())}}
@@ -56,7 +60,8 @@ func headersFor(file *config.Cluster) http.Header {
 // checkIntended refuses a call for another cluster, in a way that has the client ask its other managers.
 // With no ID to go by, that is any call to a cluster which has never had a server, and lacks a manager that the caller lists.
 // One that has had servers must outnumber the managers that it lacks, which no two clusters of one file can both do.
-// Those that it has removed do not count there, nor those that wait to be added.
+// Those that it has removed do not count there, nor those that wait to be added to it. An empty manager whose settings
+// name none that this cluster has had may be another's, which has lost its disk.
 func (s *Service) checkIntended(h, answer http.Header) *Error {
 	var own string
 	var hadServer bool
@@ -69,11 +74,16 @@ func (s *Service) checkIntended(h, answer http.Header) *Error {
 		return slices.ContainsFunc(status.Members, func(m consensus.Member) bool { return m.Name == name })
 	})
 	rivals := slices.DeleteFunc(slices.Clone(strangers), func(name string) bool {
-		return slices.Contains(status.Former, name) || slices.Contains(h.Values(unjoinedHeader), name)
+		awaits := func(other string) bool { return slices.Contains(h.Values(unjoinedHeader), awaiting(name, other)) }
+		awaitsMember := slices.ContainsFunc(status.Members, func(m consensus.Member) bool { return awaits(m.Name) })
+		return slices.Contains(status.Former, name) || awaitsMember || slices.ContainsFunc(status.Former, awaits)
 	})
 	switch wanted := h.Get(clusterHeader); {
 	case own == "":
 		answer.Set(standingHeader, string(unjoined))
+		for _, m := range s.manager.Listed() {
+			answer.Add(awaitedHeader, m.Name)
+		}
 	case wanted == own:
 	case wanted != "":
 		answer.Set(standingHeader, string(foreign))

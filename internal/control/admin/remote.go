@@ -122,6 +122,6 @@ func (r remote) Call(ctx context.Context, c Call) (reply Reply, err error) {
 	}
 	reply.shown, _ = pki.CredentialOf(resp.TLS.PeerCertificates[0]) // the handshake has checked it
 	reply.standing = standing(resp.Header.Get(standingHeader))
-	r.heard.byName.Store(r.name, reply.standing)
+	r.heard.awaited.Store(r.name, resp.Header.Values(awaitedHeader))
 	return reply, nil
 }

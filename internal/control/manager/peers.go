@@ -34,6 +34,9 @@ func (m *Manager) Peers(ctx context.Context) []Peer {
 	return peers
 }
 
+// Listed returns the managers in this one's settings.
+func (m *Manager) Listed() []cluster.Address { return m.cfg.Managers }
+
 // askAll returns the members and their replies, nil where there was none.
 func (m *Manager) askAll(ctx context.Context, q peerCall) ([]consensus.Member, []*peerReply) {
 	ctx, cancel := context.WithTimeout(ctx, peerWait)

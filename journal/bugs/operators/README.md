@@ -107,6 +107,7 @@
 - [A repeated idempotency key acted again](repeated-key-acted-again.md)
 - [A repeated revocation had another mark](repeated-revocation-had-another-mark.md)
 - [Replacing managers looked like an outage](replacing-managers-looked-like-an-outage.md)
+- [Managers on empty disks let a second cluster answer](empty-managers-let-a-second-cluster-answer.md)
 - [A returning gateway's errors went into a second incident](returning-gateway-split-its-incident.md)
 - [A process with a reused ID could join the kernel's writer](reused-process-ids.md)
 - [Two kinds of revocation revoked nothing](revocations-that-revoked-nothing.md)

@@ -12,6 +12,6 @@ If the members still refuse, the client shows that ahead of a waiting manager's 
 
 **Rejected.** Excusing only the manager that `managers add` names leaves `status` wrong before that command. Showing every refusal ahead of every stale answer lets a second cluster hide the real one's state when that has no leader.
 
-**Cost.** While waiting managers are as many as the members, a command needs one more attempt, 0.1 s later. A second cluster with servers can answer a file with no ID while the real one's managers run on empty disks.
+**Cost.** While waiting managers are as many as the members, a command needs one more attempt, 0.1 s later. It also [let a second cluster answer](empty-managers-let-a-second-cluster-answer.md), which was fixed later.
 
 **Tests.** `TestTheOnlyManagerIsReplacedThoughTheFileListsBoth` and `TestAManagerThatWaitsToBeAddedHidesNoRefusal`.
