@@ -11,8 +11,8 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// waysBack says how to undo the acceptances that last replaced a server's copies. The commands name the units,
-// since its other copies that are set aside may be older. No command can name a volume in the trash,
+// waysBack says how to undo each acceptance that replaced a server's copies. The commands name the units,
+// since its other copies that are set aside may be of another loss. No command can name a volume in the trash,
 // and none is given that would bring back only blank copies.
 func waysBack(state *placement.State, n *placement.Node, aside []*placement.Unit, data asideData) (notes []string) {
 	units := map[cluster.Epoch]map[string][]string{} // by acceptance and volume
@@ -28,7 +28,7 @@ func waysBack(state *placement.State, n *placement.Node, aside []*placement.Unit
 	}
 	for _, u := range aside {
 		until := u.AsideOn(n.ID).LedUntil
-		if until == 0 || until != u.Accepted || inTrash(state, u.ID) || !mayHaveData[group{until, u.ID.Volume()}] {
+		if until == 0 || inTrash(state, u.ID) || !mayHaveData[group{until, u.ID.Volume()}] {
 			continue
 		}
 		if units[until] == nil {

@@ -138,7 +138,8 @@ func (r *restoration) recallComparisons(u *Unit, inBackup []cluster.Aside, accep
 		case u.Accepted != accepted:
 			aside.Uncompared = true
 		case known >= 0:
-			aside.Uncompared, aside.LedUntil = inBackup[known].Uncompared, inBackup[known].LedUntil
+			was := inBackup[known]
+			aside.Uncompared, aside.LedUntil, aside.Second = was.Uncompared, was.LedUntil, was.Second
 		}
 	}
 }

@@ -36,6 +36,7 @@
 - [An accepted loss left its clients connected](accepted-loss-left-clients-connected.md)
 - [The runbook's advice could discard only copies](advice-to-empty-a-disk.md)
 - [The `accept-loss` that `status` printed also took empty copies](advised-acceptance-took-empty-copies.md)
+- [The earlier of a unit's two losses was never compared](an-earlier-loss-was-never-compared.md)
 - [An evacuated server stopped a later rebuild in its rack](an-evacuated-server-stopped-a-later-rebuild.md)
 - [An idle server went on doing without managers that were prompt again](an-idle-server-went-on-skipping-the-managers.md)
 - [A disk from just before a snapshot was trusted](an-old-disk-lost-a-snapshot.md)

@@ -36,3 +36,50 @@ func TestStatusNamesTheOneCopyThatUndoesAnAcceptance(t *testing.T) {
 		expectWayBack(served)
 	})
 }
+
+func TestStatusNamesTheCopyOfEachLossOfAUnit(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		lose := func(b byte) (away string) {
+			copies := s.Unit().Copies
+			s.Must(s.Kill(copies[1]))
+			s.WriteTo("v/mount"+string(b), map[int64]byte{0: b})
+			s.Must(s.Kill(copies[0]))
+			s.Must(s.Start(copies[1]))
+			time.Sleep(10 * time.Second)
+			s.AcceptLoss(copies[1])
+			s.Must(s.Start(copies[0]))
+			s.Whole()
+			return copies[0]
+		}
+		s.WriteTo("v", map[int64]byte{0: '1'})
+		first, second := lose('2'), lose('3')
+		for _, server := range []string{first, second} {
+			if !s.Noted("`causeway node use-aside " + server + " --volume v --units 0`") {
+				s.Fatalf("status has no way back to %s: %q", server, s.Status().Notes)
+			}
+		}
+		s.ExpectAsideOn(second, '3')
+		s.ExpectAsideOn(first, '2')
+	})
+}
+
+func TestARestoreKeepsWhichCopiesWereSetAsideSecond(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.WriteAloneOnA()
+		s.Must(s.Kill(s.A))
+		s.Must(s.Start(s.B))
+		time.Sleep(10 * time.Second)
+		s.AcceptLoss(s.B)
+		s.Must(s.Start(s.A))
+		s.Whole()
+		second := s.Unit().Copies[1]
+		s.ExpectAsideOn(s.A, '2')
+		s.Whole()
+
+		s.CrashAndRestore(s.BackUpManagers())
+		risks, err := s.Admin().Aside(s.Context(), second)
+		if err != nil || len(risks) != 1 || !risks[0].Second {
+			s.Fatalf("set aside on %s: %+v, %v", second, risks, err)
+		}
+	})
+}
