@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
@@ -19,7 +18,7 @@ func CheckPorts(ctx context.Context, settings *config.Node) error {
 		err := host.TryTCP(address)
 		if errors.Is(err, host.ErrInUse) {
 			name := serverAt(ctx, settings, address)
-			if name == settings.Self.Name || name == "" && isLocked(settings.Dir) {
+			if name == settings.Self.Name || name == "" && disk.IsLocked(settings.Dir) {
 				runs, err = true, nil
 			}
 		}
@@ -31,7 +30,7 @@ func CheckPorts(ctx context.Context, settings *config.Node) error {
 		return nil
 	}
 	err := host.TryTCP(settings.Health.Listen)
-	if err == nil || errors.Is(err, host.ErrInUse) && (runs || isLocked(settings.Dir)) {
+	if err == nil || errors.Is(err, host.ErrInUse) && (runs || disk.IsLocked(settings.Dir)) {
 		return nil
 	}
 	return settings.Blame("health.listen", err)
@@ -45,16 +44,4 @@ func serverAt(ctx context.Context, settings *config.Node, address string) string
 	}
 	_ = conn.Close()
 	return shown.Name
-}
-
-// isLocked reports whether a process runs on a folder.
-func isLocked(dir string) bool {
-	if _, err := os.Stat(dir); err != nil { // or Lock would make it
-		return false
-	}
-	lock, err := disk.OS(dir).Lock()
-	if err == nil {
-		_ = lock.Close()
-	}
-	return errors.Is(err, disk.ErrLocked)
 }

@@ -109,10 +109,7 @@ func (d *osFS) Lock() (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ErrLocked
-		}
+	if err := lockFolder(f); err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", d.dir, err), f.Close())
 	}
 	return f, nil

@@ -117,7 +117,15 @@ func outlastsCrash(fsys disk.FS, file string) bool {
 // save needs no new file, since another program may keep the disk full. If there is no spare and no room for one, it
 // writes in place. A crash then leaves the other file, which at worst is behind.
 func (b *boots) save(fsys disk.FS) error {
-	files, data := []string{bootsFile, bootsCopy}, wire.MarshalFile(b)
+	err := b.saveInOrder(fsys, bootsFile, bootsCopy)
+	if errors.Is(err, disk.ErrFull) { // a damaged copy must be mended first
+		return b.saveInOrder(fsys, bootsCopy, bootsFile)
+	}
+	return err
+}
+
+func (b *boots) saveInOrder(fsys disk.FS, first, second string) error {
+	files, data := []string{first, second}, wire.MarshalFile(b)
 	for i, file := range files {
 		err := disk.SwapIn(fsys, file, data)
 		if errors.Is(err, disk.ErrFull) && outlastsCrash(fsys, files[1-i]) {

@@ -67,3 +67,17 @@ func TestTheOnlyRecordOfStartsIsNotOverwrittenInPlace(t *testing.T) {
 		t.Errorf("the start gave %v, and the disk has %+v (%v)", failure, saved, err)
 	}
 }
+
+func TestAStartIsRecordedOnAFullDiskThoughOneRecordIsDamaged(t *testing.T) {
+	for _, damaged := range []string{bootsFile, bootsCopy} {
+		m := fullWithoutSpares(t)
+		if err := disk.Overwrite(m, damaged, []byte("rot")); err != nil {
+			t.Fatal(err)
+		}
+		_, err := recordBoot(m, "s1", false)
+		m = m.Crash()
+		if err != nil || !outlastsCrash(m, bootsFile) || !outlastsCrash(m, bootsCopy) {
+			t.Errorf("%s was not mended: %v", damaged, err)
+		}
+	}
+}

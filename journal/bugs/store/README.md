@@ -9,6 +9,7 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A damaged `boots.copy` stopped a start on a full disk](a-damaged-copy-of-boots-stopped-a-start.md)
 - [A deleted snapshot and a dead server's rebuild waited for each other](a-deletion-and-a-rebuild-wait-for-each-other.md)
 - [A deleted snapshot and a stale copy waited for each other](a-deletion-and-a-stale-copy-waited-for-each-other.md)
 - [Deleting a snapshot beside one full disk dropped the sound copies](a-deletion-beside-a-full-disk-dropped-sound-copies.md)
@@ -59,6 +60,8 @@
 - [Small writes onto lost blocks were cut off the data files](small-writes-onto-lost-blocks-were-truncated-away.md)
 - [Sparse writes stopped the stores on a disk with room](sparse-writes-without-a-journal.md)
 - [Whole-chunk overwrites could deadlock a nearly full store](staged-overwrites-deadlock.md)
+- [The catalog is not rewritten on a disk that is kept full](the-catalog-is-not-rewritten-on-a-full-disk.md)
+- [`server --check` could take a starting server's lock](the-check-took-a-starting-servers-lock.md)
 - [The first start after the upgrade did not join on a full XFS](the-first-start-of-an-upgrade-needed-new-files.md)
 - [Trimming or flattening a clone hung full servers for good](trimming-a-clone-hung-full-servers.md)
 - [Unaligned `NO_HOLE` made holes](unaligned-zeros-made-holes.md)

@@ -10,4 +10,4 @@
 
 **Tests.** `TestAStartIsRecordedOnAFullDiskThatHasNoSpares` fails without the fix. `TestTheOnlyRecordOfStartsIsNotOverwrittenInPlace` guards the condition.
 
-**Cost.** A few more syncs, on such a disk only. If `boots.copy` is damaged as well, the server still waits for room.
+**Cost.** A few more syncs, on such a disk only. A damaged `boots.copy` is [mended first](a-damaged-copy-of-boots-stopped-a-start.md).
