@@ -153,6 +153,10 @@ func (g *Gateway) askForAttach(ctx context.Context, from cluster.Caller, v *clus
 		vouch(&q.List.Writer)
 		a.Registered, err = direct{g.member, g}.ListCache(ctx, *q.List)
 		a.Registered = wire.Registered{Listed: a.Registered.Listed, Refusal: a.Registered.Refusal} // the rest is not for readers
+	case len(q.Siblings) > 0 && g.member.View().Level >= 7:
+		foreign := func(s wire.Sibling) bool { return cluster.Principal(s.Writer.Identity) != name }
+		own := slices.DeleteFunc(q.Siblings[:min(len(q.Siblings), wire.MaxBeside)], foreign)
+		a.Leftovers = direct{g.member, g}.HaveLeftovers(ctx, v.ID, own)
 	}
 	return err
 }

@@ -24,7 +24,7 @@ type attached struct {
 	requested map[string]time.Time // by credential's name
 	beating   map[attachment]time.Time
 	housed    map[attachment]time.Time // those that have this gateway as their wire.Attach.Home
-	questions map[holder]map[wire.Question]chan wire.Life
+	questions map[holder]map[cluster.Nonce]openQuestion
 	stuck     map[cluster.UnitID]time.Time // when an attach last said so
 }
 
@@ -32,6 +32,12 @@ type attached struct {
 type holder struct {
 	identity string
 	volume   cluster.VolumeID
+}
+
+// openQuestion waits for an attach's answer.
+type openQuestion struct {
+	wire.Question
+	answer chan wire.LifeSign
 }
 
 // attachment is one process of `causeway attach`.
@@ -43,7 +49,7 @@ type attachment struct {
 
 func newAttached() *attached {
 	return &attached{requested: map[string]time.Time{}, beating: map[attachment]time.Time{}, housed: map[attachment]time.Time{},
-		questions: map[holder]map[wire.Question]chan wire.Life{}, stuck: map[cluster.UnitID]time.Time{}}
+		questions: map[holder]map[cluster.Nonce]openQuestion{}, stuck: map[cluster.UnitID]time.Time{}}
 }
 
 func (a *attached) note(name string, now time.Time) {
@@ -127,29 +133,30 @@ func (a *attached) atHome() []attachment {
 }
 
 // ask puts a question in the answers to the heartbeats of the writer's identity. The attach that has its token replies.
-func (a *attached) ask(ctx context.Context, q wire.AskLife) wire.Life {
+func (a *attached) ask(ctx context.Context, q wire.AskLife) wire.LifeSign {
 	who, question := holder{cluster.Principal(q.Writer.Identity), q.Volume}, wire.Question{ID: cluster.NewNonce(), Token: q.Writer.Token, Incarnation: q.Writer.Incarnation}
-	answer := make(chan wire.Life, 1)
+	question.Passive = q.Passive
+	answer := make(chan wire.LifeSign, 1)
 	a.mu.Lock()
 	if a.questions[who] == nil {
-		a.questions[who] = map[wire.Question]chan wire.Life{}
+		a.questions[who] = map[cluster.Nonce]openQuestion{}
 	}
-	a.questions[who][question] = answer
+	a.questions[who][question.ID] = openQuestion{question, answer}
 	a.mu.Unlock()
 	defer func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		if delete(a.questions[who], question); len(a.questions[who]) == 0 {
+		if delete(a.questions[who], question.ID); len(a.questions[who]) == 0 {
 			delete(a.questions, who)
 		}
 	}()
 	select {
-	case life := <-answer:
-		return life
+	case sign := <-answer:
+		return sign
 	case <-time.After(frontend.SilentAfter):
 	case <-ctx.Done():
 	}
-	return wire.Silent
+	return wire.LifeSign{Life: wire.Silent}
 }
 
 // heard takes any call from an attach, and returns the questions that wait for it.
@@ -163,14 +170,14 @@ func (a *attached) heard(who holder, q *wire.Attach) (questions []wire.Question)
 		delete(a.beating, attachment{who, q.Process, q.Idle})
 	}
 	if q.Answer != nil {
-		question := wire.Question{ID: q.Answer.ID, Token: q.Answer.Token, Incarnation: q.Answer.Incarnation}
-		if answer := a.questions[who][question]; answer != nil {
-			delete(a.questions[who], question)
-			answer <- q.Answer.Life
+		open, asked := a.questions[who][q.Answer.ID]
+		if asked && open.Token == q.Answer.Token && open.Incarnation == q.Answer.Incarnation {
+			delete(a.questions[who], open.ID)
+			open.answer <- wire.LifeSign{Life: q.Answer.Life, Leftovers: q.Answer.Leftovers}
 		}
 	}
-	for question := range a.questions[who] {
-		questions = append(questions, question)
+	for _, open := range a.questions[who] {
+		questions = append(questions, open.Question)
 	}
 	return questions
 }

@@ -41,16 +41,22 @@ func (w *Writer) submit(next waiter) {
 		w.refuse(wire.Replaced)
 	}
 	if w.holdsBack(next) {
-		if w.waiting = append(w.waiting, next); len(w.waiting) == 1 {
-			w.pauses.begin(time.Now())
-			w.writes.Go(w.claim)
-		}
+		w.enqueue(next)
 		w.mu.Unlock()
 		return
 	}
 	code := w.start(next)
 	w.mu.Unlock()
 	next.release(code)
+}
+
+// enqueue has a waiter wait for the claim. The caller holds w.mu.
+func (w *Writer) enqueue(next waiter) {
+	w.waiting = append(w.waiting, next)
+	if len(w.waiting) == 1 {
+		w.pauses.begin(time.Now())
+		w.writes.Go(w.claim)
+	}
 }
 
 // holdsBack reports whether a write can neither start nor be refused yet. The caller holds w.mu.
@@ -66,6 +72,10 @@ func (w *Writer) start(next waiter) wire.Code {
 	case w.holdsBack(next):
 		return wire.TimedOut
 	case next.unwanted():
+		return wire.Superseded
+	case j != nil && j.e.isOvertaken():
+		w.log.Warn("hanging up on a client, which must connect again: another with this credential may have written while this attach was fenced; give each attach its own")
+		j.e.session.HangUp()
 		return wire.Superseded
 	case j != nil && w.isClosing(j.e):
 		j.e.holdBack(next)
@@ -258,12 +268,21 @@ func (w *Writer) stillWanted(ctx context.Context) error {
 	switch {
 	case open || err != nil:
 		return err
-	case !wait.Happens(ctx, w.ended):
+	case !outwait(ctx, w.mayLackGoodbye):
 		return ctx.Err()
-	case !w.orderly:
+	case wait.Happened(w.ended) && !w.orderly:
 		return wire.Outdated
 	}
 	return nil
+}
+
+// mayLackGoodbye reports whether it is still unknown how the writer's connections end. A goodbye that has
+// been seen ahead counts: the front end may have no room to read up to it until the waiting writes have ended.
+func (w *Writer) mayLackGoodbye() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	allSaidIt := len(w.exports) > 0 && !slices.ContainsFunc(w.exports, func(e *export) bool { return !e.saidGoodbye })
+	return !allSaidIt && !wait.Happened(w.ended)
 }
 
 // claimAtOpen makes a writer the owner in its handshake. To the log that is a first write, so the same rules keep it safe.
@@ -333,6 +352,7 @@ func (w *Writer) finished(j *job, code wire.Code) {
 		w.wrote.Store(true)
 	} else if j.started {
 		w.doubtful.Store(true)
+		w.strayed.Store(true)
 	}
 }
 
@@ -370,10 +390,4 @@ func (w *Writer) displaced(p *piece, repeatable bool, resume func(wire.Code, tim
 		}
 		resume(code, began)
 	}})
-}
-
-func (w *Writer) wasOvertaken(generation cluster.Generation) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return generation <= w.overtaken
 }

@@ -43,6 +43,8 @@ type export struct {
 	info    frontend.Info
 	session frontend.Session
 	writer  *Writer // nil if read-only
+	// joined is its writer's generation as it opened.
+	joined cluster.Generation
 	// snapshot, unless zero, is what it reads. volume then has the size that it had.
 	snapshot cluster.SnapshotID
 	earlier  []cluster.Snapshot
@@ -88,7 +90,7 @@ func (p *pipeline) newExport(name ExportName, found wire.LookedUp, w *Writer, s 
 	if w != nil {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.exports = append(w.exports, e)
+		w.exports, e.joined = append(w.exports, e), w.record.Generation
 	}
 	return e
 }

@@ -160,8 +160,8 @@ func (j *job) cut(x cluster.Extent, at int64) *piece {
 	p.io, p.opened = io, j.e.volume.Swapped+1
 	if !j.writes() { // a read is cut as it is submitted
 		p.io.Judged, p.client = j.e.judged, j.e.reader
-	} else { // and a write under its writer's mu. See numbering.number.
-		p.io.Writer.Generation = j.e.writer.record.Generation
+	} else { // see numbering.number
+		p.io.Writer.Generation = j.e.joined
 	}
 	switch j.req.Op {
 	case frontend.OpRead:

@@ -133,7 +133,7 @@ func (n *numbering) submit(p *piece) {
 	n.dispatcher.submit(p)
 }
 
-// number stamps a write, which comes with the generation under which it started. If that has been overtaken, the write
+// number stamps a write, which comes with the generation under which its connection opened. If that has been overtaken, the write
 // is given up unsent: the present generation would carry it past the fence that it was too far back in line to meet.
 func (n *numbering) number(s *sequence, p *piece) {
 	if n.overtaken != 0 && p.io.Writer.Generation <= n.overtaken {

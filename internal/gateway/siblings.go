@@ -84,10 +84,9 @@ func (w *Writer) outwaitSiblings(wanted context.Context, siblings []wire.Sibling
 	return wanted.Err()
 }
 
-// HaveLeftovers implements Registry. It does not wait again for those that gave the handshake no answer.
+// HaveLeftovers implements Registry. It also asks those that the handshake could not count.
 func (d direct) HaveLeftovers(ctx context.Context, volume cluster.VolumeID, siblings []wire.Sibling) bool {
-	counted := slices.DeleteFunc(slices.Clone(siblings), uncounted)
-	return slices.ContainsFunc(d.g.askSiblings(ctx, volume, counted, false), showsLeftovers)
+	return slices.ContainsFunc(d.g.askSiblings(ctx, volume, siblings, false), showsLeftovers)
 }
 
 // siblingsStayedIdle takes a full list for doubt: there may be more, which nobody has counted.

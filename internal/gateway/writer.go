@@ -50,6 +50,7 @@ type Writer struct {
 	told       atomic.Bool    // the log knows of its end
 	wrote      atomic.Bool    // a write has succeeded
 	doubtful   atomic.Bool    // a write has failed, and so may still land
+	strayed    atomic.Bool    // one has since the last registration
 	// turnedAway is set once a request has been refused, or has found the volume gone. Its client
 	// may say goodbye only to connect again and repeat that, so no goodbye counts from then on.
 	turnedAway atomic.Bool
@@ -70,6 +71,7 @@ type Writer struct {
 	claimedAtOpen bool
 	// exports are those of the sessions, and closedExports those of them that were seen to have closed, in that order.
 	exports, closedExports []*export
+	draining               []*export // have ended, and may have unfinished writes
 
 	away    bool // its client has lost a connection, and has sent no write since
 	fenced  bool
@@ -138,7 +140,8 @@ func (w *Writer) WarnIfUnfreed() {
 func (w *Writer) registered(granted wire.Registered) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.fence.Store(uint64(granted.Fence))
+	w.fence.Store(max(w.fence.Load(), uint64(granted.Fence)))
+	w.strayed.Store(false) // the earlier generations are fenced
 	if w.record.Generation == 0 && granted.Follows {
 		w.replaces, w.beside, w.unfenced = granted.Generation, granted.Beside, granted.Unfenced
 	}
@@ -183,6 +186,7 @@ func (w *Writer) Join(s frontend.Session) (joined bool, refusal wire.Refusal) {
 func (w *Writer) part(s frontend.Session, orderly bool) (last bool) {
 	w.mu.Lock()
 	w.sessions = slices.DeleteFunc(w.sessions, func(other frontend.Session) bool { return other == s })
+	w.noteDraining(s)
 	ofSession := func(e *export) bool { return e.session == s }
 	w.exports, w.closedExports = slices.DeleteFunc(w.exports, ofSession), slices.DeleteFunc(w.closedExports, ofSession)
 	last = len(w.sessions) == 0

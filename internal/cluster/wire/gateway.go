@@ -71,6 +71,8 @@ type Attach struct {
 	Answer   *Question `cbor:",omitempty"`
 	// List is a registration with Lists set. It has a field of its own so that a gateway of an earlier release ignores it.
 	List *Register `cbor:",omitempty"`
+	// Siblings asks whether any of those has LifeSign.Leftovers. A gateway ignores it before level 7.
+	Siblings []Sibling `cbor:",omitempty"`
 	// Patient makes a gateway that hears no leader wait for one, and not say Busy at once.
 	Patient bool `cbor:",omitempty"`
 	// Receipts are for the gateway to keep, as if it had been given them itself.
@@ -116,6 +118,8 @@ type Attached struct {
 	Revoked *cluster.Revocations `cbor:",omitempty"`
 	// Deadline and StallAfter are the cluster's settings.
 	Deadline, StallAfter time.Duration
+	// Leftovers answers Siblings.
+	Leftovers bool `cbor:",omitempty"`
 	// Questions are about writers of the caller's identity, which may be its own.
 	Questions  []Question `cbor:",omitempty"`
 	Registered Registered

@@ -48,6 +48,9 @@ type Question struct {
 	// ID is new for each question, so that no answer is older than its question.
 	ID                 cluster.Nonce
 	Token, Incarnation cluster.Nonce
-	// Life is set when the question comes back.
-	Life Life `cbor:",omitempty"`
+	// Passive, from level 7, is as in AskLife.
+	Passive bool `cbor:",omitempty"`
+	// Life and Leftovers are set when the question comes back, as in LifeSign.
+	Life      Life `cbor:",omitempty"`
+	Leftovers bool `cbor:",omitempty"`
 }

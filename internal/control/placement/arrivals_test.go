@@ -10,17 +10,18 @@ import (
 func TestNoNumberOfLooksHidesATwinThatMayHaveWritten(t *testing.T) {
 	for looks := range 20 {
 		for _, twinLeaves := range []bool{false, true} {
-			var v volume
+			v, log := new(volume), new(txn)
 			const sleeper, twin = 1, 2
 			for n := sleeper; n <= twin+looks; n++ {
-				v.arrived(cluster.Writer{Identity: "w", Token: cluster.Nonce(n), Generation: cluster.Generation(n)}, true)
+				log.arrived(v, cluster.Writer{Identity: "w", Token: cluster.Nonce(n), Generation: cluster.Generation(n)}, &wire.Register{})
+				log.arrivalWrites(v, cluster.Writer{Identity: "w", Token: twin})
 			}
 			for n := twin; n <= twin+looks; n++ {
 				if n != twin || twinLeaves {
-					v.forgetIdleArrival(&wire.Leave{Identity: "w", Token: cluster.Nonce(n), Idle: n != twin})
+					log.arrivalLeft(v, &wire.Leave{Identity: "w", Token: cluster.Nonce(n), Idle: n != twin})
 				}
 			}
-			if !v.overtaken(&wire.Register{Writer: cluster.Writer{Identity: "w"}, Since: sleeper}) {
+			if !v.overtaken(&wire.Register{Writer: cluster.Writer{Identity: "w"}, Since: sleeper}, false) {
 				t.Errorf("%d looks hid the twin (it left: %v)", looks, twinLeaves)
 			}
 		}

@@ -329,7 +329,7 @@ func (t *txn) leave(q *wire.Leave) error {
 		return err
 	}
 	t.hashOldSharers(v)
-	v.forgetIdleArrival(q)
+	t.arrivalLeft(v, q)
 	o := &v.Ownership
 	final := q.Orderly || v.Shared // it ends a generation whose answer never arrived, too
 	ended := t.endWriters(v, !q.Drained, func(w cluster.Writer) bool {

@@ -67,14 +67,16 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 		}
 		w.Generation = a.Generation
 		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, Sharer: true, Volume: v.ID, Initiator: t.isInitiator(q)}
+		reincarnated := at >= 0 && !r[at].Same(w)
 		if own.Socket || at < 0 {
 			r = append(r.forget(func(e visit) bool { return e.Is(w) }), own)
 		}
 		a.Follows = slices.ContainsFunc(r, own.replaces)
-		if q.Since == 0 && !t.before(7) {
-			v.arrived(w, own.Socket)
+		if !t.before(7) {
+			a.Overtaken = own.Socket && q.Since != 0 && v.overtaken(q, reincarnated)
+			asks := t.arrived(v, w, q)
+			a.Follows = a.Follows || asks
 		}
-		a.Overtaken = own.Socket && q.Since != 0 && v.overtaken(q)
 		watches := false
 		if q.Plain && a.Follows {
 			watches = t.listSiblings(r, own, q, &a)
@@ -122,6 +124,9 @@ func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation
 		})
 	})
 	t.endWriters(v, true, func(e cluster.Writer) bool { return e.Identity == w.Identity && replaced[e.Token] })
+	if refusal == 0 {
+		t.arrivalWrites(v, w)
+	}
 	return refusal
 }
 

@@ -223,14 +223,13 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if name.Own { // a guest that is saved and resumed is a new process, so only the log can know it again
 		client.Process, client.Local = "", false
 	}
-	if name.Snapshot == "" { // or a backup that is killed would keep its volume open
+	if name.Snapshot == "" || a.cfg.Place != 0 { // a backup has no place, and one that is killed must not keep its volume open
 		a.opening.add(client.Session)
 	}
 	// Even while a client here writes as the owner: the volume may have been released, grown and written elsewhere.
 	found, err := a.lookUp(ctx, name.Snapshot)
 	var w *gateway.Writer
 	if err == nil && !found.ReadOnly && !client.Viewer && name.Snapshot == "" {
-		a.checkSharers(ctx)
 		w, err = a.writerFor(ctx, found.Volume, name, client)
 	}
 	if w != nil && !w.Request().Plain && name.Tag != "" {
@@ -240,7 +239,8 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 		return nil, err
 	}
 	served := wire.LookedUp{Volume: found.Volume, Snapshot: found.Snapshot, Earlier: found.Earlier}
-	e := a.remote.NewExport(name, served, w, client.Session, client.Process != "")
+	joinable := client.Process != "" && !isPlain(&found.Volume, name, client)
+	e := a.remote.NewExport(name, served, w, client.Session, joinable)
 	if w != nil && found.Volume.Shared && client.Process != "" {
 		return a.share(e, w, client.Process)
 	}

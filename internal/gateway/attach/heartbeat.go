@@ -96,7 +96,13 @@ func (a *Attachment) asked(q wire.Question) *program {
 func (a *Attachment) answer(ctx context.Context, gateway string, p *program, q wire.Question) {
 	looking, cancel := context.WithTimeout(ctx, timing.Beat)
 	defer cancel()
-	q.Life = p.Life(looking, true)
+	q.Life, q.Leftovers = wire.Unsure, q.Passive && p.HasLeftovers()
+	if !q.Leftovers {
+		q.Life = p.Life(looking, true)
+	}
+	if q.Life == wire.Alive && p.isSharedSocket() {
+		q.Life = p.LifeForTwin()
+	}
 	ctx, cancel = context.WithTimeout(ctx, timing.Retry)
 	defer cancel()
 	_, _ = a.call(ctx, gateway, wire.Attach{Answer: &q}) // the next heartbeat brings the question again

@@ -26,7 +26,7 @@ var errRestored = errors.New("the managers were restored, so its connection was 
 // program is a writer behind an attach, and its registry.
 //
 // On a Unix socket it is one local process, which is known again when it reconnects, by a stored token. On a
-// shared volume, all processes have the same one. On a port nothing tells who has connected, so each
+// shared volume, all processes with no tag have the same one. On a port nothing tells who has connected, so each
 // connection is a plain client, as on a gateway, and the log remembers it by its identity.
 type program struct {
 	*gateway.Writer
@@ -56,6 +56,15 @@ func (a *Attachment) watchExits(ctx context.Context) {
 	}
 }
 
+// isPlain reports whether a connection is a writer of its own, as at a gateway. On a shared volume's socket one with
+// a tag is: its client may come from a port or a gateway, or go there, and the log orders only the writers of one identity.
+func isPlain(v *cluster.Volume, name gateway.ExportName, client frontend.ClientInfo) bool {
+	if v.Shared && client.Local {
+		return name.Tag != ""
+	}
+	return client.Process == ""
+}
+
 // writerFor returns a new connection's writer, or nil for a client that may only read.
 func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, name gateway.ExportName, client frontend.ClientInfo) (*gateway.Writer, error) {
 	return a.remote.Pace(ctx, v.ID, name.Tag, client.Process, func() (*gateway.Writer, error) { return a.openProgram(ctx, v, name, client) })
@@ -80,11 +89,10 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name gat
 		if slices.ContainsFunc(list, func(k token) bool { return k.outdatedOn(&v) && a.tokenOf(client.Process)(k) }) {
 			return a.readOnly(client, wire.Outdated)
 		}
-	} else if client.Process == "" {
+	}
+	if isPlain(&v, name, client) {
 		q.Plain = true
 		name.Describe(&q)
-	}
-	if q.Plain {
 		q.Writer.Identity = a.remote.IdentityOf(name)
 	}
 	if q.Plain && client.Local && name.Tag == "" {
@@ -114,7 +122,9 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name gat
 				break
 			}
 			joined, refusal := other.Join(client.Session)
-			if joined {
+			if joined && v.Shared {
+				return other.SettleTwins(ctx, client.Session)
+			} else if joined {
 				return other.Writer, nil
 			} else if refusal != 0 {
 				return a.readOnly(client, refusal)

@@ -63,23 +63,15 @@ func (a *Attachment) record(ctx context.Context, programs []*program) {
 	}
 }
 
-// doubtSharers has the heartbeat record a shared volume's socket again, which shows whether it has been fenced. It returns those writers.
+// doubtSharers has the heartbeat record a shared volume's socket again, which shows whether it has been fenced.
 //
 // On a shared volume a write that meets a fence cannot always be repeated, so it is better to hear of the fence first. That only
 // spares an error: no write is sent again, and the log still decides whether the writer gets another generation.
-func (a *Attachment) doubtSharers() []*program {
+func (a *Attachment) doubtSharers() {
 	programs := slices.DeleteFunc(a.writingPrograms(), func(p *program) bool { return !p.isSharedSocket() })
 	for _, p := range programs {
 		p.recorded.Store(new(cluster.Caller))
 	}
-	return programs
-}
-
-// checkSharers asks at once, for a client that is about to join. That does not wait long for a log that hangs.
-func (a *Attachment) checkSharers(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, timing.Retry)
-	defer cancel()
-	a.record(ctx, a.doubtSharers())
 }
 
 func (p *program) isSharedSocket() bool { return p.Request().Shared && !p.Request().Plain }

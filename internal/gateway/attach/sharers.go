@@ -9,7 +9,7 @@ import (
 	"causeway/internal/gateway"
 )
 
-// On a shared volume all the processes on an attach's socket are one writer. But each has a cache of its own, which
+// On a shared volume all the processes on an attach's socket that give no tag are one writer. But each has a cache of its own, which
 // must not reach a later volume of the name, and which keeps the writer's goodbye from counting. So each also has
 // a token, from its first connection until it exits. That token is never shown to the log.
 

@@ -2,18 +2,20 @@ package attach
 
 import (
 	"context"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
 	"causeway/internal/gateway"
+	"causeway/internal/transport/timing"
 )
 
 // An attach does for the siblings on its own port what gateways ask each other. See gateway/siblings.go. Any other sibling is in doubt.
 
 // awaitSiblings reports whether the leftovers of a plain connection's siblings ended before ctx did.
 func (a *Attachment) awaitSiblings(ctx context.Context, v *cluster.Volume, name gateway.ExportName, client frontend.ClientInfo) bool {
-	if !v.Shared || client.Local {
+	if !v.Shared || !isPlain(v, name, client) {
 		return true
 	}
 	for _, p := range a.allPrograms() {
@@ -36,14 +38,21 @@ func (p *program) countSiblings(siblings []wire.Sibling) {
 	}
 }
 
-// HaveLeftovers implements gateway.Registry.
-func (p *program) HaveLeftovers(context.Context, cluster.VolumeID, []wire.Sibling) bool {
+// HaveLeftovers implements gateway.Registry. A gateway asks those that are elsewhere.
+func (p *program) HaveLeftovers(ctx context.Context, _ cluster.VolumeID, siblings []wire.Sibling) bool {
 	for _, other := range p.siblings {
 		if other.HasLeftovers() {
 			return true
 		}
 	}
-	return false
+	elsewhere := slices.DeleteFunc(slices.Clone(siblings), func(s wire.Sibling) bool { return p.siblings[s.Writer.Token] != nil })
+	if len(elsewhere) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.Retry)
+	defer cancel()
+	found, _ := p.a.ask(ctx, wire.Attach{Siblings: elsewhere})
+	return found.Leftovers
 }
 
 // StayedIdle implements gateway.Registry.

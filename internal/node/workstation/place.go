@@ -10,9 +10,13 @@ import (
 	"causeway/internal/gateway"
 )
 
+// machineIDFile tells hosts with one name apart. Windows, macOS and some containers have none.
+var machineIDFile = "/etc/machine-id"
+
 // place is the same after a reboot, and differs between two attaches that run at once.
 func (o Options) place() cluster.Nonce {
-	host, _ := os.Hostname() // without it, another host's attach may be taken for this one's successor
+	machine, _ := os.ReadFile(machineIDFile)
+	host, _ := os.Hostname() // without these, another host's attach may be taken for this one's successor
 	listen := cmp.Or(o.Listen, o.ISCSI)
 	if path, isUnix := strings.CutPrefix(listen, "unix:"); isUnix {
 		absolute, err := filepath.Abs(path)
@@ -21,5 +25,5 @@ func (o Options) place() cluster.Nonce {
 		}
 		listen = "unix:" + absolute
 	}
-	return gateway.NonceFor(host + " " + listen)
+	return gateway.NonceFor(string(machine) + host + " " + listen)
 }

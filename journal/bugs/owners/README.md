@@ -12,9 +12,11 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 ## Entries
 
 <!-- generated: titles -->
+- [A bystander on a socket let a given-up write undo a later one](a-bystander-hid-a-move-between-twins.md)
 - [A client that sent over 64 MiB before it read waited for ever](a-deaf-sender-waited-for-ever.md)
 - [A write that was given up landed on a fenced connection's](a-fenced-sibling-was-still-served.md)
 - [An iSCSI session's first write landed after the next login](a-first-write-outlived-the-next-login.md)
+- [A first write and its connection's reader waited for each other](a-first-write-waited-for-its-own-goodbye.md)
 - [A client with no tag, or a system's initiator, could return with its cache](a-goodbye-cleared-a-client-with-one-name.md)
 - [A goodbye cleared a tag that named its mount](a-goodbye-cleared-a-mount.md)
 - [A goodbye failed a write on a slow disk](a-goodbye-failed-a-write-on-a-slow-disk.md)
@@ -25,8 +27,10 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A write that waited behind a fenced one undid a twin's](a-held-write-went-round-the-fence.md)
 - [The listing after the upgrade took an outdated process's tag for current](a-late-listing-cleared-an-outdated-process.md)
 - [A look made the log forget a tag's open connection](a-look-cleared-the-mark-of-an-open-connection.md)
+- [A look that stayed, or more than eight, cost a silent sharer EIO](a-look-that-stayed-cost-an-error.md)
 - [A volume that took a new name forgot who was outdated](a-new-name-forgot-who-was-outdated.md)
 - [A given-up write undid an acknowledged one, past eight siblings on attach's port](a-ninth-sibling-on-attachs-port-was-never-asked.md)
+- [A write that a relay held past the fence undid a twin's](a-relay-held-a-write-past-the-fence.md)
 - [Releasing a colleague forgot a sleeping workstation's tag](a-release-forgot-a-sleeping-workstations-tag.md)
 - [`release --no-bar` forgot caches that were connected](a-release-forgot-connected-caches.md)
 - [`release --no-bar` forgot the tags of a host that was connected](a-release-forgot-the-tags-of-a-connected-host.md)
@@ -36,6 +40,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A second process took the volume from an owner that was still running](a-second-process-took-a-running-owners-volume.md)
 - [A client that left a shared volume in order was forgotten](a-sharer-that-left-was-forgotten.md)
 - [`attach`'s socket ignored a client's tag](a-socket-ignored-tags.md)
+- [A given-up write undid a later one when a tag moved to or from a socket](a-tag-on-a-socket-ordered-nothing.md)
 - [An idle connection's goodbye failed its sibling's first write](a-viewers-goodbye-failed-a-write.md)
 - [A write outlived its initiator's next login](a-write-outlived-its-initiators-next-login.md)
 - [A write-protected iSCSI disk turned writable, with its old cache](a-write-protected-disk-turned-writable.md)
@@ -136,6 +141,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [The guest of a deleted shared volume wrote into its namesake](shared-namesakes.md)
 - [Sharers that all returned at once never got in](sharers-that-all-returned-at-once.md)
 - [`volume show` named an identity that was refused](show-named-a-refused-identity.md)
+- [Siblings that were not asked lost the writes before their goodbyes](siblings-elsewhere-lost-their-last-writes.md)
 - [A gateway's silence was taken for a connection's end](silent-gateway-ended-a-covered-connection.md)
 - [A slow reader's first write got EIO](slow-readers-first-write.md)
 - [A saved guest on `attach`'s socket wrote into a shared namesake](socket-guest-on-a-shared-namesake.md)

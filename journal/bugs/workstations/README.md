@@ -51,6 +51,7 @@ These lie in what systemd and the kernel do, so test them on a real kernel.
 - [A mount that was stopped in an outage was mounted again](stopped-mount-came-back.md)
 - [A disconnect that waited for a full socket held up every volume](stuck-disconnect-held-up-all-volumes.md)
 - [A client of the empty export name went on into another volume](the-empty-export-name-passed-to-another-volume.md)
+- [A snapshot's silent reader, and one on a host's namesake, were forgotten](two-more-silent-readers-were-forgotten.md)
 - [A unit that waited for its gateway spoiled the other unit's stop](waiting-unit-spoiled-the-others-stop.md)
 - [Writes before a `DISC` were dropped if the client closed at once](writes-before-a-hasty-goodbye-were-dropped.md)
 <!-- end -->

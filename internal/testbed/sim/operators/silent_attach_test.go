@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -144,10 +143,8 @@ func TestASilentReaderOfASnapshotKeepsItsVolumeOpen(t *testing.T) {
 		defer c.Close()
 		s.Unplug(true, "w1")
 		time.Sleep(10 * time.Second)
-		err = tryToDelete(s)
-		if err != nil {
-			s.ExpectRefusal(err, "in use by w1")
-		}
-		known.Bug(s, known.Always, err == nil, "a volume is deleted while a silent attach has its snapshot open")
+		s.ExpectRefusal(tryToDelete(s), "in use by w1")
+		s.Must(s.Admin().ForgetSilentClients(s.Context(), "v"))
+		s.Must(tryToDelete(s))
 	})
 }

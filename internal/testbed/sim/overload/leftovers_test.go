@@ -167,3 +167,95 @@ func TestAFirstWriteFollowsTheLeftoversFromBeforeItsConnectionOpened(t *testing.
 		s.ExpectAt(next, map[int64]byte{38 * 4096: '1', 39 * 4096: '2'})
 	})
 }
+
+// leaveLeftovers returns what its writes are to leave in the volume.
+func leaveLeftovers(s *sim.Story, c *nbdclient.Client) map[int64]byte {
+	want := map[int64]byte{}
+	for i := range int64(40) {
+		s.BeginWrite(c, i*4096, 4096, '1')
+		want[i*4096] = '1'
+	}
+	leaveInHaste(s, c)
+	return want
+}
+
+func TestAFirstWriteDropsNoLeftoversOfASiblingThatItCouldNotCount(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		setLimit(s, admin.Limit{IOPS: 5})
+		old := s.Tagged(s.Dial("w1", "g1"), "editor")
+		s.Write(old, '0')
+		s.Must(s.Pause("g1", true))
+		next := s.Tagged(s.Dial("w1", "g2"), "editor")
+		s.Must(s.Pause("g1", false))
+		time.Sleep(time.Second)
+		want := leaveLeftovers(s, old)
+		s.ExpectHungUpOn(next, next.Write(sim.BlockOf('x'), 0))
+		time.Sleep(25 * time.Second)
+		s.ExpectAt(s.Connect("w2", "g2"), want)
+	})
+}
+
+func TestASharerThatChangesPortsDropsNoWriteBeforeItsGoodbye(t *testing.T) {
+	t.Parallel()
+	for name, early := range map[string]bool{"it opens before its goodbye": true, "it opens afterwards": false} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+				setLimit(s, admin.Limit{IOPS: 5})
+				for _, host := range []string{"w1", "w1+b"} {
+					_, detach := s.Socket(host)
+					defer detach()
+				}
+				old, second := s.Tagged(s.Dial("w2", "w1"), "editor"), s.Dial("w2", "w1+b")
+				s.Write(old, '0')
+				var next *nbdclient.Client
+				if early {
+					next = s.Tagged(second, "editor")
+				}
+				want := leaveLeftovers(s, old)
+				if !early {
+					next = s.Tagged(second, "editor")
+				}
+				if err := next.Write(sim.BlockOf('2'), 39*4096); err != nil {
+					s.ExpectHungUpOn(next, err)
+					next = s.Tagged(second, "editor")
+					s.Must(next.Write(sim.BlockOf('2'), 39*4096))
+				}
+				want[39*4096] = '2'
+				time.Sleep(25 * time.Second)
+				s.ExpectAt(next, want)
+			})
+		})
+	}
+}
+
+func TestManyIdleSiblingsHideNoLeftovers(t *testing.T) {
+	plainWays(t, func(s *sim.Story, dial load.Dialer) {
+		setLimit(s, admin.Limit{IOPS: 5})
+		old := s.Tagged(dial, "editor")
+		s.Write(old, '0')
+		var next *nbdclient.Client
+		for range 12 {
+			next = s.Tagged(dial, "editor")
+		}
+		want := leaveLeftovers(s, old)
+		s.ExpectHungUpOn(next, next.Write(sim.BlockOf('x'), 0))
+		time.Sleep(25 * time.Second)
+		s.ExpectAt(s.Connect("w2", "g2"), want)
+	})
+}
+
+func TestATwinWaitsForTheWritesBeforeAGoodbyeBesideABystander(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		bystander, detach := s.ConnectByAttach("w1")
+		defer detach()
+		second, detachTwin := s.Socket("w1+b")
+		defer detachTwin()
+		setLimit(s, admin.Limit{IOPS: 5})
+		c := s.Reopen(bystander)
+		leaveLeftovers(s, c)
+		s.Must(s.Open(second).Write(sim.BlockOf('2'), 39*4096))
+		time.Sleep(20 * time.Second)
+		s.ExpectAt(bystander, map[int64]byte{38 * 4096: '1', 39 * 4096: '2'})
+		s.Write(bystander, '3')
+	})
+}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -203,7 +202,8 @@ func TestAWriteToASharedVolumeOutwaitsALookThatStays(t *testing.T) {
 		_, detachTwin := s.ConnectByAttach("w1+b")
 		defer detachTwin()
 		s.Isolate(false, "w1")
-		known.Bug(s, known.Always, s.GaveEIO(outcome()), "a write got EIO, though the other attach never wrote")
+		s.Must(outcome())
+		s.Expect(c, '2')
 		s.Write(c, '3')
 		s.Expect(c, '3')
 	})
@@ -225,6 +225,9 @@ func TestAHeldWriteIsNotSentAfterATwinHasWritten(t *testing.T) {
 		if !s.GaveEIO(first()) || !s.GaveEIO(held()) {
 			s.Error("a write was sent under the new generation")
 		}
+		s.Expect(c, '4')
+		s.ExpectHungUpOn(c, c.Write(sim.BlockOf('x'), 0))
+		c = s.Reopen(c)
 		s.Expect(c, '4')
 		s.Write(c, '5')
 		s.Expect(c, '5')

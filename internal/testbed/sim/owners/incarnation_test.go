@@ -34,6 +34,9 @@ func TestTwoAttachesWithOneTokenStoreEveryWriteThatTheyAcknowledge(t *testing.T)
 			s.Write(second, '1')
 		}
 		_ = first.Write(sim.BlockOf('2'), 0) // it meets the fence of what looked like a restart
+		overtaken := first
+		first = s.Reopen(overtaken) // which joins the same incarnation
+		overtaken.Disconnect(s.Context())
 		for b := byte('a'); b < 'k'; b += 2 {
 			s.Write(first, b)
 			s.Expect(reader, b)
