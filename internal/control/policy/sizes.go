@@ -75,7 +75,7 @@ func (b *Planner) measurement(server cluster.NodeID) *measurement {
 }
 
 // size returns how many bytes a unit holds. Until a current copy's server has said, that is the most
-// that it could hold, so a move that fits even then need not wait for the answer.
+// that it and its snapshots could hold, so a move that fits even then need not wait for the answer.
 func (b *Planner) size(u *placement.Unit) (bytes int64, known bool) {
 	for _, id := range u.CurrentCopies() {
 		if !u.Current(id) {
@@ -87,7 +87,8 @@ func (b *Planner) size(u *placement.Unit) (bytes int64, known bool) {
 		}
 	}
 	if !known {
-		return u.Promised(), false
+		layers := 1 + len(b.state.SnapshotsOf(u.ID.Volume()).List)
+		return u.Promised() * int64(layers), false
 	}
 	return bytes, true
 }

@@ -16,6 +16,7 @@
 - [A volume with many changed chunks could not be rolled back](a-large-volume-could-not-be-rolled-back.md)
 - [A merge beside a stale copy of c42e6f0d lost a block](a-merge-beside-an-old-stale-copy-lost-a-block.md)
 - [On a disk with no free byte, deleting a snapshot freed nothing](a-merge-was-refused-on-a-full-disk.md)
+- [A move began where the unit's snapshots did not fit](a-move-began-where-the-snapshots-did-not-fit.md)
 - [A power loss brought back room that had been freed](a-power-loss-brought-back-freed-room.md)
 - [A power loss could revive old blocks in a second slot](a-power-loss-revived-blocks-in-a-second-slot.md)
 - [A replay gave away the room of live blocks](a-replay-gave-away-the-room-of-live-blocks.md)

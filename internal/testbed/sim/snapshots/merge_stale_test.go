@@ -31,6 +31,18 @@ func TestADeletionBeforeAServerDiesMakesRoomForItsRebuild(t *testing.T) {
 	})
 }
 
+func TestNoRebuildBeginsWhereAUnitFitsOnlyWithoutItsSnapshot(t *testing.T) {
+	tellOfATightRebuild(t, func(o *operator, _ string) {
+		third := o.Disk(o.Bystander())
+		before := third.Used()
+		o.FailOver(o.B)
+		time.Sleep(time.Minute)
+		if taken := third.Used() - before; taken > 4*sim.MiB {
+			o.Errorf("a rebuild that cannot end has taken %d MiB", taken/sim.MiB)
+		}
+	})
+}
+
 func TestADeletionAfterAServerDiesMakesRoomForItsRebuild(t *testing.T) {
 	for name, declaredLost := range map[string]bool{"down": false, "declared lost": true} {
 		t.Run(name, func(t *testing.T) {
@@ -48,6 +60,25 @@ func TestADeletionAfterAServerDiesMakesRoomForItsRebuild(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADeletionLetsARebuildGoOnThatHasFilledItsTarget(t *testing.T) {
+	tellOfATightRebuild(t, func(o *operator, snapshot string) {
+		third := o.Disk(o.Bystander())
+		before := third.Used()
+		third.SetCapacity(before + 60*sim.MiB)
+		o.Must(o.Kill(o.B))
+		for began := time.Now(); third.Used() < before+2*sim.MiB && time.Since(began) < time.Minute; {
+			time.Sleep(time.Millisecond)
+		}
+		third.SetCapacity(before + 30*sim.MiB)
+		time.Sleep(time.Minute)
+		if taken := third.Used() - before; !o.Unit().Degraded || taken <= 16*sim.MiB {
+			o.Fatalf("the rebuild has ended, or taken only %d MiB, so this test shows nothing", taken/sim.MiB)
+		}
+		o.Must(o.beginDelete(snapshot))
+		o.AwaitWithin(2*time.Minute, "the deletion and the rebuild", func() bool { return o.pruned() && !o.Unit().Degraded })
+	})
 }
 
 func stopAndEraseChecksums(o *operator) {
