@@ -40,17 +40,40 @@ func auditEachOfThree(t *trial) {
 	}
 }
 
-// excuseNeedlessDrop allows for a known issue: a healthy server has been dropped, with no verdict, just as the other two were lost.
-func excuseNeedlessDrop(t *trial, survivor string) {
-	var decisions []struct{ Action, Verdict, Reason string }
+// droppedNeedlessly reports whether a server was dropped with no verdict before some time, and no copy has rejoined since.
+func droppedNeedlessly(t *trial, server string, before time.Time) bool {
+	var decisions []struct {
+		Time                    time.Time
+		Action, Verdict, Reason string
+	}
 	t.must(t.lab.Ask(&decisions, "decisions"))
 	for _, d := range slices.Backward(decisions) {
 		if d.Action == "rejoin" {
-			return
+			break
 		}
-		if d.Action == "drop-copy" && d.Verdict == "" && strings.Contains(d.Reason, "without "+survivor+",") {
-			t.limit = limit{"With three copies, brief delays cost healthy copies", []string{"s during the fault", "though no fault came near the deadline"}}
+		if d.Action == "drop-copy" && d.Verdict == "" && d.Time.Before(before) && strings.Contains(d.Reason, "without "+server+",") {
+			return true
 		}
+	}
+	return false
+}
+
+// sitOutNeedlessDrop plays the rest of a fault that has met a known issue: the last server had just been dropped.
+// It excuses that fault's waits and errors, and no earlier or later ones.
+func sitOutNeedlessDrop(t *trial, end func(), loads []*load) {
+	const when = "while only a dropped copy ran"
+	t.limit = limit{"With three copies, brief delays cost healthy copies", []string{when}}
+	earlier := map[*load]int64{}
+	for _, l := range loads {
+		earlier[l] = l.failures.Load()
+	}
+	t.expectService(when, loads...)
+	end()
+	t.awaitWhole()
+	t.expectService("after the fault", loads...)
+	for _, l := range loads {
+		failed := l.failures.Swap(earlier[l]) - earlier[l]
+		t.expect(failed == 0, "%s saw %d errors %s", l.name, failed, when)
 	}
 }
 
@@ -82,9 +105,11 @@ func threeCopiesGiveNoError(t *trial) {
 		for i, inflict := range faults {
 			t.awaitWhole()
 			end := inflict([]string{"s1", "s2", "s3", "s1"}[i : i+lost]...)
+			inflicted := time.Now()
 			t.sleep(2 * time.Second)
-			if lost == 2 {
-				excuseNeedlessDrop(t, []string{"s3", "s1", "s2"}[i])
+			if lost == 2 && droppedNeedlessly(t, []string{"s3", "s1", "s2"}[i], inflicted) {
+				sitOutNeedlessDrop(t, end, loads)
+				continue
 			}
 			t.expectService("during the fault", loads...)
 			units := t.status().Units

@@ -25,6 +25,7 @@ type model struct {
 	// now is real time, and elected when the leader took office.
 	now, elected time.Duration
 	lastMoved    map[cluster.UnitID]time.Duration
+	lastStarted  map[cluster.UnitID]MoveCause
 	// acked counts each unit's acknowledged writes, and has how many a copy holds.
 	acked map[cluster.UnitID]int
 	has   map[copyOf]int
@@ -84,7 +85,8 @@ func TestInvariantsHoldWhateverIsProposed(t *testing.T) {
 	for seed := range uint64(120) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := &model{fixture: newFixture(t, 3+int(seed/40%2), 7, 2), rand: rand.New(rand.NewPCG(seed, 0)), replica: New(), seen: seenWithTwo,
-				lastMoved: map[cluster.UnitID]time.Duration{}, acked: map[cluster.UnitID]int{}, has: map[copyOf]int{},
+				lastMoved: map[cluster.UnitID]time.Duration{}, lastStarted: map[cluster.UnitID]MoveCause{},
+				acked: map[cluster.UnitID]int{}, has: map[copyOf]int{},
 				following: map[copyOf]cluster.Epoch{}, mirrors: map[cluster.NodeID]*mirror{}}
 			m.must(create("base", 4))
 			if m.mixed = seed >= 40; m.mixed {
@@ -275,8 +277,14 @@ func (m *model) commit(c Command) Result {
 			if u.Started != "" || u.Finished != "" {
 				m.lastMoved[u.Unit] = m.now
 			}
-			if target := m.Node(before[u.Unit].Target); u.Degraded && len(c.Reactions) > 0 && m.Unit(u.Unit).Moved == 0 && target != nil && !target.Takes() {
+			target := m.Node(before[u.Unit].Target)
+			targetGone := target != nil && (target.Down || target.Draining || target.DiskLost)
+			rebuild := u.Degraded && m.lastStarted[u.Unit].Automatic()
+			if rebuild && targetGone && len(c.Reactions) > 0 && m.Unit(u.Unit).Moved == 0 {
 				delete(m.lastMoved, u.Unit) // a rebuild that has lost its target is no move
+			}
+			if u.Started != "" {
+				m.lastStarted[u.Unit] = u.Started
 			}
 			approves := slices.Contains([]Action{ActionDegrade, ActionAccept, ActionOldDisk, ActionDiskLost}, d.Action)
 			if u.Degraded && !before[u.Unit].Degraded && !approves {

@@ -34,6 +34,7 @@ func Audit(ctx context.Context, target Audited) (int, error) {
 	var broken error
 	before := map[cluster.UnitID]admin.Change{}
 	moved := map[cluster.UnitID]time.Time{}
+	started := map[cluster.UnitID]placement.MoveCause{}
 	for _, d := range decisions {
 		for _, c := range d.Changes {
 			fail := func(format string, args ...any) {
@@ -59,8 +60,12 @@ func Audit(ctx context.Context, target Audited) (int, error) {
 			if c.Started != "" || c.Finished != "" {
 				moved[c.ID] = d.Time
 			}
-			if c.Degraded && d.Action == string(placement.ActionCancelMove) && targetGone.MatchString(d.Reason) { // such a rebuild is no move
+			lostTarget := d.Action == string(placement.ActionCancelMove) && targetGone.MatchString(d.Reason)
+			if lostTarget && c.Degraded && started[c.ID].Automatic() { // such a rebuild is no move
 				delete(moved, c.ID)
+			}
+			if c.Started != "" {
+				started[c.ID] = placement.MoveCause(c.Started)
 			}
 			before[c.ID] = c
 		}
@@ -68,4 +73,5 @@ func Audit(ctx context.Context, target Audited) (int, error) {
 	return len(decisions), broken
 }
 
-var targetGone = regexp.MustCompile(`^Moves to \S+ are cancelled, because (nobody has reached it|its disk is lost|an operator is draining it|its file system is unfit)`)
+var targetGone = regexp.MustCompile(`^Moves to \S+ are cancelled, because (nobody has reached it|its disk is lost|` +
+	`its disk was declared lost, and it has gone again|an operator is draining it|its file system is unfit)`)

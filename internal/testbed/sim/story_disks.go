@@ -147,6 +147,19 @@ func (s *Story) BlamesNobody() {
 	}
 }
 
+// BlamesNobodyBut is BlamesNobody, except that one gateway may be named slow.
+func (s *Story) BlamesNobodyBut(gateway string) {
+	s.Helper()
+	decisions, err := s.Admin().Decisions(s.Context(), admin.DecisionFilter{})
+	s.Must(err)
+	for _, d := range decisions {
+		onlyIt := len(d.Servers) == 0 && slices.Equal(d.Gateways, []string{gateway})
+		if d.Action == "degrade" || d.Action == "sideline" && !onlyIt {
+			s.Errorf("another than %s was blamed: %s", gateway, d.Reason)
+		}
+	}
+}
+
 func (s *Story) SameRack(server string) []string {
 	return slices.DeleteFunc(s.Named("s"), func(name string) bool { return s.nodes[name].Rack != s.nodes[server].Rack })
 }

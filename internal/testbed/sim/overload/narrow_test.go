@@ -72,7 +72,9 @@ func TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste(t *testing.T) {
 				if named := s.NamedSlow(); len(named) > 0 {
 					s.Errorf("the servers %v are named slow", named)
 				}
-				if narrowed != "g1" { // which is rightly named slow
+				if narrowed == "g1" {
+					s.BlamesNobodyBut("g1") // which is rightly named slow
+				} else {
 					s.BlamesNobody()
 				}
 				if sent > 2*needed {

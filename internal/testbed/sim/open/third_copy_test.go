@@ -1,0 +1,32 @@
+package open
+
+import (
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/sim"
+)
+
+// A secondary waits longer for the managers than its primary waits for it.
+func TestACutFromTheManagersCostsNoThirdCopy(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Copies: 3}, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		write := func() {
+			for range 200 {
+				s.Write(c, '1')
+				time.Sleep(5 * time.Millisecond)
+			}
+		}
+		write()
+		dropped, secondary := s.Decided("drop-copy"), s.Unit().Copies[1:2]
+		s.CutBetween(true, secondary, s.Named("m"))
+		write()
+		s.CutBetween(false, secondary, s.Named("m"))
+		s.Whole()
+		s.Expect(c, '1')
+		s.BlamesNobody()
+		known.Bug(s, known.Always, s.Decided("drop-copy") > dropped, "a secondary was dropped while it waited for the managers")
+	})
+}
