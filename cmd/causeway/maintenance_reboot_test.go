@@ -70,3 +70,28 @@ func TestARepeatedMaintenanceWaitsForItsOwnReboot(t *testing.T) {
 		}
 	})
 }
+
+func TestAPauseIsNoReboot(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		switchA(s, true)
+		ended := make(chan error, 1)
+		go func() { ended <- awaitRebootOfA(s) }()
+		s.Must(s.Pause(s.A, true))
+		s.Await("the verdict", func() bool { return s.Decided("mark-down") > 0 })
+		time.Sleep(4 * time.Second)
+		s.Must(s.Pause(s.A, false))
+		if <-ended == nil {
+			s.Errorf("`maintenance off` took a pause for the reboot")
+		}
+		expectRebootAhead(s)
+	})
+}
+
+// Its units are rebuilt only once the maintenance has ended.
+func TestMaintenanceEndsForAServerThatStaysDown(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		switchA(s, true)
+		s.Must(s.Kill(s.A))
+		s.Must(awaitRebootOfA(s))
+	})
+}

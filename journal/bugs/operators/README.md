@@ -13,6 +13,7 @@
 <!-- generated: titles -->
 - [A detour hid a renewed certificate from the leader](a-detour-hid-a-renewal.md)
 - [A new leader lost the warning that a reader could now write](a-new-leader-lost-the-warning-about-a-reader.md)
+- [A pause passed for a reboot](a-pause-passed-for-a-reboot.md)
 - [A renewed node counted by its old certificate](a-renewed-node-counted-by-its-old-certificate.md)
 - [Before `upgrade finish`, a restart still ended the wait of `maintenance on`](a-restart-ended-maintenances-wait-at-level-6.md)
 - [A gateway's restart ended the wait of `maintenance on`](a-restart-ended-maintenances-wait.md)

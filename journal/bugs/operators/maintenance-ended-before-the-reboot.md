@@ -15,4 +15,6 @@ After two minutes it refuses, and maintenance stays on. Its first line names `--
 
 **Cost.** A script that ends maintenance with no reboot, or after rebooting only part of a rack, needs `--no-wait`. Three of the project's own checks did so.
 
+**Later,** [having been down stopped counting](a-pause-passed-for-a-reboot.md).
+
 **What remains.** Any restart counts, so one that precedes the reboot ends the wait. The whole cluster's maintenance, the API, and maintenance that is older than all kept decisions do not wait.
