@@ -135,6 +135,8 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 				cause = a.reply.Error
 			case a.reply.Stale && !c.AcceptStale:
 				cause = errorf(Unavailable, "no leader is in reach, and only it has the answer: see `causeway status`")
+			case a.reply.Stale && a.reply.standing == unjoined: // its empty state must not displace what a member knows
+				stale = cmp.Or(stale, &a.reply)
 			case a.reply.Stale:
 				stale = &a.reply
 			default:

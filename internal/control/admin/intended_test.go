@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"causeway/internal/cluster/pki"
 	"causeway/internal/control/manager"
 	"causeway/internal/storage/disk"
+	"causeway/internal/testbed/known"
 )
 
 func TestAClusterAnswersNoCallThatIsMeantForAnother(t *testing.T) {
@@ -80,5 +82,48 @@ func TestAManagerThatWaitsToBeAddedHidesNoRefusal(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestAManagerThatWaitsToBeAddedHidesNoMembersAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		waiting := fixedReply{Stale: true, Result: []byte("{}"), standing: unjoined}
+		for _, memberAt := range []int{0, 1} {
+			next := answers("m3", true)
+			endpoints := []Endpoint{waiting, waiting}
+			endpoints[memberAt] = endpointFunc(func(ctx context.Context, call Call) (Reply, error) {
+				now := next
+				next = paused // so that the other has the last word
+				return now.Call(ctx, call)
+			})
+			c := NewClient(endpoints...)
+			c.AcceptStale = true
+			if s, err := c.Status(t.Context()); err != nil || s.AnsweredBy != "m3" {
+				t.Errorf("answered by %q: %v", s.AnsweredBy, err)
+			}
+		}
+	})
+}
+
+func TestARestoredClusterKnowsItsRemovedManagers(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fleet) {
+		leader, removed := f.roles()
+		must(f.RemoveManager(t.Context(), removed))(t)
+		backup, _ := f.services[leader].manager.Backup()
+		a, fs := address("m4", cluster.Manager), disk.NewMem(1)
+		if err := manager.Restore(fs, []cluster.Address{a}, backup); err != nil {
+			t.Fatal(err)
+		}
+		l := f.link(a)
+		m := must(manager.Start(t.Context(), manager.Config{Link: l, Self: a, Managers: []cluster.Address{a}, FS: fs, Log: quiet}))(t)
+		defer m.Close()
+		restored := NewService(m, l, a.Name, Options{})
+		time.Sleep(5 * time.Second)
+
+		refusal := restored.checkIntended(http.Header{managerHeader: {a.Name, removed}}, http.Header{})
+		if refusal != nil && !strings.Contains(refusal.Message, "managers of two") {
+			t.Fatal(refusal)
+		}
+		known.Bug(t, known.Always, refusal != nil, "a removed manager counts as another cluster's")
 	})
 }

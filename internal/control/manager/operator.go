@@ -44,7 +44,29 @@ func (m *Manager) AddManager(ctx context.Context, a cluster.Address) error {
 
 // RemoveManager takes a manager out, unless that would cost the quorum. Only the leader can.
 func (m *Manager) RemoveManager(ctx context.Context, name string) error {
-	return m.asLeader(func(l *leader) error { return m.log.Remove(ctx, l.term, name) })
+	return m.asLeader(func(l *leader) error {
+		if err := l.announceManagers(ctx); err != nil {
+			return err
+		}
+		return m.log.Remove(ctx, l.term, name)
+	})
+}
+
+// announceWait bounds announceManagers: a node that cannot apply the list must not prevent a removal that an outage calls for.
+const announceWait = 5 * time.Second
+
+// announceManagers waits for the nodes in reach to learn the log's voters. A node asks only the managers
+// that it knows, so it must hear of a new one before the last of those goes.
+func (l *leader) announceManagers(ctx context.Context) error {
+	if err := l.syncManagers(); err != nil {
+		return err
+	}
+	var epoch cluster.Epoch
+	l.View(func(s *placement.State) { epoch = s.Epoch() })
+	patient, cancel := context.WithTimeout(ctx, announceWait)
+	defer cancel()
+	l.Unheard(patient, epoch, cluster.Server, cluster.Gateway)
+	return ctx.Err()
 }
 
 func (m *Manager) asLeader(f func(*leader) error) error {

@@ -19,6 +19,7 @@
 - [A gateway's restart ended the wait of `maintenance on`](a-restart-ended-maintenances-wait.md)
 - [A second accepted loss, on a disk that was put back, took whole snapshots](a-second-loss-on-an-old-disk-took-snapshots.md)
 - [A second reboot in one maintenance was not waited for](a-second-reboot-was-not-waited-for.md)
+- [A manager that waited to be added answered for the cluster](a-waiting-manager-answered-for-the-cluster.md)
 - [Adding a lock to a schedule destroyed a snapshot](added-lock-destroyed-a-snapshot.md)
 - [Alert timers restarted with the leader](alert-timers-restarted.md)
 - [A replica's answers left during its panic](answers-during-a-panic.md)
@@ -52,6 +53,7 @@
 - [A gateway was called drained during a handshake](drained-during-a-handshake.md)
 - [An early `disk-lost` erased the only right copy](early-disk-lost-erased-the-right-copy.md)
 - [An empty list let everybody in](empty-lists-let-everybody-in.md)
+- [Managers on empty disks let a second cluster answer](empty-managers-let-a-second-cluster-answer.md)
 - [`--volume ""` meant every volume](empty-volume-flag.md)
 - [A failed `managers add` held up the next restart](failed-manager-add.md)
 - [Failing clones, full volumes and dead or blamed servers were shown as well](failing-things-looked-well.md)
@@ -108,7 +110,7 @@
 - [A repeated idempotency key acted again](repeated-key-acted-again.md)
 - [A repeated revocation had another mark](repeated-revocation-had-another-mark.md)
 - [Replacing managers looked like an outage](replacing-managers-looked-like-an-outage.md)
-- [Managers on empty disks let a second cluster answer](empty-managers-let-a-second-cluster-answer.md)
+- [Replacing the only manager stranded the nodes](replacing-the-only-manager-stranded-the-nodes.md)
 - [A returning gateway's errors went into a second incident](returning-gateway-split-its-incident.md)
 - [A process with a reused ID could join the kernel's writer](reused-process-ids.md)
 - [Two kinds of revocation revoked nothing](revocations-that-revoked-nothing.md)
