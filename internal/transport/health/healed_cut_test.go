@@ -1,8 +1,11 @@
 package health
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"causeway/internal/testbed/known"
 )
 
 // silence plays a ping that leaves behind many packets, and is answered only after TCP has resent a few.
@@ -31,6 +34,12 @@ func TestAHealedCutEarnsNoAllowance(t *testing.T) {
 	if p.queue > 200*time.Millisecond {
 		t.Errorf("a busy peer's next pong passes for a queue of %v", p.queue)
 	}
+}
+
+func TestABriefCutEarnsNoAllowance(t *testing.T) {
+	p := newPlayer(t)
+	p.silence(2 * time.Second)
+	known.Bug(t, known.Always, p.queue > 0, fmt.Sprintf("a cut of 2 s passes for a queue of %v, which puts off deadlines", p.queue))
 }
 
 func TestASuddenQueueThatLastsEarnsItsAllowance(t *testing.T) {

@@ -19,5 +19,6 @@ On labs with cuts of 24 s, 17 errors of 18 then came at 3.0 s, and one at 4.4 s.
 **Cost.** Nothing on a request's path. A connection that meets a queue of over 3 s with neither sign reports it one ping later. In the simulation's stories of narrow ports and relays, that concerned none of 400,000 long trips.
 
 **What remains.** A cut of under 3 s, or one that follows a late pong, can still pass for a queue. Nothing at the sender tells those apart.
+`TestABriefCutEarnsNoAllowance` shows the first as an expected failure: a cut of 2 s counts as a queue of 500 ms. It plays one link, and does not time the late error.
 
 **What failed.** A light load, of one writer and one reader, earned no allowance in 20 cuts: it sends too few packets. And we first meant to leave out connections that had been judged cut, but a mark set at that judgment was on none of those at fault.
