@@ -13,8 +13,11 @@ import (
 
 // waysBack says how to undo each acceptance that replaced a server's copies. The commands name the units,
 // since its other copies that are set aside may be of another loss. No command can name a volume in the trash,
-// and none is given that would bring back only blank copies.
+// and none is given that would bring back only blank copies, or those of a lost disk.
 func waysBack(state *placement.State, n *placement.Node, aside []*placement.Unit, data asideData) (notes []string) {
+	if n.DiskLost {
+		return nil
+	}
 	units := map[cluster.Epoch]map[string][]string{} // by acceptance and volume
 	type group struct {
 		until  cluster.Epoch

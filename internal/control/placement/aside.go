@@ -61,7 +61,7 @@ func (t *txn) setAsideFor(u *Unit, accepted *Node, servers placer) {
 			kept := cluster.Aside{Server: id, Incomplete: u.Incomplete, Second: goingBack && id != u.Primary}
 			kept.NotServing = !slices.Contains(u.CurrentCopies(), id) && !t.before(7)
 			kept.Uncompared = !kept.NotServing && !goingBack && !t.before(7)
-			if id == u.Primary && !u.Lost && !t.before(7) {
+			if id == u.Primary && !u.LostInRestore() && !t.before(7) {
 				kept.LedUntil = t.p.Epoch
 			}
 			if u.Current(id) {

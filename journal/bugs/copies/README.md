@@ -102,6 +102,7 @@
 - [A move could raise the floor above the copy that stays](move-raised-the-floor-too-far.md)
 - [A new leader let a dead server with `kept-*` files be removed without a question](new-leader-forgot-kept-files.md)
 - [No snapshot could be taken while a deleted one was merged](no-snapshot-beside-a-merge.md)
+- [`status` gave no way back to a disk that had been declared lost](no-way-back-to-a-declared-disk.md)
 - [A receipt that was 32 terms old passed unweighed](old-receipts-passed-unweighed.md)
 - [One stuck read stopped a whole server](one-stuck-read.md)
 - [One stuck write stopped its unit](one-stuck-write.md)

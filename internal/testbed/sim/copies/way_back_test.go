@@ -83,3 +83,25 @@ func TestARestoreKeepsWhichCopiesWereSetAsideSecond(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusNamesTheWayBackToADiskThatWasDeclaredLost(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.WriteAloneOnA()
+		s.Must(s.Kill(s.A))
+		s.Must(s.Start(s.B))
+		time.Sleep(10 * time.Second)
+		s.GiveUpDisk(s.A)
+		time.Sleep(3 * time.Second)
+		s.AcceptLoss(s.B)
+		wayBack := "`causeway node use-aside " + s.A + " --volume v --units 0`"
+		if s.Noted(wayBack) {
+			s.Fatalf("status offers a disk that is still lost: %q", s.Status().Notes)
+		}
+		s.Must(s.Start(s.A))
+		s.Whole()
+		if !s.Noted(wayBack) {
+			s.Fatalf("status has no way back: %q", s.Status().Notes)
+		}
+		s.ExpectAsideOn(s.A, '2')
+	})
+}
