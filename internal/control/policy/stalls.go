@@ -52,9 +52,16 @@ func (b *Planner) stalls(handled map[cluster.NodeID]bool) []*departure {
 			}
 			d.due = len(d.units) > 0
 			verdictIsSooner := 0 < b.movesIn[n.ID] && b.movesIn[n.ID] < b.patience()-longest[n.ID]
-			if noticed && !d.due && !verdictIsSooner {
+			rebuildIn := (b.patience() - longest[n.ID]).Round(time.Second)
+			switch {
+			case d.due:
+			case noticed && !verdictIsSooner:
 				b.note("%s gives %s, because %s for %s: unless that ends, its copies are rebuilt elsewhere in %s.", n.Name,
-					noFurtherCopy(behind[n.ID]), b.trouble(n, behind[n.ID]), longest[n.ID].Round(time.Second), (b.patience() - longest[n.ID]).Round(time.Second))
+					noFurtherCopy(behind[n.ID]), b.trouble(n, behind[n.ID]), longest[n.ID].Round(time.Second), rebuildIn)
+			case b.said(n).Full:
+				// The server says so itself, so this waits for no timer: a slow last sync would put that off.
+				b.note("%s gives %s, and its disk is full: free some space, or copies that do not fit are rebuilt "+
+					"elsewhere after %s without progress.", n.Name, noFurtherCopy(behind[n.ID]), b.patience())
 			}
 			if all = append(all, d); d.due && noticed && together(n) {
 				inTurn = append(inTurn, d)

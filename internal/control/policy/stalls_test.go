@@ -3,6 +3,7 @@ package policy
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -158,5 +159,28 @@ func TestAnInheritedWaitOutlastsAPauseEarlyInTheTerm(t *testing.T) {
 	w.run(2 * time.Minute)
 	if w.state.Totals().Moves == 0 {
 		t.Error("after 6 minutes without progress, no copy has been rebuilt")
+	}
+}
+
+// A copy's last chunks can land long after its server has filled, which starts the wait for a stall again.
+func TestAFullServerWithACopyBehindIsNamedAtOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 6, 3)
+	w.volume("a", 12)
+	named := func() bool {
+		return slices.ContainsFunc(w.planner.Status().Notes, func(note string) bool {
+			return strings.HasPrefix(note, "s1 gives 4 units no second copy") && strings.Contains(note, "disk is full")
+		})
+	}
+	w.nodes[1].status.Full = true
+	if w.run(3 * time.Second); named() {
+		t.Fatalf("a full server is named though its copies are current: %q", w.planner.Status().Notes)
+	}
+	w.refuseResyncs("s1")
+	w.run(2 * time.Second)
+	for waited := time.Duration(0); waited < 2*noticeAfter; waited += time.Second {
+		if w.run(time.Second); !named() {
+			t.Fatalf("%v later, the notes are %q", waited, w.planner.Status().Notes)
+		}
 	}
 }
