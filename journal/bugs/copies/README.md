@@ -14,6 +14,7 @@
 - [A resync that had only begun cost a copy every snapshot](a-begun-resync-lost-every-snapshot.md)
 - [A parent's bad block failed in a clone that had overwritten it](a-clone-read-what-it-had-overwritten.md)
 - [A fenced gateway stopped all evening out](a-fenced-gateway-stopped-all-evening-out.md)
+- [A full server was named only after a timer](a-full-server-was-named-late.md)
 - [A gateway that was behind its client served the data that had been replaced](a-gateway-behind-its-client-served-old-data.md)
 - [A half-filled clone read zeros where a trim had been overwritten](a-half-filled-clone-showed-a-trim-for-a-later-write.md)
 - [An accepted half-filled copy showed a deleted snapshot](a-half-filled-copy-showed-a-deleted-snapshot.md)
