@@ -65,7 +65,7 @@ type watch struct {
 	sending sending
 	sentAt  time.Time
 	// still is its flow's, as of its own last refusal.
-	still standstill
+	still stall
 }
 
 // sending changes whenever a piece is sent again, by the dispatcher or by a link that changes its route. A peer
@@ -75,9 +75,9 @@ type sending struct {
 	turn    uint64
 }
 
-// standstill is a primary's, with its start by this clock.
-type standstill struct {
-	wire.Standstill
+// stall is a primary's, with its start by this clock.
+type stall struct {
+	wire.Stall
 	since time.Time
 }
 
@@ -120,18 +120,18 @@ var usualDeadline = cluster.DefaultSettings().Deadline
 func (ds *deadlines) refused(p *piece, byPrimary bool, header []byte, now time.Time) {
 	f := p.flow
 	p.watch.heldSince = time.Time{}
-	told, slow := wire.ParseStandstill(header)
+	told, slow := wire.ParseStall(header)
 	if !slow || !byPrimary {
 		p.refusedAt = now
 	}
 	if !slow {
-		f.still, p.watch.still = standstill{}, standstill{}
+		f.still, p.watch.still = stall{}, stall{}
 		return
 	}
-	still := standstill{told, now.Add(-told.For)}
+	still := stall{told, now.Add(-told.For)}
 	gap := still.since.Sub(f.still.since)
 	inARow := gap >= ds.stallAfter && gap < max(p.timeout(), usualDeadline)
-	if inARow && told.MayFollow(f.still.Standstill) {
+	if inARow && told.MayFollow(f.still.Stall) {
 		f.workedAt = later(f.workedAt, still.since)
 	}
 	f.still, p.watch.still = still, still
@@ -182,10 +182,10 @@ func (ds *deadlines) leftBehind(p *piece, now time.Time) bool {
 func (ds *deadlines) waitsItsTurn(p *piece, now time.Time, deadline time.Duration) bool {
 	tooSoonToTell := now.Sub(p.watch.still.since) < (provingStalls+1)*ds.stallAfter
 	// While a standstill lasts, a gateway gives the piece back after its turn.
-	keptSinceStandstill := !p.watch.still.since.IsZero() && !p.watch.heldSince.IsZero() &&
+	keptSinceStall := !p.watch.still.since.IsZero() && !p.watch.heldSince.IsZero() &&
 		now.Sub(p.watch.heldSince) > turnOf(ds.stallAfter)+2*maxBackoff
 	deadline += ds.allowances.since(p.began)
-	return now.Sub(p.began) < deadline || ds.held(p) || !p.forwarded && (tooSoonToTell || keptSinceStandstill || ds.works(p.flow, now, deadline))
+	return now.Sub(p.began) < deadline || ds.held(p) || !p.forwarded && (tooSoonToTell || keptSinceStall || ds.works(p.flow, now, deadline))
 }
 
 // works reports whether a flow's unit has been at work within a deadline, or within the time that it takes to show that.

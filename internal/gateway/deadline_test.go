@@ -19,7 +19,7 @@ func TestWhenAPieceFails(t *testing.T) {
 		sentEvery time.Duration // again, meanwhile
 		// From some time the refusals say that the copies are in step, unless every is zero. They finish something so often, until some time.
 		from, every, until time.Duration
-		alter              func(*wire.Standstill)
+		alter              func(*wire.Stall)
 		afterWork          bool
 		// Other pieces of its flow are answered one after another for a time, each after took.
 		servedFrom, servedUntil, took time.Duration
@@ -48,10 +48,10 @@ func TestWhenAPieceFails(t *testing.T) {
 		"disks that have hung":                   {heldUntil: s, every: s, fails: deadline},
 		"slow disks that then hang":              {heldUntil: s, every: 10 * s, until: 60 * s, fails: 60*s + deadline},
 		"slow disks that never come to it":       {heldUntil: s, every: 10 * s, until: time.Hour, fails: deadline + timing.LongestWait},
-		"slow disks below level 7":               {heldUntil: s, every: 10 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Primary = 0 }, fails: 60*s + deadline},
-		"a primary that keeps being paused":      {heldUntil: s, every: 8 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Ended = 0 }, fails: deadline},
-		"slow disks whose primary changes":       {heldUntil: s, every: 10 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Primary, t.Ended = t.Primary+cluster.NodeID(t.Ended), 0 }, afterWork: true, fails: 60*s + deadline},
-		"one stuck primary after another":        {heldUntil: s, every: 8 * s, until: 60 * s, alter: func(t *wire.Standstill) { t.Primary += cluster.NodeID(t.Ended) }, fails: deadline},
+		"slow disks below level 7":               {heldUntil: s, every: 10 * s, until: 60 * s, alter: func(t *wire.Stall) { t.Primary = 0 }, fails: 60*s + deadline},
+		"a primary that keeps being paused":      {heldUntil: s, every: 8 * s, until: 60 * s, alter: func(t *wire.Stall) { t.Ended = 0 }, fails: deadline},
+		"slow disks whose primary changes":       {heldUntil: s, every: 10 * s, until: 60 * s, alter: func(t *wire.Stall) { t.Primary, t.Ended = t.Primary+cluster.NodeID(t.Ended), 0 }, afterWork: true, fails: 60*s + deadline},
+		"one stuck primary after another":        {heldUntil: s, every: 8 * s, until: 60 * s, alter: func(t *wire.Stall) { t.Primary += cluster.NodeID(t.Ended) }, fails: deadline},
 		"held while newer ones pass slowly":      {heldUntil: time.Hour, servedUntil: 10 * time.Minute, took: s, waited: 35 * s, fails: timing.LongestWait + 36*s},
 		"a queue that has gone":                  {heldUntil: 10 * ms, allowed: 7 * s, allowedUntil: s, fails: deadline + 7*s},
 		"a queue that stays":                     {heldUntil: 10 * ms, allowed: 7 * s, allowedUntil: time.Hour, fails: deadline + 7*s},
@@ -76,7 +76,7 @@ func TestWhenAPieceFails(t *testing.T) {
 				}
 				if age >= max(c.heldUntil, c.from) && c.every > 0 {
 					worked := min(age.Truncate(c.every), c.until)
-					told := wire.Standstill{For: age - worked, Primary: 1, Ended: uint32(worked / c.every), AfterWork: c.afterWork}
+					told := wire.Stall{For: age - worked, Primary: 1, Ended: uint32(worked / c.every), AfterWork: c.afterWork}
 					if c.alter != nil {
 						c.alter(&told)
 					}

@@ -31,7 +31,7 @@ type flow struct {
 	answers uint64
 	movedAt time.Time
 	// still is what the last refusal told of, or zero.
-	still standstill
+	still stall
 	// movingSince is the start of the latest run of those.
 	movingSince time.Time
 	// failedAt is when a piece that was not forwarded last timed out.

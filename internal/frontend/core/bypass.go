@@ -10,7 +10,7 @@ import (
 // Requests that lose their route while they are in the last pool keep it until their deadline. Once that pool has stood still for a
 // while, a large request may bypass it, and use the reserve as long as half of that stays free. It must first show its
 // route again. So the outage that has stopped the last pool cannot stop the bypass too.
-const standstillAfter = time.Second
+const stallAfter = time.Second
 
 // mayBypass reports whether the last pool stands still for a device, and not only for clients, and the reserve has room.
 func (m *Budget) mayBypass(cost int64) bool {
@@ -21,7 +21,7 @@ func (m *Budget) mayBypass(cost int64) bool {
 
 // bypass returns the zero charge if it may not.
 func (m *Budget) bypass(cost int64) Charge {
-	standsStill := m.unserved.Load() > 0 && m.now()-m.enteredLast.Load() >= int64(standstillAfter)
+	standsStill := m.unserved.Load() > 0 && m.now()-m.enteredLast.Load() >= int64(stallAfter)
 	if standsStill && m.takeLeaving(m.reserve, cost, reserveBytes/2) {
 		return Charge{requests: 1, reserve: cost}
 	}
@@ -39,7 +39,7 @@ func (m *account) queueOrBypass(ctx context.Context, cost int64) (Charge, error)
 	queued, leave := context.WithCancel(ctx)
 	defer leave()
 	go func() {
-		for wait.Sleep(queued, standstillAfter) {
+		for wait.Sleep(queued, stallAfter) {
 			if m.mayBypass(cost) {
 				leave()
 			}

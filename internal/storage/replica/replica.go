@@ -28,7 +28,7 @@ type Replica struct {
 	handoverBy, deleteAt time.Time
 	fetching             bool         // from a Fetch until FetchMore says no
 	logged               cluster.Head // the highest floor that a manager has said that the log has
-	standstillsEnded     uint32       // see wire.Standstill
+	stallsEnded          uint32       // see wire.Stall
 }
 
 // New returns the replica of a unit, as the store holds it. It does nothing until its first Step or Adopt.

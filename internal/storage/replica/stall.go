@@ -38,7 +38,7 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 		waiting = waiting || f.owes(p.lastRead) && r.trust.trusted
 	}
 	if wasStalled && worked && p.longestWait() < waited {
-		r.standstillsEnded++
+		r.stallsEnded++
 	}
 	lacksConsent := p.isPrimary() && (!p.inStep() || p.lacksQuorum()) // a follower with no session may still work for other units
 	if len(c.parked) > 0 || lacksConsent && c.writeIsUnanswered() {

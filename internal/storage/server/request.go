@@ -96,8 +96,8 @@ func (s *Server) answer(u *unit, q *request) {
 		header = append(header, wire.NeverLanded...)
 	case q.Code == wire.Busy && q.awaits:
 		header = append(header, wire.AwaitsCopy...)
-	case q.Code == wire.Busy && u.replica.Standstill().For > 0:
-		header = u.standstill().Append(header, s.member.View().Level)
+	case q.Code == wire.Busy && u.replica.Stall().For > 0:
+		header = u.stall().Append(header, s.member.View().Level)
 	case q.Code != wire.OK:
 	case q.IO.Op == wire.Map:
 		header = append(header, wire.Marshal(q.Extents)...)

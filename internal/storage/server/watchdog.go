@@ -168,9 +168,9 @@ func (w *watchdog) noteStalled(stalled bool) {
 	}
 }
 
-// standstill is the replica's, with what this disk did before it.
-func (u *unit) standstill() wire.Standstill {
-	still, resumedAt := u.replica.Standstill(), u.s.watchdog.resumedAt.Load()
+// stall is the replica's, with what this disk did before it.
+func (u *unit) stall() wire.Stall {
+	still, resumedAt := u.replica.Stall(), u.s.watchdog.resumedAt.Load()
 	still.AfterWork = resumedAt != nil && time.Since(*resumedAt) <= still.For+u.s.settings().StallAfter
 	return still
 }

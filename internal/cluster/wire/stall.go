@@ -7,9 +7,9 @@ import (
 	"causeway/internal/cluster"
 )
 
-// Standstill is the header of a Busy from a primary whose copies are in step, but slow.
+// Stall is the header of a Busy from a primary whose copies are in step, but slow.
 // It refuses requests so that they do not fill its links. A gateway passes the header on.
-type Standstill struct {
+type Stall struct {
 	// For is how long the slowest copy has had work and finished none.
 	For time.Duration
 	// Primary has seen Ended earlier standstills of the unit end in finished work. Both are zero below level 7.
@@ -19,10 +19,10 @@ type Standstill struct {
 	AfterWork bool
 }
 
-const standstillSize, countedStandstillSize = 8, 17
+const stallSize, countedStallSize = 8, 17
 
 // Append makes the header, in the form that a level allows.
-func (s Standstill) Append(b []byte, level cluster.Level) []byte {
+func (s Stall) Append(b []byte, level cluster.Level) []byte {
 	b = binary.LittleEndian.AppendUint64(b, uint64(s.For))
 	if level < 7 || s.Primary == 0 {
 		return b
@@ -35,14 +35,14 @@ func (s Standstill) Append(b []byte, level cluster.Level) []byte {
 	return append(b, 0)
 }
 
-// ParseStandstill takes the header of any Busy, and reports whether it is of that kind.
-func ParseStandstill(header []byte) (s Standstill, ok bool) {
+// ParseStall takes the header of any Busy, and reports whether it is of that kind.
+func ParseStall(header []byte) (s Stall, ok bool) {
 	switch len(header) {
-	case countedStandstillSize:
+	case countedStallSize:
 		s.Primary = cluster.NodeID(binary.LittleEndian.Uint32(header[8:]))
 		s.Ended = binary.LittleEndian.Uint32(header[12:])
 		s.AfterWork = header[16] != 0
-	case standstillSize:
+	case stallSize:
 	default:
 		return s, false
 	}
@@ -53,7 +53,7 @@ func ParseStandstill(header []byte) (s Standstill, ok bool) {
 // MayFollow reports whether an earlier standstill can have ended in work before this one.
 // Their durations cannot show that: a pause of the primary shortens one, and so does a late delivery.
 // Another primary's count says nothing, so it must vouch for the work itself.
-func (s Standstill) MayFollow(earlier Standstill) bool {
+func (s Stall) MayFollow(earlier Stall) bool {
 	uncounted := s.Primary == 0
 	if s.Primary != earlier.Primary {
 		return uncounted || s.AfterWork

@@ -6,14 +6,14 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// Standstill says how long the slowest copy has had work and finished none, if nothing else keeps this
+// Stall says how long the slowest copy has had work and finished none, if nothing else keeps this
 // primary from serving. Otherwise it is zero. Gateways count their deadlines from the last one that ended in work.
-func (r *Replica) Standstill() wire.Standstill {
+func (r *Replica) Stall() wire.Stall {
 	p := &r.primary
 	if !p.stalled || !r.trust.trusted || !p.inStep() || r.env.Store.Usage().Failed {
-		return wire.Standstill{}
+		return wire.Stall{}
 	}
-	return wire.Standstill{For: p.longestWait(), Primary: p.rec.Primary, Ended: r.standstillsEnded}
+	return wire.Stall{For: p.longestWait(), Primary: p.rec.Primary, Ended: r.stallsEnded}
 }
 
 // longestWait is that of the slowest copy, as of the last Tick.
