@@ -124,7 +124,7 @@ func (t *trial) awaitWhole() { t.await("every copy to be current", t.whole) }
 // save copies the folders of stopped or paused nodes.
 func (t *trial) save(tag string, nodes ...string) {
 	for _, n := range nodes {
-		t.must(lab.CopyFolder(t.node(n).Dir, filepath.Join(t.dir, tag, n)))
+		t.must(lab.CopyDirectory(t.node(n).Dir, filepath.Join(t.dir, tag, n)))
 	}
 }
 
@@ -140,7 +140,7 @@ func (t *trial) snapshot(tag string, nodes ...string) {
 func (t *trial) putBack(tag string, nodes ...string) {
 	t.note("putting the %s disks in %v", tag, nodes)
 	for _, n := range nodes {
-		t.must(lab.CopyFolder(filepath.Join(t.dir, tag, n), t.node(n).Dir))
+		t.must(lab.CopyDirectory(filepath.Join(t.dir, tag, n), t.node(n).Dir))
 	}
 }
 

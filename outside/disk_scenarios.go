@@ -196,7 +196,7 @@ func secondProcess(t *trial) {
 	other := r.v.own(bob, "g2")
 	t.isolate(original, "g1")
 	t.snapshot("clone", original)
-	t.must(lab.CopyFolder(filepath.Join(t.dir, "clone", original), t.node(clone).Dir))
+	t.must(lab.CopyDirectory(filepath.Join(t.dir, "clone", original), t.node(clone).Dir))
 	t.inflict("start", clone)
 	t.sleep(4 * time.Second)
 	t.note("a write to the clone: %v", other.briefly().write(0, 1))

@@ -9,13 +9,13 @@ import (
 )
 
 // handOver runs the manual's recipe for a folder, and returns what it asked of systemd.
-func handOver(t *testing.T, root, folder string) (calls string, err error) {
+func handOver(t *testing.T, root, directory string) (calls string, err error) {
 	t.Helper()
 	recipe := run(t, ".", "sed", "-n", "/^```sh disconnect$/,/^```$/{/^```/!p}", "../docs/deployment.md")
-	recipe = strings.NewReplacer("/mnt/masters", folder, "/usr/lib/causeway", root).Replace(recipe)
+	recipe = strings.NewReplacer("/mnt/masters", directory, "/usr/lib/causeway", root).Replace(recipe)
 	run(t, root, "truncate", "-s0", "calls")
 	out, err := exec.CommandContext(t.Context(), "sh", "-c", recipe).CombinedOutput()
-	t.Logf("on %s it gives %v: %s", folder, err, out)
+	t.Logf("on %s it gives %v: %s", directory, err, out)
 	return run(t, root, "cat", "calls"), err
 }
 
@@ -26,9 +26,9 @@ func handOverMachine(t *testing.T) (root string) {
 // On a folder that is not mounted, sync would vouch for the workstation's own disk.
 func TestTheHandOverRefusesAVolumeThatIsNotMounted(t *testing.T) {
 	root := handOverMachine(t)
-	for folder, mounted := range map[string]bool{"/": true, root: false} {
-		if _, err := handOver(t, root, folder); (err == nil) != mounted {
-			t.Errorf("on %s it gives %v", folder, err)
+	for directory, mounted := range map[string]bool{"/": true, root: false} {
+		if _, err := handOver(t, root, directory); (err == nil) != mounted {
+			t.Errorf("on %s it gives %v", directory, err)
 		}
 	}
 }

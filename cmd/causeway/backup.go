@@ -133,18 +133,18 @@ func (a *app) backupCreate() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			folder, isFolder := r.place.(*place.Folder)
-			if isFolder {
-				folder.NoReadBack = noReadBack
-				if err := folder.Make(); err != nil {
-					return fmt.Errorf("cannot store backups in %s: %w", folder.Path, err)
+			directory, isDirectory := r.place.(*place.Directory)
+			if isDirectory {
+				directory.NoReadBack = noReadBack
+				if err := directory.Make(); err != nil {
+					return fmt.Errorf("cannot store backups in %s: %w", directory.Path, err)
 				}
 			}
 			r.showProgress(ctx, "copied")
 			b, err := archive.Create(ctx, source, backup.Options{Snapshot: r.which, Full: full})
 			r.quiet()
-			if err == nil && isFolder {
-				err = folder.CheckPath()
+			if err == nil && isDirectory {
+				err = directory.CheckPath()
 			}
 			if err != nil {
 				return err

@@ -57,8 +57,8 @@ func Open(p place.Place, volume string, w *Watcher) (*Archive, error) {
 func Volumes(ctx context.Context, p place.Place) (names []string, _ error) {
 	entries, err := list(ctx, p, "")
 	for entry := range entries {
-		name, isFolder := strings.CutSuffix(entry, "/")
-		if isFolder && placement.CheckVolumeName(name) == nil {
+		name, isDirectory := strings.CutSuffix(entry, "/")
+		if isDirectory && placement.CheckVolumeName(name) == nil {
 			names = append(names, name)
 		}
 	}

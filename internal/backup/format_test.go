@@ -33,7 +33,7 @@ func TestTheFormatIsUnchanged(t *testing.T) {
 		base, err = r.Create(t.Context(), v, Options{Snapshot: begun.Snapshot.Name})
 		r.must(err)
 	}
-	sample := &place.Folder{Path: fmt.Sprint("testdata/format", FormatVersion, "-own-indexes")} // in format1, c42e6f0d shared them
+	sample := &place.Directory{Path: fmt.Sprint("testdata/format", FormatVersion, "-own-indexes")} // in format1, c42e6f0d shared them
 	for key, data := range r.objects {
 		if *writeGolden {
 			r.must(sample.Put(t.Context(), key, data))
@@ -45,7 +45,7 @@ func TestTheFormatIsUnchanged(t *testing.T) {
 	samples, err := filepath.Glob("testdata/format*")
 	r.must(err)
 	for _, dir := range samples {
-		stored := rigAt(t, &place.Folder{Path: dir})
+		stored := rigAt(t, &place.Directory{Path: dir})
 		for i, want := range v.history {
 			b, err := stored.Choose(t.Context(), fmt.Sprint("day", i), "elsewhere")
 			r.must(err)

@@ -375,8 +375,8 @@ func (r rig) contents() []string {
 	})
 }
 
-func (r rig) under(folder string) []string {
-	return slices.DeleteFunc(r.keys(""), func(key string) bool { return !strings.HasPrefix(key, "masters/"+folder+"/") })
+func (r rig) under(directory string) []string {
+	return slices.DeleteFunc(r.keys(""), func(key string) bool { return !strings.HasPrefix(key, "masters/"+directory+"/") })
 }
 
 func (r rig) stored(suffix string) (n int64) {

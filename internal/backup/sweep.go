@@ -61,12 +61,12 @@ type usage struct {
 var errChanging = errors.New("the place is changing")
 
 func (s *sweep) eachSegment(ctx context.Context, f func(segment int64, u usage) error) error {
-	folders, err := list(ctx, s.place, s.dataDir())
+	directories, err := list(ctx, s.place, s.dataDir())
 	if err != nil {
 		return err
 	}
-	for _, folder := range slices.Sorted(maps.Keys(folders)) {
-		segment, err := strconv.ParseInt(strings.TrimSuffix(folder, "/"), 10, 64)
+	for _, directory := range slices.Sorted(maps.Keys(directories)) {
+		segment, err := strconv.ParseInt(strings.TrimSuffix(directory, "/"), 10, 64)
 		if err != nil {
 			continue
 		}

@@ -30,11 +30,11 @@ var ErrNoManager = errors.New("no manager answered")
 // CheckRack asks the managers whether they would admit a server with its credential, rack,
 // address and folder. It joins nothing, and leaves the server's running process alone.
 func CheckRack(ctx context.Context, settings *config.Node) error {
-	folder, err := server.CheckFolder(disk.OS(settings.Dir), settings.Self.Name)
+	directory, err := server.CheckDirectory(disk.OS(settings.Dir), settings.Self.Name)
 	if err != nil {
 		return settings.Blame("dir", err)
 	}
-	err = askAboutRack(ctx, settings, folder)
+	err = askAboutRack(ctx, settings, directory)
 	if errors.Is(err, ErrNoManager) && isTurnedAway(ctx, settings) {
 		return settings.Blame("credential", fmt.Errorf("the managers hang up on it, as they do once it is revoked: "+
 			"see `causeway credential revoked`, and run `causeway credential renew %s`", settings.Self.Name))
@@ -42,7 +42,7 @@ func CheckRack(ctx context.Context, settings *config.Node) error {
 	return err
 }
 
-func askAboutRack(ctx context.Context, settings *config.Node, folder *wire.CheckedDisk) error {
+func askAboutRack(ctx context.Context, settings *config.Node, directory *wire.CheckedDisk) error {
 	ctx, cancel := context.WithTimeout(ctx, checkWait)
 	defer cancel()
 	l := link.New(link.Config{Self: settings.Self.Identity, Network: link.TCP{Source: settings.SourceIP},
@@ -51,7 +51,7 @@ func askAboutRack(ctx context.Context, settings *config.Node, folder *wire.Check
 	managers := config.Addresses(cluster.Manager, settings.Managers)
 	l.Learn(managers...)
 	site := wire.Site{Address: settings.Self, Kernel: nameKernel(), System: nameSystem(settings)}
-	check := wire.Check{Site: site, Disk: folder}
+	check := wire.Check{Site: site, Disk: directory}
 	refusals := make(chan string, len(managers))
 	for _, m := range managers {
 		go func() {

@@ -86,8 +86,8 @@ func (l Lab) run(args []string) (string, string, error) {
 	return stdout.String(), stderr.String(), err
 }
 
-// CopyFolder replaces one folder with a copy of another.
-func CopyFolder(from, to string) error {
+// CopyDirectory replaces one folder with a copy of another.
+func CopyDirectory(from, to string) error {
 	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(filepath.Dir(to), 0o700)); err != nil {
 		return err
 	}

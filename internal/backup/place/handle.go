@@ -96,8 +96,8 @@ func (h handle) renameIfFree(from, to string) error {
 	return h.rename(from, to) // some FUSE file systems have neither
 }
 
-func (h handle) sync(folder string) error {
-	dir, err := h.open(folder, unix.O_RDONLY|unix.O_DIRECTORY)
+func (h handle) sync(directory string) error {
+	dir, err := h.open(directory, unix.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
 		return err
 	}

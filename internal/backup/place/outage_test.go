@@ -77,7 +77,7 @@ func TestAFolderStaysTheSameWhenItsPathLeadsElsewhere(t *testing.T) {
 }
 
 func TestAFolderThatAnotherHasCoveredIsFoundOut(t *testing.T) {
-	f := &place.Folder{Path: filepath.Join(t.TempDir(), "vault")}
+	f := &place.Directory{Path: filepath.Join(t.TempDir(), "vault")}
 	must(t, f.Make())
 	must(t, f.CheckPath())
 	must(t, os.Rename(f.Path, f.Path+"~"))

@@ -39,7 +39,7 @@ func Open(address string, server Server) (Place, error) {
 	case address == "", strings.Contains(address, "://"), strings.HasPrefix(address, "s3:"):
 		return nil, fmt.Errorf("%q is no place for backups: give a folder, or s3://BUCKET/PREFIX", address)
 	}
-	return &Folder{Path: address}, nil
+	return &Directory{Path: address}, nil
 }
 
 // sized returns n bytes, from memory if that has the room.

@@ -75,7 +75,7 @@ func checkContract(t *testing.T, p place.Place) {
 
 func TestAFolder(t *testing.T) {
 	checkContract(t, open(t, filepath.Join(t.TempDir(), "new é"), place.Server{}))
-	checkContract(t, &place.Folder{Path: t.TempDir(), NoReadBack: true})
+	checkContract(t, &place.Directory{Path: t.TempDir(), NoReadBack: true})
 	if open(t, filepath.Join(t.TempDir(), "unmounted/backups"), place.Server{}).Put(t.Context(), "a/b", nil) == nil {
 		t.Fatal("a missing parent was made")
 	}

@@ -22,8 +22,8 @@ type Join struct {
 	// Replaces is the Joined epoch of the node's last process, as a Joined has
 	// told this one. So a Join that outlives its process cannot replace a later one.
 	Replaces cluster.Epoch `cbor:",omitempty"`
-	// Folder stood for a server's machine and its folder there. Only logs before format 5 have it.
-	Folder uint64 `cbor:",omitempty"`
+	// Directory stood for a server's machine and its folder there. Only logs before format 5 have it.
+	Directory uint64 `cbor:"Folder,omitempty" json:"Folder"`
 	// Stopped is the last start whose end the disk recorded.
 	Stopped cluster.Nonce `cbor:",omitempty"`
 	// MachineName is as in cluster.Address.

@@ -34,7 +34,7 @@ type vetting struct {
 	vouchedFor sync.Map
 }
 
-func (v *vetting) byFolder(_ context.Context, _ string, shown cluster.Credential) error {
+func (v *vetting) byDirectory(_ context.Context, _ string, shown cluster.Credential) error {
 	if record := v.file.Revocations().Against(shown); record != "" {
 		return fmt.Errorf("the credential of %s is revoked, as %s says: take that manager out of cluster.toml, or give it a new one", shown.Name, record)
 	}
@@ -42,7 +42,7 @@ func (v *vetting) byFolder(_ context.Context, _ string, shown cluster.Credential
 }
 
 func (v *vetting) byAll(ctx context.Context, addr string, shown cluster.Credential) error {
-	if err := v.byFolder(ctx, addr, shown); err != nil {
+	if err := v.byDirectory(ctx, addr, shown); err != nil {
 		return err
 	}
 	if at, ok := v.passed.Load(shown.Serial); ok && time.Since(at.(time.Time)) < vettedFor {

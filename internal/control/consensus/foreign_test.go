@@ -10,11 +10,11 @@ import (
 
 func TestAFileThatIsNoLogIsKept(t *testing.T) {
 	const content = "somebody's diary, in a folder that was given to a manager by mistake"
-	folder := disk.NewMem(1)
-	if err := disk.WriteFile(folder, logFile, []byte(content)); err != nil {
+	directory := disk.NewMem(1)
+	if err := disk.WriteFile(directory, logFile, []byte(content)); err != nil {
 		t.Fatal(err)
 	}
-	s, err := openStore(folder, slog.New(slog.DiscardHandler))
+	s, err := openStore(directory, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -22,9 +22,9 @@ func TestAFileThatIsNoLogIsKept(t *testing.T) {
 	if err := s.repaired(); err != nil {
 		t.Fatal(err)
 	}
-	names, err := folder.List()
+	names, err := directory.List()
 	if !slices.ContainsFunc(names, func(name string) bool {
-		data, _ := disk.ReadFile(folder, name)
+		data, _ := disk.ReadFile(directory, name)
 		return string(data) == content
 	}) {
 		t.Errorf("none of %v has the file's content: %v", names, err)

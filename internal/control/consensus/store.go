@@ -39,12 +39,12 @@ type store struct {
 	retrier *retrier
 }
 
-func openStore(folder disk.FS, log *slog.Logger) (*store, error) {
-	lock, err := folder.Lock()
+func openStore(directory disk.FS, log *slog.Logger) (*store, error) {
+	lock, err := directory.Lock()
 	if err != nil {
 		return nil, err
 	}
-	s := &store{fs: folder, lock: lock, mem: raft.NewMemoryStorage(), hard: &pb.HardState{}}
+	s := &store{fs: directory, lock: lock, mem: raft.NewMemoryStorage(), hard: &pb.HardState{}}
 	if err := s.load(log); err != nil {
 		s.close()
 		return nil, fmt.Errorf("cannot open the managers' log: %w", err)
@@ -230,18 +230,18 @@ func (s *store) close() {
 	_ = s.lock.Close()
 }
 
-func seedStore(folder disk.FS, snapshot *pb.Snapshot) error {
-	lock, err := folder.Lock()
+func seedStore(directory disk.FS, snapshot *pb.Snapshot) error {
+	lock, err := directory.Lock()
 	if err != nil {
 		return err
 	}
 	defer func() { _ = lock.Close() }()
-	names, err := folder.List()
+	names, err := directory.List()
 	if err != nil {
 		return err
 	}
 	if len(names) > 0 {
 		return errors.New("the manager's folder is not empty; move its files elsewhere first")
 	}
-	return disk.WriteFile(folder, logFile, encodeRecord(&pb.Message{Snapshot: snapshot}, 0, 0))
+	return disk.WriteFile(directory, logFile, encodeRecord(&pb.Message{Snapshot: snapshot}, 0, 0))
 }

@@ -11,13 +11,13 @@ import (
 const unreadableAfter, rereadEvery = 10 * time.Second, 200 * time.Millisecond
 
 // readLog returns the log's file. If part of that stays unreadable, it returns what lies before, and the error.
-func readLog(folder disk.FS) ([]byte, error) {
+func readLog(directory disk.FS) ([]byte, error) {
 	for began := time.Now(); time.Since(began) < unreadableAfter; time.Sleep(rereadEvery) {
-		if data, err := disk.ReadFile(folder, logFile); !disk.Unreadable(err) {
+		if data, err := disk.ReadFile(directory, logFile); !disk.Unreadable(err) {
 			return data, err
 		}
 	}
-	f, err := folder.Open(logFile)
+	f, err := directory.Open(logFile)
 	if err != nil {
 		return nil, err
 	}
@@ -34,9 +34,9 @@ func readLog(folder disk.FS) ([]byte, error) {
 
 // setLogAside renames an unreadable log, and keeps it for good: if too many managers' logs are damaged, it may yet be read.
 // The log is marked as damaged first, so that a crash cannot make the folder pass for an empty one.
-func setLogAside(folder disk.FS, readable []byte) error {
-	if err := disk.WriteFile(folder, damagedFile, readable); err != nil {
+func setLogAside(directory disk.FS, readable []byte) error {
+	if err := disk.WriteFile(directory, damagedFile, readable); err != nil {
 		return err
 	}
-	return folder.Rename(logFile, fmt.Sprintf("%s.unreadable-%d", logFile, time.Now().Unix()))
+	return directory.Rename(logFile, fmt.Sprintf("%s.unreadable-%d", logFile, time.Now().Unix()))
 }

@@ -44,13 +44,13 @@ func TestAReleasesFirstCommandTakesASnapshot(t *testing.T) {
 }
 
 func TestTheMachineForeseesTheLogOnDisk(t *testing.T) {
-	folder, machine := disk.NewMem(1), &upgrading{}
+	directory, machine := disk.NewMem(1), &upgrading{}
 	m := &pb.Message{Snapshot: genesis(1, nil, nil), Entries: []*pb.Entry{entryAt(2, 2), entryAt(3), entryAt(4, 4)}}
-	if err := disk.WriteFile(folder, logFile, encodeRecord(m, 0, 0)); err != nil {
+	if err := disk.WriteFile(directory, logFile, encodeRecord(m, 0, 0)); err != nil {
 		t.Fatal(err)
 	}
 	simulate(t, 1, 1, func(g *group) {
-		n, err := Start(Config{Link: g.running["m1"].link, Self: address("m1"), FS: folder, Machine: machine, Log: g.running["m1"].cfg.Log})
+		n, err := Start(Config{Link: g.running["m1"].link, Self: address("m1"), FS: directory, Machine: machine, Log: g.running["m1"].cfg.Log})
 		if err != nil {
 			t.Fatal(err)
 		}

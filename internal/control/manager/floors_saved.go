@@ -59,9 +59,9 @@ type floorKeeper struct {
 }
 
 // load does without a file that cannot be read: a manager's disk may always be empty.
-func (k *floorKeeper) load(folder disk.FS) error {
+func (k *floorKeeper) load(directory disk.FS) error {
 	var saved savedFloors
-	data, err := disk.ReadFile(folder, floorsFile)
+	data, err := disk.ReadFile(directory, floorsFile)
 	if err != nil || !wire.UnmarshalFile(data, &saved) {
 		return nil //nolint:nilerr // as above
 	}

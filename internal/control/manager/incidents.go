@@ -70,11 +70,11 @@ type archive struct {
 }
 
 // load does without a file that it cannot read, or that a later release wrote: the other managers have the same.
-func (a *archive) load(folder disk.FS) {
+func (a *archive) load(directory disk.FS) {
 	a.led = time.Now()
 	var compressed []byte
 	var saved chronicle
-	data, err := disk.ReadFile(folder, incidentsFile)
+	data, err := disk.ReadFile(directory, incidentsFile)
 	if err == nil && wire.UnmarshalFile(data, &compressed) && wire.Inflate(compressed, &saved) == nil && saved.Version == incidentsVersion {
 		a.chronicle = saved
 	}

@@ -48,9 +48,9 @@ type releases struct {
 }
 
 // load takes a file that cannot be read for an empty one. The other managers have theirs.
-func (r *releases) load(folder disk.FS) {
+func (r *releases) load(directory disk.FS) {
 	var saved savedReleases
-	data, err := disk.ReadFile(folder, releasesFile)
+	data, err := disk.ReadFile(directory, releasesFile)
 	if err != nil || !wire.UnmarshalFile(data, &saved) || saved.Version != releasesVersion {
 		saved = savedReleases{}
 	}
@@ -67,14 +67,14 @@ func (r *releases) find(request cluster.Nonce) *releaseOutcome {
 	return &all[at]
 }
 
-func (r *releases) add(folder disk.FS, o releaseOutcome) error {
+func (r *releases) add(directory disk.FS, o releaseOutcome) error {
 	if r.find(o.Request) != nil {
 		return nil
 	}
 	all := slices.Concat(r.saved.Load().Outcomes, []releaseOutcome{o})
 	saved := &savedReleases{releasesVersion, all[max(0, len(all)-cluster.KeptRequests):]}
 	r.saved.Store(saved)
-	return disk.WriteFile(folder, releasesFile, wire.MarshalFile(saved))
+	return disk.WriteFile(directory, releasesFile, wire.MarshalFile(saved))
 }
 
 // keepRelease returns once an outcome is on disk, or ctx ends: the disk may hang.

@@ -67,7 +67,7 @@ func (t *txn) mayOverlap(n *Node, j *wire.Join) bool {
 		return false
 	}
 	if t.before(5) { // the same folder, machine and address passed for a reboot
-		return j.Folder != 0 && (j.Addr != n.Addr || n.Folder != 0 && n.Folder != j.Folder)
+		return j.Directory != 0 && (j.Addr != n.Addr || n.Directory != 0 && n.Directory != j.Directory)
 	}
 	return true
 }

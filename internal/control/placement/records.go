@@ -25,8 +25,8 @@ type Node struct {
 	Reracked bool `cbor:",omitempty"`
 	// Over lists processes known to have ended.
 	Over []cluster.Nonce
-	// Folder is the running process's wire.Join.Folder, which only the entries of earlier formats read.
-	Folder uint64 `cbor:",omitempty"`
+	// Directory is the running process's wire.Join.Folder, which only the entries of earlier formats read.
+	Directory uint64 `cbor:"Folder,omitempty" json:"Folder"`
 	// Kernel and System are as in its wire.Join.
 	Kernel uint64 `cbor:"Machine,omitempty" json:"Machine"`
 	System uint64 `cbor:",omitempty"`

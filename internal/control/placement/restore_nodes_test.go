@@ -35,9 +35,9 @@ func TestARestoreRecordsAProcessAsAJoinDoes(t *testing.T) {
 	backup := f.Snapshot()
 	f.must(f.restart(1))
 	d := f.disks()
-	d["s1"].Join.Folder = 77
+	d["s1"].Join.Directory = 77
 	f.restore(backup, d)
-	if n := f.Node(1); n.Failed || n.DiskLost || n.Folder != 77 || !slices.Contains(n.Over, failedProcess) {
+	if n := f.Node(1); n.Failed || n.DiskLost || n.Directory != 77 || !slices.Contains(n.Over, failedProcess) {
 		t.Errorf("s1 is %+v", n)
 	}
 }

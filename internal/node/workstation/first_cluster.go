@@ -40,8 +40,8 @@ func keepToFirstCluster(settingsDir string, credentials *pki.Credentials, id clu
 	if err := os.MkdirAll(filepath.Join(notes, name), 0o755); err != nil {
 		return unnoted(err)
 	}
-	if folder, err := os.Open(notes); err == nil {
-		_ = errors.Join(folder.Sync(), folder.Close()) // Windows syncs no folder
+	if directory, err := os.Open(notes); err == nil {
+		_ = errors.Join(directory.Sync(), directory.Close()) // Windows syncs no folder
 	}
 	return nil
 }

@@ -15,10 +15,10 @@ import (
 // Some of the writes can be asynchronous, and others must wait: to new room, and over cached pages.
 func TestBulkWritesAtOnceReachTheFile(t *testing.T) {
 	const writers, size = 8, 16 * Alignment
-	folder := OS(t.TempDir())
-	f, err := folder.Create("a")
+	directory := OS(t.TempDir())
+	f, err := directory.Create("a")
 	must(t, err)
-	bulk, err := folder.OpenBulk("a")
+	bulk, err := directory.OpenBulk("a")
 	must(t, err)
 	want := buf.Get(writers * size).B
 	for round := range byte(9) {
@@ -30,7 +30,7 @@ func TestBulkWritesAtOnceReachTheFile(t *testing.T) {
 		}
 		must(t, writes.Wait())
 		if round%3 == 2 {
-			got, err := ReadFile(folder, "a")
+			got, err := ReadFile(directory, "a")
 			if err != nil || !bytes.Equal(got, want) {
 				t.Fatalf("the file has other content after round %d (%v)", round, err)
 			}
@@ -44,9 +44,9 @@ func TestBulkWritesAtOnceReachTheFile(t *testing.T) {
 
 // The lock must be that of the descriptor that writes, since only that one outlives a killed process.
 func TestABulkFileIsLockedWhileItCanBeWritten(t *testing.T) {
-	folder := OS(t.TempDir())
-	must(t, WriteFile(folder, "a", []byte{1}))
-	bulk, err := folder.OpenBulk("a")
+	directory := OS(t.TempDir())
+	must(t, WriteFile(directory, "a", []byte{1}))
+	bulk, err := directory.OpenBulk("a")
 	must(t, err)
 	unfinished, err := unix.Dup(int(bulk.(osBulk).Fd()))
 	must(t, errors.Join(err, bulk.Close()))

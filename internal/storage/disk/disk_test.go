@@ -26,35 +26,35 @@ func write(t *testing.T, f File, fill byte, off, n int) {
 }
 
 func TestMemAndOSAgree(t *testing.T) {
-	for name, folder := range map[string]FS{"mem": NewMem(1), "os": OS(t.TempDir())} {
+	for name, directory := range map[string]FS{"mem": NewMem(1), "os": OS(t.TempDir())} {
 		t.Run(name, func(t *testing.T) {
-			lock, err := folder.Lock()
+			lock, err := directory.Lock()
 			must(t, err)
-			if _, err := folder.Lock(); !errors.Is(err, ErrLocked) {
+			if _, err := directory.Lock(); !errors.Is(err, ErrLocked) {
 				t.Errorf("a second lock gave %v", err)
 			}
-			if _, err := folder.Open("a"); !errors.Is(err, fs.ErrNotExist) {
+			if _, err := directory.Open("a"); !errors.Is(err, fs.ErrNotExist) {
 				t.Errorf("a missing file gave %v", err)
 			}
-			f, err := folder.Create("a")
+			f, err := directory.Create("a")
 			must(t, err)
-			direct, err := folder.OpenDirect("a")
+			direct, err := directory.OpenDirect("a")
 			must(t, err)
 			write(t, f, 1, 100, 12000)
 			must(t, direct.WriteSync(bytes.Repeat([]byte{2}, 1+Alignment)[1:], Alignment))
 			must(t, f.Punch(200, 300))
 			must(t, f.Truncate(10000))
 			must(t, f.Allocate(0, 20000))
-			must(t, errors.Join(f.WriteBack(0, 8192, 20000), f.Sync(), f.Close(), direct.Close(), folder.Rename("a", "b"), lock.Close()))
+			must(t, errors.Join(f.WriteBack(0, 8192, 20000), f.Sync(), f.Close(), direct.Close(), directory.Rename("a", "b"), lock.Close()))
 
 			want := make([]byte, 20000)
 			copy(want[100:], bytes.Repeat([]byte{1}, 9900))
 			copy(want[Alignment:], bytes.Repeat([]byte{2}, Alignment))
 			clear(want[200:500])
-			if got, err := ReadFile(folder, "b"); err != nil || !bytes.Equal(got, want) {
+			if got, err := ReadFile(directory, "b"); err != nil || !bytes.Equal(got, want) {
 				t.Errorf("the file has other content (%v)", err)
 			}
-			if names, err := folder.List(); err != nil || !slices.Equal(names, []string{"b"}) {
+			if names, err := directory.List(); err != nil || !slices.Equal(names, []string{"b"}) {
 				t.Errorf("List gave %v, %v", names, err)
 			}
 		})
@@ -112,10 +112,10 @@ func TestWriteFileIsAtomic(t *testing.T) {
 
 // TestLogWritesReachTheFile makes writes that can be asynchronous, and others that must wait: to new room, and over cached pages.
 func TestLogWritesReachTheFile(t *testing.T) {
-	folder := OS(t.TempDir())
-	f, err := folder.Create("a")
+	directory := OS(t.TempDir())
+	f, err := directory.Create("a")
 	must(t, err)
-	log, err := folder.OpenLog("a")
+	log, err := directory.OpenLog("a")
 	must(t, err)
 	want := buf.Get(8 * Alignment).B
 	for round := range byte(6) {
@@ -125,7 +125,7 @@ func TestLogWritesReachTheFile(t *testing.T) {
 			must(t, log.WriteSync(block, int64(i*Alignment)))
 		}
 		if round%2 == 1 {
-			if got, err := ReadFile(folder, "a"); err != nil || !bytes.Equal(got, want) {
+			if got, err := ReadFile(directory, "a"); err != nil || !bytes.Equal(got, want) {
 				t.Fatalf("the file has other content after round %d (%v)", round, err)
 			}
 		}
@@ -134,25 +134,25 @@ func TestLogWritesReachTheFile(t *testing.T) {
 }
 
 func TestWriteEachNamesItsFailure(t *testing.T) {
-	folder := OS(t.TempDir())
-	f, err := folder.Create("a")
+	directory := OS(t.TempDir())
+	f, err := directory.Create("a")
 	must(t, err)
-	err = folder.WriteEach([]Write{{f, []byte("ab"), 0}, {f, []byte("c"), 1}, {f, []byte("d"), -1}, {f, []byte("e"), 0}})
-	if got, _ := ReadFile(folder, "a"); err == nil || string(got) != "ac" {
+	err = directory.WriteEach([]Write{{f, []byte("ab"), 0}, {f, []byte("c"), 1}, {f, []byte("d"), -1}, {f, []byte("e"), 0}})
+	if got, _ := ReadFile(directory, "a"); err == nil || string(got) != "ac" {
 		t.Errorf("the file holds %q, and the error is %v", got, err)
 	}
 	must(t, f.Close())
 }
 
 func TestQueueReadsMoreThanItsDepthAtOnce(t *testing.T) {
-	folder := OS(t.TempDir())
-	f, err := folder.Create("a")
+	directory := OS(t.TempDir())
+	f, err := directory.Create("a")
 	must(t, err)
 	const blocks = 3 * QueueDepth
 	for i := range blocks {
 		write(t, f, byte(i), i*Alignment, Alignment)
 	}
-	q := folder.NewQueue(nil, slog.Default())
+	q := directory.NewQueue(nil, slog.Default())
 	uncached, err := q.Open("a")
 	must(t, errors.Join(err, f.Sync(), f.Evict(0, 0), f.Close()))
 	var reads sync.WaitGroup

@@ -30,7 +30,7 @@ func hasUser(dir *os.File) bool {
 	return errors.Is(err, unix.EWOULDBLOCK)
 }
 
-func lockFolder(dir *os.File) error {
+func lockDirectory(dir *os.File) error {
 	for began := time.Now(); ; time.Sleep(time.Millisecond) {
 		err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 		if !errors.Is(err, unix.EWOULDBLOCK) {

@@ -17,9 +17,9 @@ func TestTheCheckKeepsNoStartingServerFromItsFolder(t *testing.T) {
 			IsLocked(dir)
 		}
 	})
-	folder := OS(dir)
+	directory := OS(dir)
 	for checks.Err() == nil {
-		lock, err := folder.Lock()
+		lock, err := directory.Lock()
 		if err != nil {
 			t.Fatal(err)
 		}

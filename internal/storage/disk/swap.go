@@ -7,31 +7,31 @@ import (
 )
 
 // OpenOrCreate opens a file, and makes it only if it is missing.
-func OpenOrCreate(folder FS, name string) (File, error) {
-	f, err := folder.Open(name)
+func OpenOrCreate(directory FS, name string) (File, error) {
+	f, err := directory.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return folder.Create(name)
+		return directory.Create(name)
 	}
 	return f, err
 }
 
 // SwapIn replaces a small file. It overwrites the spare, name+".tmp", and swaps the two, which needs no room once both exist.
 // The folder must be synced before the next call: until then a crash may undo the swap.
-func SwapIn(folder FS, name string, data []byte) error {
+func SwapIn(directory FS, name string, data []byte) error {
 	spare := name + ".tmp"
-	f, err := OpenOrCreate(folder, spare)
+	f, err := OpenOrCreate(directory, spare)
 	if err != nil {
 		return err
 	}
 	if err := fill(f, data); err != nil {
-		return errors.Join(err, folder.Remove(spare)) // its block may be bad
+		return errors.Join(err, directory.Remove(spare)) // its block may be bad
 	}
-	return folder.Exchange(spare, name)
+	return directory.Exchange(spare, name)
 }
 
 // Overwrite replaces a small file in place. A crash may leave it damaged.
-func Overwrite(folder FS, name string, data []byte) error {
-	f, err := OpenOrCreate(folder, name)
+func Overwrite(directory FS, name string, data []byte) error {
+	f, err := OpenOrCreate(directory, name)
 	if err != nil {
 		return err
 	}

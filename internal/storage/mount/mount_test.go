@@ -17,8 +17,8 @@ type machine struct {
 
 func newMachine(t *testing.T, dir string) *machine {
 	m := &machine{T: t, root: resolve(t.TempDir()), mounted: map[string]uint64{}}
-	for _, folder := range []string{"etc", "state", "srv/my disk", "srv/other"} {
-		m.must(os.MkdirAll(m.path(folder), 0o700))
+	for _, directory := range []string{"etc", "state", "srv/my disk", "srv/other"} {
+		m.must(os.MkdirAll(m.path(directory), 0o700))
 	}
 	m.Guard = &Guard{dir: m.path(dir), notes: []string{m.path("etc/s1.toml.mount"), m.path("state/s1")}, fstab: m.path("etc/fstab")}
 	m.device = func(path string) (uint64, error) {

@@ -43,8 +43,8 @@ func TestACopiedBlankChunkTakesNoSlotInAnIncompleteUnitAtLevel6(t *testing.T) {
 // copyBlankChunks gives a learner at level 6 two blank chunks of a clone, and returns the pages of checksums that they take.
 func copyBlankChunks(t *testing.T, usage store.Usage, rec *Record) (pages int) {
 	const unit, version = 1, 7
-	folder := disk.NewMem(1)
-	s, err := store.Open(folder, store.Options{})
+	directory := disk.NewMem(1)
+	s, err := store.Open(directory, store.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -77,5 +77,5 @@ func copyBlankChunks(t *testing.T, usage store.Usage, rec *Record) (pages int) {
 	if err := s.Close(); err != nil {
 		t.Fatal(err)
 	}
-	return len(folder.Written("sums"))
+	return len(directory.Written("sums"))
 }

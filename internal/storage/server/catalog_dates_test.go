@@ -10,8 +10,8 @@ import (
 )
 
 func TestACatalogKeepsWhatTellsTwoHistoriesApart(t *testing.T) {
-	folder, s := disk.NewMem(1), &Server{}
-	s.catalog, _ = openCatalog(t.Context(), folder)
+	directory, s := disk.NewMem(1), &Server{}
+	s.catalog, _ = openCatalog(t.Context(), directory)
 	spans := cluster.SeriesSpans{{Series: 3, First: 7, Last: 7}}
 	gaps := []cluster.Gap{{After: 2, Before: 5}}
 	for _, d := range []*cluster.Delta{
@@ -21,10 +21,10 @@ func TestACatalogKeepsWhatTellsTwoHistoriesApart(t *testing.T) {
 	} {
 		s.catalog.note(&member.View{Epoch: d.Epoch}, d)
 	}
-	if err := s.writeCatalog(folder); err != nil {
+	if err := s.writeCatalog(directory); err != nil {
 		t.Fatal(err)
 	}
-	next, _ := openCatalog(t.Context(), folder)
+	next, _ := openCatalog(t.Context(), directory)
 	if c := next.found; !slices.Equal(c.DestroyedIn, spans) || !slices.Equal(c.Gaps, gaps) {
 		t.Errorf("the catalog has %v and %v", c.DestroyedIn, c.Gaps)
 	}

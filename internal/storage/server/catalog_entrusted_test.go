@@ -15,15 +15,15 @@ func TestAnEntrustedDescriptionOutlastsRestarts(t *testing.T) {
 		"until a restore has read it":   {Restored: 9},
 	} {
 		t.Run(name, func(t *testing.T) {
-			folder := disk.NewMem(1)
+			directory := disk.NewMem(1)
 			run := func(d *cluster.Delta) (kept int) {
 				s := &Server{}
-				s.catalog, _ = openCatalog(t.Context(), folder)
+				s.catalog, _ = openCatalog(t.Context(), directory)
 				s.catalog.note(&member.View{Epoch: d.Epoch}, d)
-				if err := s.writeCatalog(folder); err != nil {
+				if err := s.writeCatalog(directory); err != nil {
 					t.Fatal(err)
 				}
-				next, _ := openCatalog(t.Context(), folder)
+				next, _ := openCatalog(t.Context(), directory)
 				return len(next.found.Volumes)
 			}
 			run(&cluster.Delta{Epoch: 5, Described: []cluster.Description{{Volume: cluster.Volume{ID: 7}}}, Entrusted: []cluster.VolumeID{7}})
@@ -41,13 +41,13 @@ func TestAnEntrustedDescriptionOutlastsRestarts(t *testing.T) {
 
 func TestAnEditDoesNotGrowWithTheEntrustedVolumes(t *testing.T) {
 	const volumes = 500
-	folder, s := disk.NewMem(1), &Server{}
-	s.catalog, _ = openCatalog(t.Context(), folder)
+	directory, s := disk.NewMem(1), &Server{}
+	s.catalog, _ = openCatalog(t.Context(), directory)
 	for id := range cluster.VolumeID(volumes) {
 		d := &cluster.Delta{Epoch: cluster.Epoch(id + 1), Entrusted: []cluster.VolumeID{id + 1}}
 		d.Described = []cluster.Description{{Volume: cluster.Volume{ID: id + 1}}}
 		s.catalog.note(&member.View{Epoch: d.Epoch}, d)
-		if err := s.writeCatalog(folder); err != nil {
+		if err := s.writeCatalog(directory); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -55,7 +55,7 @@ func TestAnEditDoesNotGrowWithTheEntrustedVolumes(t *testing.T) {
 	if size := len(wire.Marshal(edit)); size > 2*volumes {
 		t.Errorf("an edit that changes nothing has %d bytes", size)
 	}
-	next, _ := openCatalog(t.Context(), folder)
+	next, _ := openCatalog(t.Context(), directory)
 	if len(next.entrusted) != volumes {
 		t.Errorf("a restart keeps %d descriptions of %d", len(next.entrusted), volumes)
 	}

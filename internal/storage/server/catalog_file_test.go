@@ -20,20 +20,20 @@ import (
 // cataloguer is a server that only keeps its catalog.
 type cataloguer struct {
 	*Server
-	t      *testing.T
-	folder *disk.Mem
-	random *rand.Rand
-	epoch  cluster.Epoch
+	t         *testing.T
+	directory *disk.Mem
+	random    *rand.Rand
+	epoch     cluster.Epoch
 }
 
 func newCataloguer(t *testing.T, seed uint64) *cataloguer {
-	c := &cataloguer{t: t, folder: disk.NewMem(seed), random: rand.New(rand.NewPCG(seed, 0))}
+	c := &cataloguer{t: t, directory: disk.NewMem(seed), random: rand.New(rand.NewPCG(seed, 0))}
 	st, err := store.Open(disk.NewMem(seed), store.Options{})
 	c.must(err)
 	t.Cleanup(func() { _ = st.Close() })
 	c.Server = &Server{id: 1, store: st, units: map[cluster.UnitID]*unit{}, strays: map[cluster.UnitID]stray{},
 		droppedIn: map[cluster.UnitID]cluster.Epoch{}}
-	c.catalog, err = openCatalog(t.Context(), c.folder)
+	c.catalog, err = openCatalog(t.Context(), c.directory)
 	c.must(err)
 	return c
 }
@@ -67,8 +67,8 @@ func (c *cataloguer) tellAtRandom() {
 	}
 }
 
-func (c *cataloguer) found(folder *disk.Mem) *savedCatalog {
-	next, err := openCatalog(c.t.Context(), folder)
+func (c *cataloguer) found(directory *disk.Mem) *savedCatalog {
+	next, err := openCatalog(c.t.Context(), directory)
 	c.must(err)
 	return next.found
 }
@@ -83,7 +83,7 @@ func (c *cataloguer) whole() *savedCatalog {
 }
 
 func (c *cataloguer) file() []byte {
-	data, err := disk.ReadFile(c.folder, catalogFile)
+	data, err := disk.ReadFile(c.directory, catalogFile)
 	c.must(err)
 	return data
 }
@@ -93,7 +93,7 @@ func TestAPowerCutLeavesTheLastCatalogOrALaterOne(t *testing.T) {
 	for seed := range uint64(8) {
 		c := newCataloguer(t, seed)
 		var cuts []*disk.Mem
-		c.folder.Observe(func() { cuts = append(cuts, c.folder.Crash(), c.folder.Crash()) })
+		c.directory.Observe(func() { cuts = append(cuts, c.directory.Crash(), c.directory.Crash()) })
 		allowed := []*savedCatalog{nil}
 		for range 60 {
 			c.tellAtRandom()
@@ -101,10 +101,10 @@ func TestAPowerCutLeavesTheLastCatalogOrALaterOne(t *testing.T) {
 			case 0:
 				c.catalog.wantRewrite()
 			case 1:
-				c.folder.FailSyncs(syscall.EIO)
+				c.directory.FailSyncs(syscall.EIO)
 			}
-			err := c.writeCatalog(c.folder)
-			c.folder.FailSyncs(nil)
+			err := c.writeCatalog(c.directory)
+			c.directory.FailSyncs(nil)
 			allowed = append(allowed, c.whole())
 			for _, cut := range cuts {
 				c.expectOneOf(cut, allowed)
@@ -112,15 +112,15 @@ func TestAPowerCutLeavesTheLastCatalogOrALaterOne(t *testing.T) {
 			cuts = nil
 			if err == nil {
 				allowed = allowed[len(allowed)-1:]
-				c.expectOneOf(c.folder.Crash(), allowed)
+				c.expectOneOf(c.directory.Crash(), allowed)
 			}
 		}
 	}
 }
 
-func (c *cataloguer) expectOneOf(folder *disk.Mem, allowed []*savedCatalog) {
+func (c *cataloguer) expectOneOf(directory *disk.Mem, allowed []*savedCatalog) {
 	c.t.Helper()
-	found := c.found(folder)
+	found := c.found(directory)
 	for _, want := range allowed {
 		if reflect.DeepEqual(found, want) {
 			return
@@ -134,7 +134,7 @@ func TestRotNeverBringsBackAnEarlierCatalog(t *testing.T) {
 	c := newCataloguer(t, 1)
 	for range 3 {
 		c.tellAtRandom()
-		c.must(c.writeCatalog(c.folder))
+		c.must(c.writeCatalog(c.directory))
 	}
 	file := c.file()
 	for bit := range 8 * len(file) {
@@ -150,16 +150,16 @@ func TestRotNeverBringsBackAnEarlierCatalog(t *testing.T) {
 
 func TestACatalogThatWasRemovedOrPutBackIsWrittenAnew(t *testing.T) {
 	c := newCataloguer(t, 1)
-	c.must(c.writeCatalog(c.folder))
+	c.must(c.writeCatalog(c.directory))
 	first := c.file()
 	for _, meddle := range []func() error{
-		func() error { return c.folder.Remove(catalogFile) },
-		func() error { return disk.WriteFile(c.folder, catalogFile, first) },
+		func() error { return c.directory.Remove(catalogFile) },
+		func() error { return disk.WriteFile(c.directory, catalogFile, first) },
 	} {
 		c.must(meddle())
 		c.tellAtRandom()
-		c.must(c.writeCatalog(c.folder))
-		c.expectOneOf(c.folder.Crash(), []*savedCatalog{c.whole()})
+		c.must(c.writeCatalog(c.directory))
+		c.expectOneOf(c.directory.Crash(), []*savedCatalog{c.whole()})
 	}
 }
 
@@ -168,26 +168,26 @@ func TestASaveCostsWhatHasChanged(t *testing.T) {
 	for i := range 10_000 {
 		c.tell(true, cluster.UnitOf(cluster.VolumeID(1+i/10), i%10))
 	}
-	c.must(c.writeCatalog(c.folder))
+	c.must(c.writeCatalog(c.directory))
 	header := len(catalogHeader{}.encode())
 	before := c.file()[header:]
 	c.tell(true, cluster.UnitOf(5000, 0))
-	c.must(c.writeCatalog(c.folder))
+	c.must(c.writeCatalog(c.directory))
 	added, appended := bytes.CutPrefix(c.file()[header:], before)
 	if !appended || len(added) > cluster.BlockSize {
 		t.Errorf("one more unit wrote %d bytes, beside %d", len(added), len(before))
 	}
-	if found := c.found(c.folder); len(found.Standings) != 10_001 || len(found.Done) != cluster.KeptRequests {
+	if found := c.found(c.directory); len(found.Standings) != 10_001 || len(found.Done) != cluster.KeptRequests {
 		t.Errorf("the catalog has %d copies and %d requests", len(found.Standings), len(found.Done))
 	}
 }
 
 func TestALaterCatalogIsRefused(t *testing.T) {
-	folder := disk.NewMem(1)
-	if err := new(catalogWriter).replace(folder, wire.Marshal(savedCatalog{Version: catalogVersion + 1})); err != nil {
+	directory := disk.NewMem(1)
+	if err := new(catalogWriter).replace(directory, wire.Marshal(savedCatalog{Version: catalogVersion + 1})); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := openCatalog(t.Context(), folder); err == nil {
+	if _, err := openCatalog(t.Context(), directory); err == nil {
 		t.Error("it was opened")
 	}
 }

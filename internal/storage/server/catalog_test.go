@@ -13,17 +13,17 @@ import (
 func TestCatalogHasTheLastChangeAfterAnOrderlyStop(t *testing.T) {
 	for range 20 { // a stop and a change may be seen in either order
 		synctest.Test(t, func(t *testing.T) {
-			folder, s := disk.NewMem(1), &Server{}
+			directory, s := disk.NewMem(1), &Server{}
 			s.ctx, s.stop = context.WithCancel(t.Context())
-			s.catalog, _ = openCatalog(t.Context(), folder)
-			s.tasks.Go(func() { s.saveCatalog(folder) })
+			s.catalog, _ = openCatalog(t.Context(), directory)
+			s.tasks.Go(func() { s.saveCatalog(directory) })
 			for epoch := range cluster.Epoch(3) {
 				s.catalog.note(&member.View{Epoch: epoch}, &cluster.Delta{Full: true})
 				synctest.Wait()
 			}
 			s.stop()
 			s.tasks.Wait()
-			if c, err := openCatalog(t.Context(), folder); err != nil || c.found == nil || c.found.Epoch != 2 {
+			if c, err := openCatalog(t.Context(), directory); err != nil || c.found == nil || c.found.Epoch != 2 {
 				t.Fatalf("the next start finds %+v: %v", c.found, err)
 			}
 		})

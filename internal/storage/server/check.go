@@ -5,8 +5,8 @@ import (
 	"causeway/internal/storage/disk"
 )
 
-// CheckFolder refuses another server's folder, as a start would. It only reads, so a server may be running on it.
-func CheckFolder(fsys disk.FS, server string) (*wire.CheckedDisk, error) {
+// CheckDirectory refuses another server's folder, as a start would. It only reads, so a server may be running on it.
+func CheckDirectory(fsys disk.FS, server string) (*wire.CheckedDisk, error) {
 	b, err := readBoots(fsys, "", server)
 	return &wire.CheckedDisk{Cluster: b.Cluster, Starts: b.Nonces}, err
 }

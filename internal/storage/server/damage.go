@@ -42,7 +42,7 @@ func isDamaged(name string) bool {
 // openStore treats a store as damaged only if what it has read is wrong, or lies in a bad sector.
 // Any other I/O error is tried again, and in the end stops the start.
 func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
-	if err := checkFolder(cfg.FS); err != nil {
+	if err := checkDirectory(cfg.FS); err != nil {
 		return nil, err
 	}
 	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity, Procs: cfg.Procs, Kind: cfg.Kind, ReadAhead: cfg.ReadAhead}

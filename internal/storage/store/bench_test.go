@@ -150,14 +150,14 @@ func BenchmarkRestart(b *testing.B) {
 		blocks Mask
 	}{{"dense", 12, fullMask}, {"sparse", 1, Span(0, 1)}} {
 		b.Run(fmt.Sprintf("%s-%dTiB", c.name, c.tib), func(b *testing.B) {
-			folder := disk.OS(b.TempDir())
-			must(b, open(b, folder, Options{}).Close())
-			writeIndex(b, folder, c.tib, c.blocks)
+			directory := disk.OS(b.TempDir())
+			must(b, open(b, directory, Options{}).Close())
+			writeIndex(b, directory, c.tib, c.blocks)
 			for b.Loop() {
 				b.StopTimer()
 				before := heapBytes()
 				b.StartTimer()
-				s, err := Open(folder, Options{})
+				s, err := Open(directory, Options{})
 				must(b, err)
 				b.StopTimer()
 				b.ReportMetric((heapBytes()-before)/float64(c.tib)/(1<<20), "MiB-RAM/TiB")
@@ -171,30 +171,30 @@ func BenchmarkRestart(b *testing.B) {
 	}
 }
 
-func writeIndex(b *testing.B, folder disk.FS, tib int, blocks Mask) {
+func writeIndex(b *testing.B, directory disk.FS, tib int, blocks Mask) {
 	const perTiB = 1 << 40 / chunkSize
 	x := newIndex()
 	for i := range tib * perTiB {
 		x.set(x.touch(cluster.UnitID(i/perTiB)), int64(i%perTiB), chunk{version: Version(i + 1), place: place{slot: slot(i)}, blocks: blocks})
 	}
-	m, err := readManifest(folder)
+	m, err := readManifest(directory)
 	must(b, err)
-	f, err := folder.Open(m.indexName())
+	f, err := directory.Open(m.indexName())
 	must(b, err)
 	m, err = m.appendIndex(f, x.snapshot(true))
 	must(b, err)
 	must(b, f.Close())
-	must(b, m.write(folder))
+	must(b, m.write(directory))
 }
 
 // BenchmarkReplay opens a store that has one longest turn of 4 KiB writes to redo.
 func BenchmarkReplay(b *testing.B) {
-	folder := disk.OS(b.TempDir())
-	s := open(b, folder, Options{})
+	directory := disk.OS(b.TempDir())
+	s := open(b, directory, Options{})
 	must(b, s.Close())
-	m, err := readManifest(folder)
+	m, err := readManifest(directory)
 	must(b, err)
-	direct, err := folder.OpenDirect(journalName(0))
+	direct, err := directory.OpenDirect(journalName(0))
 	must(b, err)
 	j := journal{files: [2]journalFile{{direct: direct}}, next: m.replay}
 	for j.next.off < maxTurn {
@@ -209,10 +209,10 @@ func BenchmarkReplay(b *testing.B) {
 	}
 	must(b, direct.Close())
 	for b.Loop() {
-		s := open(b, folder, Options{})
+		s := open(b, directory, Options{})
 		b.StopTimer()
 		must(b, s.Close())
-		must(b, m.write(folder))
+		must(b, m.write(directory))
 		b.StartTimer()
 	}
 }

@@ -28,9 +28,9 @@ func (s *Store) doubtIndex(cause error) {
 	wait.Signal(s.work)
 }
 
-func checkIndex(folder disk.FS) error {
+func checkIndex(directory disk.FS) error {
 	var b []byte
-	err := readFromDisk(folder, manifestName, disk.Alignment, func(r io.Reader) (err error) {
+	err := readFromDisk(directory, manifestName, disk.Alignment, func(r io.Reader) (err error) {
 		b, err = io.ReadAll(r)
 		return err
 	})
@@ -41,15 +41,15 @@ func checkIndex(folder disk.FS) error {
 	if err != nil {
 		return err
 	}
-	return readFromDisk(folder, m.indexName(), pageOf(m.indexSize+disk.Alignment-1), func(r io.Reader) error {
+	return readFromDisk(directory, m.indexName(), pageOf(m.indexSize+disk.Alignment-1), func(r io.Reader) error {
 		return m.eachFrame(r, func([]byte) error { return nil })
 	})
 }
 
 // DiskReads reports whether the disk itself can read anything of a store. If so, a read that keeps failing has met a bad sector.
-func DiskReads(folder disk.FS) bool {
+func DiskReads(directory disk.FS) bool {
 	return slices.ContainsFunc([]string{manifestName, journalName(0), journalName(1)}, func(name string) bool {
-		return readFromDisk(folder, name, disk.Alignment, func(r io.Reader) error {
+		return readFromDisk(directory, name, disk.Alignment, func(r io.Reader) error {
 			_, err := r.Read(make([]byte, 1))
 			return err
 		}) == nil
@@ -57,8 +57,8 @@ func DiskReads(folder disk.FS) bool {
 }
 
 // readFromDisk lets read have up to size bytes of a file, past the cache.
-func readFromDisk(folder disk.FS, name string, size int64, read func(io.Reader) error) error {
-	reads := folder.NewQueue(nil, nil)
+func readFromDisk(directory disk.FS, name string, size int64, read func(io.Reader) error) error {
+	reads := directory.NewQueue(nil, nil)
 	f, err := reads.Open(name)
 	if err == nil {
 		err = read(buffered{bufio.NewReaderSize(io.NewSectionReader(f, 0, size), frameTarget)})

@@ -38,8 +38,8 @@ func fetched(t *testing.T, s *Store, u cluster.UnitID, off int64, size int) (p [
 // The real disk's cache is emptied, for checksums too, and more reads come at once than its queue holds.
 func TestFetchesFromARealDiskGiveWhatWasWritten(t *testing.T) {
 	const chunks = 40
-	folder, want := disk.OS(t.TempDir()), make([]byte, chunks*chunkSize)
-	s := open(t, folder, Options{})
+	directory, want := disk.OS(t.TempDir()), make([]byte, chunks*chunkSize)
+	s := open(t, directory, Options{})
 	put := func(off int64, blocks int, tag uint64) {
 		op := write(1, off, blocks, tag<<16)
 		copy(want[off:], op.Data.B)
@@ -54,7 +54,7 @@ func TestFetchesFromARealDiskGiveWhatWasWritten(t *testing.T) {
 		}
 	}
 	must(t, s.Close())
-	s = open(t, folder, Options{})
+	s = open(t, directory, Options{})
 	for _, f := range s.blocks.data {
 		must(t, f.Evict(0, 0))
 	}

@@ -55,24 +55,24 @@ const (
 
 func (m manifest) indexName() string { return fmt.Sprint(indexPrefix, m.generation) }
 
-func (m manifest) write(folder disk.FS) error {
-	if err := m.install(folder); err != nil {
+func (m manifest) write(directory disk.FS) error {
+	if err := m.install(directory); err != nil {
 		return err
 	}
-	return folder.SyncDir()
+	return directory.SyncDir()
 }
 
 // install needs no room. The folder must be synced before the next call.
-func (m manifest) install(folder disk.FS) error {
+func (m manifest) install(directory disk.FS) error {
 	b := le.AppendUint32([]byte(manifestMagic), m.version)
 	b = appendNumbers(b, m.generation, uint64(m.indexSize), uint64(m.indexSum),
 		uint64(m.replay.file), uint64(m.replay.off), m.replay.seq, uint64(m.phase))
 	b = le.AppendUint32(b, checksum(0, b))
-	return disk.SwapIn(folder, manifestName, b)
+	return disk.SwapIn(directory, manifestName, b)
 }
 
-func readManifest(folder disk.FS) (manifest, error) {
-	b, err := disk.ReadFile(folder, manifestName)
+func readManifest(directory disk.FS) (manifest, error) {
+	b, err := disk.ReadFile(directory, manifestName)
 	if err != nil {
 		return manifest{}, unreadable(manifestName, err)
 	}

@@ -16,14 +16,14 @@ func isIndex(name string) bool {
 }
 
 // Unmarked reports whether a folder is known to have no manifest that a store wrote.
-func Unmarked(folder disk.FS) bool {
-	_, err := readManifest(folder)
+func Unmarked(directory disk.FS) bool {
+	_, err := readManifest(directory)
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged)
 }
 
 // restoreBallast makes that file anew if it is missing. It holds no data, and deleting it is an obvious way to make room.
-func restoreBallast(folder disk.FS) error {
-	f, err := disk.OpenOrCreate(folder, ballastName)
+func restoreBallast(directory disk.FS) error {
+	f, err := disk.OpenOrCreate(directory, ballastName)
 	if err != nil {
 		return err
 	}

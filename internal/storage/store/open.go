@@ -16,21 +16,21 @@ import (
 
 // Open locks a folder and recovers the store in it, or makes one if there is
 // none. It reads the index and the journal, but no other data.
-func Open(folder disk.FS, o Options) (*Store, error) {
+func Open(directory disk.FS, o Options) (*Store, error) {
 	if o.Capacity < 0 {
 		return nil, fmt.Errorf("%w: the capacity is negative", ErrInvalid)
 	}
-	lock, err := folder.Lock()
+	lock, err := directory.Lock()
 	if err != nil {
 		return nil, fmt.Errorf("open the store: %w", err)
 	}
 	s := &Store{
-		fs:     folder,
+		fs:     directory,
 		procs:  o.Procs,
 		small:  fetchClass{most: smallFetches},
 		large:  fetchClass{most: largeFetches},
 		log:    cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
-		space:  space{fs: folder, capacity: o.Capacity, start: time.Now(), ballastTurn: make(chan struct{}, 1)},
+		space:  space{fs: directory, capacity: o.Capacity, start: time.Now(), ballastTurn: make(chan struct{}, 1)},
 		blocks: blockFiles{dirty: dirtySlots{}, allocateFirst: o.Kind.AllocateFirst},
 		work:   make(chan struct{}, 1),
 		freed:  make(chan struct{}, 1),
@@ -69,29 +69,29 @@ func Owns(name string) bool {
 // loadManifest returns the manifest of a store whose files all exist. A new
 // store gets its manifest before any other file, so files without one are
 // damage, and never taken for an empty store.
-func loadManifest(folder disk.FS) (manifest, error) {
-	m, err := readManifest(folder)
+func loadManifest(directory disk.FS) (manifest, error) {
+	m, err := readManifest(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		var names []string
-		if names, err = folder.List(); err != nil {
+		if names, err = directory.List(); err != nil {
 			return m, err
 		}
 		if slices.ContainsFunc(names, Owns) {
 			return m, damaged("%s is missing", manifestName)
 		}
 		m.version = formats[cluster.OldestLevel]
-		err = m.write(folder)
+		err = m.write(directory)
 	}
 	if err != nil {
 		return m, err
 	}
 	// A process that was killed may have left a manifest that is not durable yet.
-	if err := folder.SyncDir(); err != nil || m.generation != 0 {
+	if err := directory.SyncDir(); err != nil || m.generation != 0 {
 		return m, err
 	}
 	m = manifest{version: formats[cluster.OldestLevel], generation: 1, replay: position{seq: 1}}
 	for _, name := range append(fixedNames(), m.indexName()) {
-		f, err := folder.Create(name)
+		f, err := directory.Create(name)
 		if err != nil {
 			return m, err
 		}
@@ -104,10 +104,10 @@ func loadManifest(folder disk.FS) (manifest, error) {
 			return m, err
 		}
 	}
-	if err := folder.SyncDir(); err != nil {
+	if err := directory.SyncDir(); err != nil {
 		return m, err
 	}
-	return m, m.write(folder)
+	return m, m.write(directory)
 }
 
 func (c *committer) recover(o Options) (err error) {

@@ -18,8 +18,8 @@ func TestOverwritesOfSharedBlocksNeverFillTheDisk(t *testing.T) {
 	t.Cleanup(func() { _ = exec.Command("umount", "--lazy", mount).Run() })
 	kind, err := disk.KindAt(mount)
 	must(t, err)
-	folder, copied := mount+"/store", mount+"/copy"
-	s := open(t, disk.OS(folder), Options{Kind: kind})
+	directory, copied := mount+"/store", mount+"/copy"
+	s := open(t, disk.OS(directory), Options{Kind: kind})
 	await := func(what string, done func() bool) {
 		t.Helper()
 		for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
@@ -39,15 +39,15 @@ func TestOverwritesOfSharedBlocksNeverFillTheDisk(t *testing.T) {
 		t.Fatal("a full disk with no copy refuses overwrites")
 	}
 
-	must(t, exec.Command("sh", "-c", `mkdir "$2" && cp --reflink=always "$1"/data-* "$2"`, "-", folder, copied).Run())
+	must(t, exec.Command("sh", "-c", `mkdir "$2" && cp --reflink=always "$1"/data-* "$2"`, "-", directory, copied).Run())
 	await("overwrites go on, though each takes new room", func() bool { return s.Usage().Spent })
 
 	must(t, os.RemoveAll(copied))
 	await("overwrites are refused, though the copy has gone", func() bool { return !s.Usage().Spent })
 
 	must(t, s.Close())
-	must(t, exec.Command("cp", "--reflink=always", folder+"/"+dataName(stripes-1), copied).Run())
-	s = open(t, disk.OS(folder), Options{})
+	must(t, exec.Command("cp", "--reflink=always", directory+"/"+dataName(stripes-1), copied).Run())
+	s = open(t, disk.OS(directory), Options{})
 	s.workers.Go(func() { s.watchSharing(time.Hour) })
 	await("the first look missed an older copy, of which only a part is still shared", func() bool { return s.Usage().Spent })
 }

@@ -18,9 +18,9 @@ import (
 )
 
 func TestRealDiskKeepsDataAndItsLock(t *testing.T) {
-	folder := disk.OS(t.TempDir() + "/new/store")
-	s := open(t, folder, Options{})
-	if _, err := Open(folder, Options{}); !errors.Is(err, disk.ErrLocked) {
+	directory := disk.OS(t.TempDir() + "/new/store")
+	s := open(t, directory, Options{})
+	if _, err := Open(directory, Options{}); !errors.Is(err, disk.ErrLocked) {
 		t.Fatalf("a second Open gave %v", err)
 	}
 	unaligned := write(2, chunkSize, ChunkBlocks, 5000)
@@ -38,7 +38,7 @@ func TestRealDiskKeepsDataAndItsLock(t *testing.T) {
 		if err := s.Read(1, 0, make([]byte, blockSize)); !errors.Is(err, ErrFailed) {
 			t.Fatalf("Read after Close gave %v", err)
 		}
-		s = open(t, folder, Options{})
+		s = open(t, directory, Options{})
 	}
 }
 

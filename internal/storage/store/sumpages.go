@@ -65,9 +65,9 @@ func (f *sumFile) save(sums []byte, off int64) error {
 }
 
 // saveEach is save for many writes.
-func (f *sumFile) saveEach(folder disk.FS, writes []disk.Write) error {
+func (f *sumFile) saveEach(directory disk.FS, writes []disk.Write) error {
 	if len(f.unread.list()) == 0 {
-		if err := folder.WriteEach(writes); !disk.Unreadable(err) {
+		if err := directory.WriteEach(writes); !disk.Unreadable(err) {
 			return err
 		}
 	}

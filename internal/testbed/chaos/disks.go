@@ -17,10 +17,10 @@ import (
 type Disks map[string]*store.Store
 
 // OpenDisks recovers each disk as its server would after a crash.
-func OpenDisks(folders map[string]disk.FS) (Disks, error) {
+func OpenDisks(directories map[string]disk.FS) (Disks, error) {
 	disks := Disks{}
-	for name, folder := range folders {
-		s, err := store.Open(folder, store.Options{})
+	for name, directory := range directories {
+		s, err := store.Open(directory, store.Options{})
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("open the disk of %s: %w", name, err), disks.Close())
 		}

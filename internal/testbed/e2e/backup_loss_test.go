@@ -36,7 +36,7 @@ func TestARestoreWhoseWritesWereGivenUpIsNoSuccess(t *testing.T) {
 	r.scribble("masters", 0, 1<<20)
 	backupAnswer[any](v, "create masters")
 	watcher := &backup.Watcher{Note: func(sentence string) { t.Log(sentence) }}
-	archive, err := backup.Open(&place.Folder{Path: v.address}, "masters", watcher)
+	archive, err := backup.Open(&place.Directory{Path: v.address}, "masters", watcher)
 	r.must(err)
 	into, err := volumes.Open(t.Context(), r.Lab.Dir(), r.Admin, "test", slog.New(slog.DiscardHandler))
 	r.must(err)

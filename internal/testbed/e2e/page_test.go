@@ -19,10 +19,10 @@ import (
 
 // openAsViewer shows the page of a `causeway web` whose folder has only a viewer's credential.
 func (r *rig) openAsViewer() *browser.Tab {
-	return browser.Open(r.T, r.serveWeb("--dir", r.viewersFolder()))
+	return browser.Open(r.T, r.serveWeb("--dir", r.viewersDirectory()))
 }
 
-func (r *rig) viewersFolder() string {
+func (r *rig) viewersDirectory() string {
 	r.do("credential issue viewer eye")
 	file, err := os.ReadFile(filepath.Join(r.Lab.Dir(), "cluster.toml"))
 	r.must(err)

@@ -20,7 +20,7 @@ func TestAViewersPageWithTLSAndAPassword(t *testing.T) {
 	r.do("credential issue gateway page --host 127.0.0.1")
 	certificate, file := filepath.Join(r.Lab.Dir(), "credentials", "page.pem"), filepath.Join(t.TempDir(), "password")
 	r.must(os.WriteFile(file, []byte(password+"\n"), 0o600))
-	page := r.serveWeb("--dir", r.viewersFolder(), "--tls-cert", certificate, "--password-file", file)
+	page := r.serveWeb("--dir", r.viewersDirectory(), "--tls-cert", certificate, "--password-file", file)
 
 	authority, err := os.ReadFile(filepath.Join(r.Lab.Dir(), "ca.pem"))
 	r.must(err)

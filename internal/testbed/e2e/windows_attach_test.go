@@ -22,14 +22,14 @@ import (
 // wine is a Windows workstation: the Windows build under Wine, and Linux's QEMU as its initiator.
 type wine struct {
 	*rig
-	prefix, folder string
+	prefix, directory string
 }
 
-const wineFolder = `C:\Program Files\windows-amd64`
+const wineDirectory = `C:\Program Files\windows-amd64`
 
 func newWine(r *rig) *wine {
 	w := &wine{rig: r, prefix: r.TempDir()}
-	w.folder = filepath.Join(w.prefix, "drive_c", "Program Files", "windows-amd64")
+	w.directory = filepath.Join(w.prefix, "drive_c", "Program Files", "windows-amd64")
 	switchOff := func() { // it ends the processes of this prefix alone
 		_ = w.command("wineserver", "--kill").Run()
 		_ = w.command("wineserver", "--wait").Run()
@@ -45,12 +45,12 @@ func newWine(r *rig) *wine {
 	r.must(os.WriteFile(exports, []byte("EXPORTS\nProcessPrng = advapi32.SystemFunction036\n"), 0o600))
 	r.run("ld", "-m", "i386pep", "--shared", "-e", "0", exports, "-o", w.prefix+"/drive_c/windows/system32/bcryptprimitives.dll")
 
-	built, err := exec.Command("../../../packaging/build-workstations", filepath.Dir(w.folder), "windows-amd64").CombinedOutput()
+	built, err := exec.Command("../../../packaging/build-workstations", filepath.Dir(w.directory), "windows-amd64").CombinedOutput()
 	if err != nil {
 		r.Fatalf("%v: %s", err, built)
 	}
-	r.run("cp", config.ClusterPath(r.Lab.Dir()), w.folder)
-	r.run("install", "-D", "-m", "600", config.CredentialPath(r.Lab.Dir(), "client"), config.CredentialPath(w.folder, "client"))
+	r.run("cp", config.ClusterPath(r.Lab.Dir()), w.directory)
+	r.run("install", "-D", "-m", "600", config.CredentialPath(r.Lab.Dir(), "client"), config.CredentialPath(w.directory, "client"))
 	return w
 }
 
@@ -75,7 +75,7 @@ func listens(address string) bool {
 
 // relayTo starts a Windows process that passes connections on, and returns its address.
 func (w *wine) relayTo(address string) string {
-	program, own := filepath.Join(w.folder, "relay.exe"), freePort(w.rig)
+	program, own := filepath.Join(w.directory, "relay.exe"), freePort(w.rig)
 	source, err := filepath.Abs("testdata/relay/main.go")
 	w.must(err)
 	w.run("env", "GOOS=windows", "go", "build", "-trimpath", "-o", program, source)
@@ -117,14 +117,14 @@ func TestTheWindowsServiceHidesGatewaysFaultsAndRemembersWriters(t *testing.T) {
 	w, service := newWine(r), freePort(r)
 	_, port, _ := net.SplitHostPort(service)
 
-	line := []string{wineFolder + `\causeway.exe`, "attach", "v", "--dir", wineFolder, "--iscsi"}
+	line := []string{wineDirectory + `\causeway.exe`, "attach", "v", "--dir", wineDirectory, "--iscsi"}
 	w.says("give a port on loopback", append(line, "0.0.0.0:"+port)...)
 	w.says("only Linux serves NBD", append(line, service, "--listen", "unix:socket")...)
-	r.must(os.Chmod(config.CredentialPath(w.folder, "client"), 0o644))
+	r.must(os.Chmod(config.CredentialPath(w.directory, "client"), 0o644))
 	w.says("is open to other users", append(line, service)...)
-	r.must(os.Chmod(config.CredentialPath(w.folder, "client"), 0o600))
+	r.must(os.Chmod(config.CredentialPath(w.directory, "client"), 0o600))
 
-	w.says("started successfully", "cmd", "/c", "call", wineFolder+`\install-service.cmd`, "v", port)
+	w.says("started successfully", "cmd", "/c", "call", wineDirectory+`\install-service.cmd`, "v", port)
 	r.until("the service to listen", func() bool { return listens(service) })
 	if exec.Command("qemu-io", "--image-opts", qemuImage(service, "stranger"), "-c", "read 0 512").Run() == nil {
 		t.Fatal("a client with no Windows user was served")

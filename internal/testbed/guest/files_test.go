@@ -50,7 +50,7 @@ func (a *archive) save(w *workstation, sync bool, script string) {
 			cd %s
 			findmnt .
 			mkdir $name
-			%s`, name, sync, len(a.takes), v.folder(), script))
+			%s`, name, sync, len(a.takes), v.directory(), script))
 	}
 }
 
@@ -118,7 +118,7 @@ func (a *archive) stopEditing() {
 }
 
 // sums lists the files that have been saved on a volume so far, for md5sum to check in a folder.
-func (a *archive) sums(v volume, folder string) string {
+func (a *archive) sums(v volume, directory string) string {
 	a.Helper()
 	var sums strings.Builder
 	for _, t := range a.takes {
@@ -130,7 +130,7 @@ func (a *archive) sums(v volume, folder string) string {
 			var first, pages int
 			_, err := fmt.Sscan(line, &file, &first, &pages)
 			must(a.T, err)
-			fmt.Fprintf(&sums, "%x  %s/%s\n", md5.Sum(footage[first*page:][:pages*page]), folder, file)
+			fmt.Fprintf(&sums, "%x  %s/%s\n", md5.Sum(footage[first*page:][:pages*page]), directory, file)
 		}
 	}
 	return sums.String()
@@ -141,7 +141,7 @@ func (a *archive) check(w *workstation) {
 	a.Helper()
 	var sums string
 	for _, v := range volumes {
-		sums += a.sums(v, v.folder())
+		sums += a.sums(v, v.directory())
 	}
 	w.share("sums", []byte(sums))
 	w.sh("md5sum --check --strict --quiet sums")
@@ -158,7 +158,7 @@ func fsck() (script string) {
 
 func mountByHand() (script string) {
 	for _, v := range volumes {
-		script += fmt.Sprintf("mount --mkdir --read-write %s %s\n", v.device(), v.folder())
+		script += fmt.Sprintf("mount --mkdir --read-write %s %s\n", v.device(), v.directory())
 	}
 	return script
 }

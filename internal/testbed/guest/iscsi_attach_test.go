@@ -36,7 +36,7 @@ func TestOpenISCSIThroughAttach(t *testing.T) {
 	for _, v := range volumes {
 		w.sh(fmt.Sprintf("mkfs.%s %s", v.filesystem, v.device()))
 	}
-	timed := volumes[0].folder() + "/timed"
+	timed := volumes[0].directory() + "/timed"
 	w.sh(mountByHand(), "dd if=/dev/zero bs=4k count=1 conv=fsync of="+timed)
 	a.edit(w)
 

@@ -43,7 +43,7 @@ func TestOpenISCSIKeepsItsFiles(t *testing.T) {
 
 	grown := volumes[0]
 	a.causeway("volume", "resize", grown.name, "--size", "1GiB")
-	edit1.sh("iscsiadm -m session --rescan", "resize2fs "+grown.device(), "fstrim "+grown.folder(),
+	edit1.sh("iscsiadm -m session --rescan", "resize2fs "+grown.device(), "fstrim "+grown.directory(),
 		fmt.Sprintf("(($(blockdev --getsize64 %s) == 1 << 30))", grown.device()))
 	edit1.sh(unmountByHand(), a.logOut(""))
 
@@ -151,7 +151,7 @@ func expectReadOnly() (script string) {
 
 func unmountByHand() (script string) {
 	for _, v := range volumes {
-		script += fmt.Sprintf("umount %s\n", v.folder())
+		script += fmt.Sprintf("umount %s\n", v.directory())
 	}
 	return script
 }

@@ -41,7 +41,7 @@ func TestSnapshotsKeepEverySyncedFile(t *testing.T) {
 	}
 	take()
 	d.stopEditing()
-	w.sh("touch /job/quiet", "until [[ -e take0.quiet && -e take1.quiet ]]; do sleep 0.1; done", "rm -r /mnt/*/take*", "sync", "fstrim "+volumes[0].folder())
+	w.sh("touch /job/quiet", "until [[ -e take0.quiet && -e take1.quiet ]]; do sleep 0.1; done", "rm -r /mnt/*/take*", "sync", "fstrim "+volumes[0].directory())
 
 	guide, err := os.ReadFile("../../../docs/snapshots.md")
 	must(t, err)

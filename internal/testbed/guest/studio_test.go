@@ -34,8 +34,8 @@ type volume struct{ name, filesystem, fsck string }
 
 var volumes = []volume{{"masters", "ext4", "e2fsck -fn"}, {longestName, "xfs", "xfs_repair -n"}}
 
-func (v volume) device() string { return "/run/causeway/dev/" + v.name }
-func (v volume) folder() string { return "/mnt/" + v.name }
+func (v volume) device() string    { return "/run/causeway/dev/" + v.name }
+func (v volume) directory() string { return "/mnt/" + v.name }
 
 // studio is a lab whose two gateways have the guide's addresses, as its workstations see them.
 type studio struct {

@@ -155,12 +155,12 @@ func (d *day) secondMount() {
 	d.edit(d.edit1)
 
 	for _, v := range volumes {
-		folder, target := "/", "$GATEWAY $OPTIONS"
+		directory, target := "/", "$GATEWAY $OPTIONS"
 		if d.way == attach {
-			folder, target = "/run/causeway/attach/"+v.name, "-unix socket"
+			directory, target = "/run/causeway/attach/"+v.name, "-unix socket"
 		}
 		d.edit1.sh("[[ ! -e /etc/causeway/nbd-client.conf ]] || . /etc/causeway/nbd-client.conf",
-			"cd "+folder, fmt.Sprintf("nbd-client %s /dev/nbd9 -name %s", target, v.name))
+			"cd "+directory, fmt.Sprintf("nbd-client %s /dev/nbd9 -name %s", target, v.name))
 		d.intrude(d.edit1, v, "/dev/nbd9")
 		d.edit1.sh("udevadm settle", "nbd-client -d /dev/nbd9")
 		d.editing()
@@ -213,7 +213,7 @@ func (d *day) release() {
 	d.stopUnits(d.edit2)
 	d.awaitFree()
 
-	d.edit1.try("echo lost >" + volumes[0].folder() + "/unwritten")
+	d.edit1.try("echo lost >" + volumes[0].directory() + "/unwritten")
 	if out, ok := d.edit1.try(d.block("disconnect")); ok {
 		d.Fatalf("the hand-over succeeded on a workstation whose files cannot be written: %s", out)
 	}

@@ -18,7 +18,7 @@ import (
 
 // Lab is a handle on the lab in one folder. It is safe for concurrent use.
 type Lab struct {
-	dir folder
+	dir directory
 }
 
 // Node describes one of a lab's nodes. NBD, ISCSI, Link, Admin and Health are
@@ -96,10 +96,10 @@ func Open(dir string) (*Lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := loadPlan(folder(abs)); err != nil {
+	if _, err := loadPlan(directory(abs)); err != nil {
 		return nil, err
 	}
-	return &Lab{folder(abs)}, nil
+	return &Lab{directory(abs)}, nil
 }
 
 // Dir returns the lab's folder, as an absolute path. It serves as any command's --dir.

@@ -85,7 +85,7 @@ func downKeepingPorts(t *testing.T, l *Lab) {
 }
 
 func TestSelect(t *testing.T) {
-	p, err := Options{}.newPlan(folder(t.TempDir()))
+	p, err := Options{}.newPlan(directory(t.TempDir()))
 	check(t, err)
 	all := p.describe("").Nodes
 	for text, want := range map[string]string{

@@ -124,7 +124,7 @@ func (p *plan) count(role cluster.Role) (count int) {
 }
 
 // describe returns what is known of the lab without its supervisor.
-func (p *plan) describe(dir folder) Info {
+func (p *plan) describe(dir directory) Info {
 	info := Info{Dir: string(dir), Web: "http://" + hostAddress(p.WebPort) + "/", Cuts: []Cut{}}
 	for _, n := range p.Nodes {
 		info.Nodes = append(info.Nodes, p.describeNode(dir, n))
@@ -132,7 +132,7 @@ func (p *plan) describe(dir folder) Info {
 	return info
 }
 
-func (p *plan) describeNode(dir folder, n *planned) Node {
+func (p *plan) describeNode(dir directory, n *planned) Node {
 	name := n.name()
 	return Node{
 		Name: name, Role: n.Role, Rack: n.Rack, Machine: n.machine(), IP: n.ip().String(), Address: p.linkAddress(n),
@@ -145,7 +145,7 @@ func (p *plan) describeNode(dir folder, n *planned) Node {
 // ErrNoLab is the cause of a failure to open a folder where no lab was ever made.
 var ErrNoLab = errors.New("holds no lab: start one with `causeway up`, or point --dir at one")
 
-func loadPlan(dir folder) (*plan, error) {
+func loadPlan(dir directory) (*plan, error) {
 	text, err := os.ReadFile(dir.plan())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s %w", dir, ErrNoLab)
@@ -186,7 +186,7 @@ func (p *plan) addPortals() {
 	p.Version = planVersion
 }
 
-func (p *plan) save(dir folder) error {
+func (p *plan) save(dir directory) error {
 	text, err := json.Marshal(p)
 	if err != nil {
 		return err

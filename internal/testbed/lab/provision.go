@@ -19,7 +19,7 @@ import (
 // provision writes whatever credentials and settings the plan's nodes lack,
 // and the cluster file. Edits to settings stay, except to the list of
 // managers, and a gateway that has no portal gets one. Paths are relative, so a stopped lab can be moved or copied.
-func (p *plan) provision(dir folder) error {
+func (p *plan) provision(dir directory) error {
 	ca, err := pki.LoadCA(config.CAPath(string(dir)))
 	if errors.Is(err, fs.ErrNotExist) && absent(config.CredentialPath(string(dir), "admin")) {
 		if ca, err = pki.NewCA(); err == nil {
@@ -81,7 +81,7 @@ func (p *plan) settings(n *planned) config.NodeFile {
 		Credential: config.CredentialPath("..", n.name()),
 		Address:    p.linkAddress(n),
 		Source:     n.ip().String(),
-		Dir:        folder("..").state(n.name()),
+		Dir:        directory("..").state(n.name()),
 		Rack:       n.Rack,
 		Machine:    n.Machine,
 		Health:     config.Health{Listen: inherited(serviceHealth), Pprof: true},

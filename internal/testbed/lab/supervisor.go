@@ -26,7 +26,7 @@ const (
 
 // supervisor is the process that a lab's nodes are children of.
 type supervisor struct {
-	dir    folder
+	dir    directory
 	binary string
 	lock   *os.File
 	log    *slog.Logger
@@ -53,7 +53,7 @@ func Supervise(ctx context.Context, dir string, log *slog.Logger) error {
 	lifeline := os.NewFile(lifelineFD, "lifeline")
 	ctx, quit := context.WithCancel(ctx)
 	defer quit()
-	s := &supervisor{dir: folder(dir), lock: os.NewFile(lockFD, "lock"), log: log, ns: newNamespace(), quit: quit, members: map[string]*member{}}
+	s := &supervisor{dir: directory(dir), lock: os.NewFile(lockFD, "lock"), log: log, ns: newNamespace(), quit: quit, members: map[string]*member{}}
 	s.cuts = &cuts{ns: s.ns, log: log}
 	control, err := s.start()
 	report := started

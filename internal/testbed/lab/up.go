@@ -51,7 +51,7 @@ func Up(ctx context.Context, o Options) (*Lab, error) {
 	if o.Warn == nil {
 		o.Warn = func(string) {}
 	}
-	l := &Lab{folder(abs)}
+	l := &Lab{directory(abs)}
 	if _, err := os.Stat(l.dir.plan()); err != nil {
 		if _, err := o.newPlan(l.dir); err != nil { // before anything is written
 			return nil, err
@@ -120,7 +120,7 @@ func (l *Lab) startAll(ctx context.Context) error {
 }
 
 // ensurePlan makes the folder a lab, unless it is one, and reports whether it is new.
-func (o Options) ensurePlan(dir folder) (fresh bool, err error) {
+func (o Options) ensurePlan(dir directory) (fresh bool, err error) {
 	p, err := loadPlan(dir)
 	if errors.Is(err, ErrNoLab) {
 		if p, err = o.newPlan(dir); err != nil {
@@ -139,7 +139,7 @@ func (o Options) ensurePlan(dir folder) (fresh bool, err error) {
 	return false, nil
 }
 
-func (o Options) newPlan(dir folder) (*plan, error) {
+func (o Options) newPlan(dir directory) (*plan, error) {
 	disks, servers := max(1, o.Disks), 6
 	if disks > 1 {
 		servers = min(disks, maxNodes) * min(max(3, o.Racks), maxNodes)
@@ -185,7 +185,7 @@ func (o Options) newPlan(dir folder) (*plan, error) {
 
 // launch starts the supervisor and waits until it takes requests. The
 // supervisor stops when the returned file is closed, unless it was sent detach.
-func (o Options) launch(dir folder, lock *os.File) (lifeline *os.File, err error) {
+func (o Options) launch(dir directory, lock *os.File) (lifeline *os.File, err error) {
 	if o.Binary == "" {
 		o.Binary, err = os.Executable()
 	} else {

@@ -28,7 +28,7 @@ func (t *Target) CopyDisk(name string) (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := t.whileFrozen(name, func(nodes []lab.Node) error { return copyFolder(nodes[0].Dir, into) }); err != nil {
+	if err := t.whileFrozen(name, func(nodes []lab.Node) error { return copyDirectory(nodes[0].Dir, into) }); err != nil {
 		return nil, err
 	}
 	dir := t.nodes[name].Dir
@@ -43,15 +43,15 @@ func (t *Target) InspectDisks(inspect func(chaos.Disks) error) error {
 		return err
 	}
 	err = t.whileFrozen("servers", func(servers []lab.Node) error {
-		folders := map[string]disk.FS{}
+		directories := map[string]disk.FS{}
 		for _, s := range servers {
-			folder := filepath.Join(into, s.Name)
-			if err := copyFolder(s.Dir, folder); err != nil {
+			directory := filepath.Join(into, s.Name)
+			if err := copyDirectory(s.Dir, directory); err != nil {
 				return err
 			}
-			folders[s.Name] = disk.OS(folder)
+			directories[s.Name] = disk.OS(directory)
 		}
-		disks, err := chaos.OpenDisks(folders)
+		disks, err := chaos.OpenDisks(directories)
 		if err != nil {
 			return err
 		}
@@ -104,7 +104,7 @@ func frozen(pid int) bool {
 	return true
 }
 
-func copyFolder(from, to string) error {
+func copyDirectory(from, to string) error {
 	return fs.WalkDir(os.DirFS(from), ".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:

@@ -14,11 +14,11 @@ import (
 // No write may be in flight.
 func (c *Cluster) CompareCopies() (err error) {
 	c.View(func(s *placement.State) { err = s.Check() })
-	folders := map[string]disk.FS{}
+	directories := map[string]disk.FS{}
 	for _, name := range c.Fleet().Servers {
-		folders[name] = c.Disk(name).Crash()
+		directories[name] = c.Disk(name).Crash()
 	}
-	disks, openErr := chaos.OpenDisks(folders)
+	disks, openErr := chaos.OpenDisks(directories)
 	if openErr != nil {
 		return openErr
 	}

@@ -325,13 +325,13 @@ func (s *Story) TrashVolume() {
 }
 
 // Twin starts a process in a server's name on another machine. Call stop before the story ends.
-func (s *Story) Twin(name string, folder disk.FS) (stop func()) {
+func (s *Story) Twin(name string, directory disk.FS) (stop func()) {
 	s.Helper()
 	self, host, log := s.nodes[name].Address, s.Net.Host("twin-"+name), slog.New(slog.DiscardHandler)
 	self.Addr = "twin-" + self.Addr
 	links := s.Link(self.Identity, host, log)
 	links.Serve(host.Listen(self.Addr))
-	twin, err := server.Start(s.Context(), server.Config{Link: links, Self: self, Managers: s.Managers, FS: folder, Log: log})
+	twin, err := server.Start(s.Context(), server.Config{Link: links, Self: self, Managers: s.Managers, FS: directory, Log: log})
 	s.Must(err)
 	return func() {
 		links.Close()

@@ -12,10 +12,10 @@ import (
 
 // stopInOrder stops a server, and lets it record that on its disk.
 func stopInOrder(s *sim.Story, name string) {
-	folder := s.Disk(name) // this one sees the process's end
+	directory := s.Disk(name) // this one sees the process's end
 	s.Must(s.Kill(name))
 	time.Sleep(time.Second)
-	s.SetDisk(name, folder)
+	s.SetDisk(name, directory)
 }
 
 // cutFromTwin cuts some nodes off from a server's twin, or heals that.

@@ -37,10 +37,10 @@ func TestABlamedServerIsNotUp(t *testing.T) {
 func TestTheCheckRefusesWhatAStartWouldMeet(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		time.Sleep(2 * time.Second)
-		if _, err := server.CheckFolder(s.Disk(s.A), s.B); err == nil {
+		if _, err := server.CheckDirectory(s.Disk(s.A), s.B); err == nil {
 			s.Error("another server's folder passes")
 		}
-		own, err := server.CheckFolder(s.Disk(s.B), s.B)
+		own, err := server.CheckDirectory(s.Disk(s.B), s.B)
 		s.Must(err)
 		expect := func(want string, change func(*wire.Check)) {
 			s.Helper()

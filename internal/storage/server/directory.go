@@ -17,9 +17,9 @@ func ownName(name string) bool {
 	return store.Owns(name) || isDamaged(name) || slices.Contains([]string{bootsFile, bootsCopy, catalogFile, probeFile, burstFile}, name)
 }
 
-// checkFolder refuses a folder in which files have such names, unless some file shows by its content that a server wrote them.
+// checkDirectory refuses a folder in which files have such names, unless some file shows by its content that a server wrote them.
 // The first that a server writes is the manifest, and by the time that it renames that, it has the others.
-func checkFolder(fsys disk.FS) error {
+func checkDirectory(fsys disk.FS) error {
 	names, err := fsys.List()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

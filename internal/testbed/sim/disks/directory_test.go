@@ -107,9 +107,9 @@ func TestServerLeavesOtherPeoplesFilesAlone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 				const content = "somebody else's"
-				folder, server := disk.NewMem(1), s.Bystander()
-				s.Must(disk.WriteFile(folder, name, []byte(content)))
-				s.ChangeDisk(server, folder)
+				directory, server := disk.NewMem(1), s.Bystander()
+				s.Must(disk.WriteFile(directory, name, []byte(content)))
+				s.ChangeDisk(server, directory)
 				time.Sleep(20 * time.Second)
 				if got, err := disk.ReadFile(s.Disk(server), name); string(got) != content {
 					s.Errorf("the file has become %.20q: %v", got, err)

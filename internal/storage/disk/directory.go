@@ -56,8 +56,8 @@ func (d *osFS) openFile(name string, flags int) (*os.File, error) {
 	return os.NewFile(uintptr(fd), d.path(name)), nil
 }
 
-// withFolder opens "." or "..", for as long as use runs.
-func (d *osFS) withFolder(name string, use func(*os.File) error) error {
+// withDirectory opens "." or "..", for as long as use runs.
+func (d *osFS) withDirectory(name string, use func(*os.File) error) error {
 	f, err := d.openFile(name, os.O_RDONLY|unix.O_DIRECTORY)
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func (d *osFS) Remove(name string) error {
 }
 
 func (d *osFS) List() (names []string, err error) {
-	err = d.withFolder(".", func(f *os.File) (err error) {
+	err = d.withDirectory(".", func(f *os.File) (err error) {
 		names, err = f.Readdirnames(0)
 		return err
 	})
@@ -95,11 +95,11 @@ func (d *osFS) List() (names []string, err error) {
 	return names, err
 }
 
-func syncFolder(f *os.File) error {
+func syncDirectory(f *os.File) error {
 	return syncFailure(call(f, "sync", func() error { return fsync(f.Fd()) }))
 }
 
-func (d *osFS) SyncDir() error { return d.withFolder(".", syncFolder) }
+func (d *osFS) SyncDir() error { return d.withDirectory(".", syncDirectory) }
 
 func (d *osFS) Lock() (io.Closer, error) {
 	if err := d.bind(); err != nil {
@@ -109,7 +109,7 @@ func (d *osFS) Lock() (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := lockFolder(f); err != nil {
+	if err := lockDirectory(f); err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", d.dir, err), f.Close())
 	}
 	return f, nil
@@ -123,7 +123,7 @@ func (d *osFS) bind() error {
 		return err
 	}
 	// The folder's own name must survive a power loss too.
-	if err := d.withFolder("..", syncFolder); err != nil {
+	if err := d.withDirectory("..", syncDirectory); err != nil {
 		return err
 	}
 	dir, err := d.openFile(".", os.O_RDONLY|unix.O_DIRECTORY)

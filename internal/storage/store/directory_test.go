@@ -29,17 +29,17 @@ func TestStoreKeepsToTheFolderThatItOpened(t *testing.T) {
 	must(t, s.Close())
 	before := filesIn(t, other)
 
-	folder := disk.OS(path)
-	s = open(t, folder, Options{})
+	directory := disk.OS(path)
+	s = open(t, directory, Options{})
 	must(t, os.Rename(path, moved))
 	must(t, os.Rename(other, path))
 	op := write(2, 0, 2, 200)
 	do(t, s, op)
 	must(t, s.Close())
 	// A server locks the folder again, to note that it has stopped.
-	lock, err := folder.Lock()
+	lock, err := directory.Lock()
 	must(t, err)
-	must(t, disk.WriteFile(folder, "note", []byte("stopped")))
+	must(t, disk.WriteFile(directory, "note", []byte("stopped")))
 	must(t, lock.Close())
 
 	if !maps.EqualFunc(before, filesIn(t, path), bytes.Equal) {

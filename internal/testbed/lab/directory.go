@@ -13,25 +13,25 @@ import (
 // supervisorName is the supervisor's name among the logs.
 const supervisorName = "lab"
 
-// folder is a lab's --dir, as an absolute path.
-type folder string
+// directory is a lab's --dir, as an absolute path.
+type directory string
 
-func (f folder) path(parts ...string) string {
+func (f directory) path(parts ...string) string {
 	return filepath.Join(string(f), filepath.Join(parts...))
 }
 
-func (f folder) plan() string                { return f.path("lab", "plan.json") }
-func (f folder) socket() string              { return f.path("lab", "control.sock") }
-func (f folder) state(node string) string    { return f.path("nodes", node) }
-func (f folder) settings(node string) string { return f.path("settings", node+".toml") }
-func (f folder) log(node string) string      { return f.path("logs", node+".log") }
+func (f directory) plan() string                { return f.path("lab", "plan.json") }
+func (f directory) socket() string              { return f.path("lab", "control.sock") }
+func (f directory) state(node string) string    { return f.path("nodes", node) }
+func (f directory) settings(node string) string { return f.path("settings", node+".toml") }
+func (f directory) log(node string) string      { return f.path("logs", node+".log") }
 
 var errLocked = errors.New("its lock is held")
 
 // lock takes the lab's lock, waiting up to patience. The supervisor and every
 // node inherit it, so it is free exactly when none of them is left. That is
 // the only record of a running lab: nothing can go stale in a crash or reboot.
-func (f folder) lock(patience time.Duration) (*os.File, error) {
+func (f directory) lock(patience time.Duration) (*os.File, error) {
 	if err := os.MkdirAll(f.path("lab"), 0o700); err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (f folder) lock(patience time.Duration) (*os.File, error) {
 	}
 }
 
-func (f folder) openLog(node string) (*os.File, error) {
+func (f directory) openLog(node string) (*os.File, error) {
 	if err := os.MkdirAll(f.path("logs"), 0o700); err != nil {
 		return nil, err
 	}

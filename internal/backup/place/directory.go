@@ -25,9 +25,9 @@ import (
 // Partial ends the name of a file that a Put has not finished. That name begins with the object's.
 const Partial = ".partial"
 
-// Folder is a Place with a file for each object. The first Put makes the folder, but not its parent:
+// Directory is a Place with a file for each object. The first Put makes the folder, but not its parent:
 // that may be the mount point of a disk which is missing.
-type Folder struct {
+type Directory struct {
 	Path string
 	// NoReadBack trusts a file once it is synced. That took a fifth off a backup's time, and may take half off that of a disk which reads
 	// no faster than it writes (journal/design/backup.md). It is off because a disk that loses writes would be found only by a restore.
@@ -40,16 +40,16 @@ type Folder struct {
 }
 
 // Name implements Place.
-func (f *Folder) Name(key string) string { return filepath.Join(f.Path, key) }
+func (f *Directory) Name(key string) string { return filepath.Join(f.Path, key) }
 
 // Make makes the folder if it is missing. Whoever will write calls it first, so that what it reads is of the same folder.
-func (f *Folder) Make() error {
+func (f *Directory) Make() error {
 	_, err := f.open(true)
 	return err
 }
 
 // CheckPath fails if the path no longer leads to the folder that Make found, and so to what was stored there.
-func (f *Folder) CheckPath() error {
+func (f *Directory) CheckPath() error {
 	h, err := f.open(false)
 	if err != nil {
 		return err
@@ -66,7 +66,7 @@ func (f *Folder) CheckPath() error {
 }
 
 // open looks up the path once. So no command sees a disk at one moment, and its bare mount point at another.
-func (f *Folder) open(create bool) (handle, error) {
+func (f *Directory) open(create bool) (handle, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.opened.dir != nil || f.looked && !create {
@@ -93,7 +93,7 @@ func (f *Folder) open(create bool) (handle, error) {
 }
 
 // Put implements Place.
-func (f *Folder) Put(ctx context.Context, key string, data []byte) error {
+func (f *Directory) Put(ctx context.Context, key string, data []byte) error {
 	if len(data) == 0 {
 		return f.put(ctx, key, func(h handle) error { return f.create(h, key, unix.O_TRUNC, nil) })
 	}
@@ -101,16 +101,16 @@ func (f *Folder) Put(ctx context.Context, key string, data []byte) error {
 }
 
 // PutNew implements Place.
-func (f *Folder) PutNew(ctx context.Context, key string, data []byte) error {
+func (f *Directory) PutNew(ctx context.Context, key string, data []byte) error {
 	return f.put(ctx, key, func(h handle) error { return f.stage(h, key, data, h.renameIfFree) })
 }
 
-func (f *Folder) put(ctx context.Context, key string, store func(handle) error) error {
+func (f *Directory) put(ctx context.Context, key string, store func(handle) error) error {
 	h, err := f.open(true)
 	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return err
 	}
-	if err := makeFolders(h, key); err != nil {
+	if err := makeDirectories(h, key); err != nil {
 		return err
 	}
 	err = store(h)
@@ -124,7 +124,7 @@ func (f *Folder) put(ctx context.Context, key string, store func(handle) error) 
 }
 
 // stage writes a file under another name first, so that nobody sees a part of it.
-func (f *Folder) stage(h handle, key string, data []byte, rename func(from, to string) error) error {
+func (f *Directory) stage(h handle, key string, data []byte, rename func(from, to string) error) error {
 	partial := fmt.Sprint(key, ".", rand.Uint64(), Partial)
 	err := f.create(h, partial, unix.O_EXCL, data)
 	if err == nil {
@@ -136,7 +136,7 @@ func (f *Folder) stage(h handle, key string, data []byte, rename func(from, to s
 	return err
 }
 
-func (f *Folder) create(h handle, name string, flags int, data []byte) error {
+func (f *Directory) create(h handle, name string, flags int, data []byte) error {
 	file, err := h.open(name, unix.O_RDWR|unix.O_CREAT|flags)
 	if err != nil {
 		return err
@@ -144,8 +144,8 @@ func (f *Folder) create(h handle, name string, flags int, data []byte) error {
 	return errors.Join(f.write(file, data), file.Close())
 }
 
-// makeFolders syncs even those that exist, since whoever made them may not have yet.
-func makeFolders(h handle, key string) error {
+// makeDirectories syncs even those that exist, since whoever made them may not have yet.
+func makeDirectories(h handle, key string) error {
 	dir, names := "", strings.Split(key, "/")
 	for _, name := range names[:len(names)-1] {
 		dir = filepath.Join(dir, name)
@@ -160,7 +160,7 @@ func makeFolders(h handle, key string) error {
 }
 
 // write reads the data back from the disk, and leaves none of it in the page cache.
-func (f *Folder) write(file *os.File, data []byte) error {
+func (f *Directory) write(file *os.File, data []byte) error {
 	bypassCache(file, data)
 	uncache := func() error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
 	if _, err := file.WriteAt(data, 0); err != nil {
@@ -191,7 +191,7 @@ func bypassCache(file *os.File, data []byte) {
 }
 
 // Get implements Place.
-func (f *Folder) Get(ctx context.Context, key string, into []byte) ([]byte, error) {
+func (f *Directory) Get(ctx context.Context, key string, into []byte) ([]byte, error) {
 	h, err := f.open(false)
 	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return nil, err
@@ -215,20 +215,20 @@ func (f *Folder) Get(ctx context.Context, key string, into []byte) ([]byte, erro
 }
 
 // List implements Place.
-func (f *Folder) List(ctx context.Context, dir string) (map[string]int64, error) {
+func (f *Directory) List(ctx context.Context, dir string) (map[string]int64, error) {
 	h, err := f.open(false)
 	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return nil, err
 	}
 	sizes := map[string]int64{}
-	folder, err := h.open(dir, unix.O_RDONLY|unix.O_DIRECTORY)
+	directory, err := h.open(dir, unix.O_RDONLY|unix.O_DIRECTORY)
 	if errors.Is(err, fs.ErrNotExist) {
 		return sizes, h.checkLinks(dir)
 	} else if err != nil {
 		return nil, err
 	}
-	defer func() { _ = folder.Close() }()
-	names, err := folder.Readdirnames(0)
+	defer func() { _ = directory.Close() }()
+	names, err := directory.Readdirnames(0)
 	if err != nil {
 		return nil, err
 	}
@@ -253,7 +253,7 @@ func (f *Folder) List(ctx context.Context, dir string) (map[string]int64, error)
 }
 
 // Delete implements Place.
-func (f *Folder) Delete(ctx context.Context, key string) error {
+func (f *Directory) Delete(ctx context.Context, key string) error {
 	h, err := f.open(false)
 	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return err
