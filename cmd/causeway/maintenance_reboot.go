@@ -53,7 +53,7 @@ func (w *rebootWatch) note(d admin.Decision) {
 	action := placement.Action(d.Action)
 	restarted := action == placement.ActionJoin || action == placement.ActionOldDisk
 	linksFailed := action == placement.ActionDemote || action == placement.ActionDown
-	linksMended := action == placement.ActionLift && (d.Verdict == cluster.VerdictServer || d.Verdict == cluster.VerdictDown)
+	linksRepaired := action == placement.ActionLift && (d.Verdict == cluster.VerdictServer || d.Verdict == cluster.VerdictDown)
 	for _, server := range d.Servers {
 		since, awaited := w.ahead[server]
 		switch {
@@ -61,7 +61,7 @@ func (w *rebootWatch) note(d admin.Decision) {
 			w.ahead[server] = nil
 		case linksFailed && awaited:
 			w.ahead[server] = append(since, d.Verdict)
-		case restarted, linksMended && !slices.Contains(since, d.Verdict):
+		case restarted, linksRepaired && !slices.Contains(since, d.Verdict):
 			delete(w.ahead, server)
 		}
 	}

@@ -27,7 +27,7 @@ func TestChaos(t *testing.T) {
 					c.fault()
 					time.Sleep(time.Duration(c.rand.ExpFloat64() * float64(300*time.Millisecond)))
 				}
-				c.mend()
+				c.repair()
 				stop()
 				g.converge()
 			})
@@ -115,7 +115,7 @@ func (c *chaos) fault() {
 		c.copies[name] = append(c.copies[name], c.disks[name].Crash())
 	default:
 		say("all mended")
-		c.mend()
+		c.repair()
 	}
 }
 
@@ -151,7 +151,7 @@ func (c *chaos) forget(name string) {
 	c.start(name)
 }
 
-func (c *chaos) mend() {
+func (c *chaos) repair() {
 	c.net.HealAll()
 	for _, name := range c.names {
 		c.disks[name].HangSyncs(false)

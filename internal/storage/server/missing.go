@@ -56,7 +56,7 @@ func (u *unit) fetchPass() (gained bool) {
 	}
 	failures := 0
 	for _, chunk := range chunks {
-		found, err := u.checkChunk(u.s.pacer.Mend, chunk)
+		found, err := u.checkChunk(u.s.pacer.Repair, chunk)
 		if err == nil && found.fetched > 0 {
 			gained, failures = true, 0
 		} else if failures++; failures == passFailures {

@@ -19,7 +19,7 @@ import (
 const (
 	// rebuildAfter replaces the setting while a fault lasts, and mending bounds the wait for what comes of it.
 	rebuildAfter = 10 * time.Second
-	mending      = 3 * time.Minute
+	repairing    = 3 * time.Minute
 	// steady is for how many seconds a note must stand, with nothing being copied, to count as the answer.
 	steady = 5
 	// A SlowLink carries linkRate. The heavy writer sends about twice that, to one unit of heavySize.
@@ -180,7 +180,7 @@ func (o *ordeal) end() (err error) {
 // The new unit has no cooldown, so under one fault alone nothing excuses it, if there is a server to spare.
 func (o *ordeal) awaitAnswer(ctx context.Context) error {
 	var last error
-	for end, stood := time.Now().Add(mending), 0; time.Until(end) > 0 && wait.Sleep(ctx, time.Second); {
+	for end, stood := time.Now().Add(repairing), 0; time.Until(end) > 0 && wait.Sleep(ctx, time.Second); {
 		status, err := o.target.Admin().Status(ctx)
 		var exposed []string
 		if err == nil {
@@ -206,7 +206,7 @@ func (o *ordeal) awaitAnswer(ctx context.Context) error {
 		}
 		last = fmt.Errorf("volumes %v; units %+v, copies %+v, verdicts %+v, waits %+v, notes %q", exposed, status.Units, status.Copies, status.Verdicts, status.Waits, status.Notes)
 	}
-	return fmt.Errorf("after %v, units lack a copy for no good reason: %w", mending, errors.Join(last, ctx.Err()))
+	return fmt.Errorf("after %v, units lack a copy for no good reason: %w", repairing, errors.Join(last, ctx.Err()))
 }
 
 // onOneCopy reports whether the unit that was hit may be.

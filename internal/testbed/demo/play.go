@@ -120,7 +120,7 @@ func (t *take) strike(context.Context) error {
 	return t.Lab.Cut(strings.Join(t.from, ","), strings.Join(t.to, ","), lab.Fault{})
 }
 
-func (t *take) mend() error {
+func (t *take) repair() error {
 	if t.kills {
 		return t.Lab.Start(strings.Join(t.from, ","))
 	}
@@ -194,7 +194,7 @@ func (t *take) endure(ctx context.Context) (err error) {
 }
 
 func (t *take) heal(ctx context.Context) error {
-	if err := t.mend(); err != nil {
+	if err := t.repair(); err != nil {
 		return err
 	}
 	healed := time.Now()

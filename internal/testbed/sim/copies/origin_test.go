@@ -41,17 +41,17 @@ func TestMendedDiskIsSetAsideAtItsSecondStart(t *testing.T) {
 		s.WriteTo("v", map[int64]byte{0: '1'})
 		s.Must(s.Kill(s.B))
 		s.Must(s.Wipe(s.B))
-		mended := s.ChangeDisk(s.A, nil)
+		repaired := s.ChangeDisk(s.A, nil)
 		s.Restart(s.B)
 		others := s.Besides("s", s.A, s.B)
 		for _, name := range others {
 			s.Must(s.Kill(name))
 		}
 		s.AcceptLoss(s.A)
-		mended = s.ChangeDisk(s.A, s.ChangeDisk(s.A, mended)) // while it has the only current copy
+		repaired = s.ChangeDisk(s.A, s.ChangeDisk(s.A, repaired)) // while it has the only current copy
 		s.Restart(others...)
 		s.Whole()
-		s.ChangeDisk(s.A, mended)
+		s.ChangeDisk(s.A, repaired)
 		s.ExpectAsideOn(s.A, '1')
 	})
 }

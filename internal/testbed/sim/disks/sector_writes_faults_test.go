@@ -12,7 +12,7 @@ import (
 
 // These are stories of faults that come while a write to part of a bad block has given its number up.
 
-func expectMendedBlock(s *sim.Story, c *nbdclient.Client, want []byte) {
+func expectRepairedBlock(s *sim.Story, c *nbdclient.Client, want []byte) {
 	s.Helper()
 	got := make([]byte, len(want))
 	if s.Must(c.Read(got, rottenAt)); !bytes.Equal(got, want) {
@@ -46,7 +46,7 @@ func TestASectorWriteThatHasEndedNeverLandsOnALaterWrite(t *testing.T) {
 				s.Must(next.Write(sim.BlockOf('m'), rottenAt))
 				s.Must(s.Start(s.B))
 				s.Whole()
-				expectMendedBlock(s, next, sim.BlockOf('m'))
+				expectRepairedBlock(s, next, sim.BlockOf('m'))
 			})
 		})
 	}
@@ -75,7 +75,7 @@ func TestSectorWritesKeepTheirOrderThroughFaults(t *testing.T) {
 				}
 				s.Whole()
 				s.Must(s.Kill(s.Unit().Copies[0]))
-				expectMendedBlock(s, c, bytes.Join([][]byte{sim.BlockOf('z')[:512], sim.BlockOf('y')[:512], sim.BlockOf('x')[:512], sim.BlockOf('r')[1536:]}, nil))
+				expectRepairedBlock(s, c, bytes.Join([][]byte{sim.BlockOf('z')[:512], sim.BlockOf('y')[:512], sim.BlockOf('x')[:512], sim.BlockOf('r')[1536:]}, nil))
 			})
 		})
 	}
@@ -118,6 +118,6 @@ func TestSectorWritesBehindOneThatFailedLandInOrder(t *testing.T) {
 		for _, outcome := range outcomes {
 			s.Must(outcome())
 		}
-		expectMendedBlock(s, c, bytes.Join([][]byte{sim.BlockOf('z')[:512], sim.BlockOf('y')[:512], sim.BlockOf('x')[:512], sim.BlockOf('r')[1536:]}, nil))
+		expectRepairedBlock(s, c, bytes.Join([][]byte{sim.BlockOf('z')[:512], sim.BlockOf('y')[:512], sim.BlockOf('x')[:512], sim.BlockOf('r')[1536:]}, nil))
 	})
 }

@@ -19,7 +19,7 @@ func TestASectorWriteIsServedBehindAWriteThatMendsItsBlock(t *testing.T) {
 		s.ExpectError("the first write", first(), nbd.EIO)
 		s.Must(whole())
 		s.Must(last())
-		expectMendedBlock(s, c, bytes.Join([][]byte{sim.BlockOf('z')[:512], sim.BlockOf('m')[512:]}, nil))
+		expectRepairedBlock(s, c, bytes.Join([][]byte{sim.BlockOf('z')[:512], sim.BlockOf('m')[512:]}, nil))
 	})
 }
 
@@ -59,6 +59,6 @@ func TestSectorWritesThatOutlastAnOutageLandInOrder(t *testing.T) {
 		for _, outcome := range outcomes {
 			s.Must(outcome())
 		}
-		expectMendedBlock(s, c, bytes.Join([][]byte{sim.BlockOf('z')[:512], sim.BlockOf('y')[:512], sim.BlockOf('x')[:1024], sim.BlockOf('m')[2048:]}, nil))
+		expectRepairedBlock(s, c, bytes.Join([][]byte{sim.BlockOf('z')[:512], sim.BlockOf('y')[:512], sim.BlockOf('x')[:1024], sim.BlockOf('m')[2048:]}, nil))
 	})
 }

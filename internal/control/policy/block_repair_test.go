@@ -13,7 +13,7 @@ import (
 // Whatever faults stay, no unit is left on one copy with nothing said, and none moves twice in ten minutes.
 func TestLastingFaultsAreMendedOrExplained(t *testing.T) {
 	t.Parallel()
-	mended := 0
+	repaired := 0
 	for seed := range uint64(40) {
 		w := newWorld(t, seed, 3, 6+int(seed%3)*3, 3)
 		w.volume("a", 18)
@@ -60,12 +60,12 @@ func TestLastingFaultsAreMendedOrExplained(t *testing.T) {
 					last[u.Unit] = d.Wall
 				}
 				if u.Finished == placement.MoveStalled {
-					mended++
+					repaired++
 				}
 			}
 		}
 	}
-	if mended == 0 {
+	if repaired == 0 {
 		t.Error("no stalled copy was replaced")
 	}
 }

@@ -37,8 +37,8 @@ func TestAMoveEndsOnceItsTargetsPortIsMended(t *testing.T) {
 		defer moved.Store(true)
 		time.Sleep(20 * time.Second)
 		s.Net.Throttle(target, 12*sim.MiB)
-		for mended := time.Now(); s.Unit().Copies[1] == s.B; time.Sleep(time.Second) {
-			if time.Since(mended) > 40*time.Second {
+		for repaired := time.Now(); s.Unit().Copies[1] == s.B; time.Sleep(time.Second) {
+			if time.Since(repaired) > 40*time.Second {
 				s.Fatalf("the move has not ended: %+v", s.Unit())
 			}
 		}
