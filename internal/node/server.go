@@ -24,6 +24,7 @@ func (p *process) runServer(ctx context.Context) error {
 		return err
 	}
 	defer s.Close()
+	p.server.Store(s)
 	p.joined(s)
 	<-ctx.Done()
 	// Closing the store takes a tenth of a second or more. A server that answered pings meanwhile would have its partners wait for it.

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -11,16 +12,20 @@ import (
 	"causeway/internal/transport/timing"
 )
 
+// Round numbers a process's rounds, from 1.
+type Round uint64
+
 // rounds makes the calls of Witnesses. Each manager has one in flight at most, so a lost one
 // costs nothing more. One that answers an earlier round is then told the present one.
 type rounds struct {
 	member *Member
 	// enough is signalled when most managers have answered.
 	enough chan struct{}
+	// number is the present Round, and carried the last that most managers answered. They change under mu.
+	number, carried atomic.Uint64
 
 	mu       sync.Mutex
 	calling  map[string]func() // each cancels a call
-	number   uint64
 	question []byte
 	// lacking is how many answers the present round still needs, and logLag the least in those that it has.
 	lacking int
@@ -31,14 +36,19 @@ func newRounds(m *Member) *rounds {
 	return &rounds{member: m, enough: make(chan struct{}, 1), calling: map[string]func(){}}
 }
 
+func (r *rounds) begun() Round        { return Round(r.number.Load()) }
+func (r *rounds) lastAnswered() Round { return Round(r.carried.Load()) }
+
+// gap is the least time between two rounds.
 func (r *rounds) gap() time.Duration { return r.member.QuorumGap() }
 
+// tell begins a round, and ends the last.
 func (r *rounds) tell(floors []wire.Floor) {
 	view := r.member.View()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	wait.Happened(r.enough) // too late for the last round
-	r.number++
+	r.number.Add(1)
 	r.question, r.lacking, r.logLag = wire.Marshal(wire.Remember{Floors: floors}), len(view.Managers)/2+1, maxLogLag+longestHold
 	for name, cancel := range r.calling {
 		if !view.hasManager(name) {
@@ -53,6 +63,7 @@ func (r *rounds) tell(floors []wire.Floor) {
 	}
 }
 
+// ping has each manager send a packet, if it can.
 func (r *rounds) ping() {
 	for _, manager := range r.member.View().Managers {
 		r.member.peer(manager.Name).Probe()
@@ -61,7 +72,7 @@ func (r *rounds) ping() {
 
 // call needs r.mu.
 func (r *rounds) call(manager string) {
-	number, peer := r.number, r.member.peer(manager)
+	number, peer := r.number.Load(), r.member.peer(manager)
 	id := peer.Call(wire.KindRemember, r.question, buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
 		var a wire.Remembered
 		if code != wire.OK || wire.Unmarshal(header, &a) != nil {
@@ -78,17 +89,19 @@ func (r *rounds) answered(manager string, number uint64, a wire.Remembered) {
 	delete(r.calling, manager)
 	switch {
 	case !r.member.View().hasManager(manager):
-	case number != r.number:
+	case number != r.number.Load():
 		r.call(manager)
 	case r.lacking > 0:
 		r.lacking, r.logLag = r.lacking-1, min(r.logLag, a.LogLag)
 		if r.lacking == 0 {
+			r.carried.Store(number)
 			wait.Signal(r.enough)
 		}
 	}
 }
 
-// heard counts ticks, so that a pause of this process, as for a snapshot, is not held against the managers.
+// heard waits for most managers to answer the round, and returns the least lag of the log that any of those has found.
+// It counts ticks, so that a pause of this process, as for a snapshot, is not held against the managers.
 func (r *rounds) heard(ctx context.Context, within time.Duration) (logLag time.Duration, ok bool) {
 	ticks := time.NewTicker(timing.Stall)
 	defer ticks.Stop()

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -32,6 +33,8 @@ const (
 	// longestHold ends that wait: a log that is further behind is stuck. A held write spends its deadline,
 	// so it is held for less than the timing.Grace that a failover may take from it.
 	longestHold = 2500 * time.Millisecond
+	// unawaitedWithin is how soon a round follows a change for which no request waits.
+	unawaitedWithin = 250 * time.Millisecond
 )
 
 // Patience is how long something waits for managers that were prompt until now.
@@ -47,9 +50,11 @@ const (
 
 // Witnesses holds back what a server does until most managers have heard from it. One round of calls is in flight while the next gathers.
 type Witnesses struct {
-	managers audience
+	managers *rounds
 	links    *link.Node
 	wake     chan struct{}
+	// planned is set while a round that nobody waits for is on its way.
+	planned atomic.Bool
 
 	mu sync.Mutex
 	// least is the least Patience that still waits.
@@ -64,18 +69,6 @@ type Witnesses struct {
 	heldAt time.Time
 	// slow is Run's too.
 	slow slowRounds
-}
-
-// audience is the managers.
-type audience interface {
-	// tell begins a round, and ends the last.
-	tell(floors []wire.Floor)
-	// heard waits for most managers to answer it, and returns the least lag of the log that any of those has found.
-	heard(ctx context.Context, within time.Duration) (logLag time.Duration, ok bool)
-	// ping has each of them send a packet, if it can.
-	ping()
-	// gap is the least time between two rounds.
-	gap() time.Duration
 }
 
 type waiter struct {
@@ -121,6 +114,21 @@ func (w *Witnesses) Await(ctx context.Context) {
 		wait.Happens(ctx, witnessed)
 	}
 }
+
+// NextRound returns the number of a round that has yet to begin, and sees to it that one soon does.
+func (w *Witnesses) NextRound() Round {
+	next := w.managers.begun() + 1
+	if !w.planned.Load() && w.planned.CompareAndSwap(false, true) {
+		time.AfterFunc(unawaitedWithin, func() {
+			w.planned.Store(false)
+			wait.Signal(w.wake)
+		})
+	}
+	return next
+}
+
+// Answered reports whether most managers have answered that round, or a later one.
+func (w *Witnesses) Answered(round Round) bool { return w.managers.lastAnswered() >= round }
 
 // Run returns when ctx ends. What waits then is never done, since the process may be stopping for having been put back.
 func (w *Witnesses) Run(ctx context.Context) {

@@ -129,7 +129,7 @@ func (t *trust) judgeWithOthers() {
 		t.trusted = t.level.vouched || t.metAll()
 	case t.isPrimary():
 		for _, id := range t.rec.secondaries() {
-			if t.level.with == id || t.level.with == 0 {
+			if t.level.with == 0 || slices.Contains(t.met, id) {
 				t.setBehind(id, true)
 			}
 		}

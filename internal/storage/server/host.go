@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -30,7 +32,12 @@ func (h host) Patience(heard bool) time.Duration { return h.s.patience(heard) }
 func (h host) NotePause(pause time.Duration)     { h.s.watchdog.followerPauses.note(pause) }
 func (h host) NoteLate()                         { wait.Signal(h.s.speed.linkDoubt) }
 func (h host) NewSession() uint64                { return h.s.sessions.Add(1) }
-func (h host) NewVersion() store.Version         { return store.Version(h.s.versions.Add(1)) }
+
+// NewVersion draws each version afresh. A process that is reverted with its memory would repeat a counter's, and a resync
+// would then take its chunk for the partner's. The generator is reverted too, so the clock's nanoseconds are mixed in.
+func (h host) NewVersion() store.Version {
+	return store.Version((rand.Uint64()^uint64(time.Since(h.s.adviser.born)))&math.MaxInt64 + 1)
+}
 
 func (h host) Peer(id cluster.NodeID) replica.Peer {
 	if p := h.s.partner(id); p != nil {

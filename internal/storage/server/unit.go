@@ -11,6 +11,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/member"
 	"causeway/internal/storage/replica"
 	"causeway/internal/storage/resync"
 	"causeway/internal/storage/store"
@@ -38,11 +39,14 @@ type unit struct {
 
 	// unwitnessedAcks counts its answers to changes that wait for the managers.
 	unwitnessedAcks int
+	// changedBefore is the first round with the managers to begin after the head last moved, or zero.
+	changedBefore member.Round
 }
 
 func newUnit(s *Server, rec *replica.Record) *unit {
 	u := &unit{s: s, id: rec.ID}
-	u.replica = replica.New(replica.Config{Self: s.id, Joined: s.joined, Host: unitHost{host{s}, u}, Store: &unitStore{s.store, s, &u.entry, u.durable}}, rec)
+	st := &unitStore{s.store, s, &u.entry, &u.changedBefore, u.durable}
+	u.replica = replica.New(replica.Config{Self: s.id, Joined: s.joined, Host: unitHost{host{s}, u}, Store: st}, rec)
 	return u
 }
 
@@ -208,9 +212,10 @@ func (u *unit) durable(err error) {
 // unitStore is a replica.Store.
 type unitStore struct {
 	*store.Store
-	s     *Server
-	entry *entry
-	done  func(error)
+	s             *Server
+	entry         *entry
+	changedBefore *member.Round
+	done          func(error)
 }
 
 func (st *unitStore) Submit(op store.Op) wire.Code {
@@ -224,6 +229,9 @@ func (st *unitStore) Submit(op store.Op) wire.Code {
 		return wire.Busy
 	}
 	st.s.watchdog.beginWrite()
+	if op.Head != (cluster.Head{}) && !st.s.neverPutBack {
+		*st.changedBefore = st.s.witnesses.NextRound()
+	}
 	if op.Nominees != nil {
 		st.entry.outdated = true
 	}

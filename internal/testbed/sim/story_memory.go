@@ -40,6 +40,12 @@ func (c *Cluster) exitIfPutBack(ended <-chan struct{}, name string, p *Process) 
 	select {
 	case <-ended:
 	case <-p.Links.PutBack():
+		c.mu.Lock()
+		s := p.server
+		c.mu.Unlock()
+		if s != nil {
+			s.DisownUnwitnessed()
+		}
 		c.end(name, p, false)
 		time.Sleep(restartAfter)
 		c.restart(name, p)

@@ -28,6 +28,7 @@
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [A volume's short last block, once lost, could never be written](a-short-last-block-could-never-be-written.md)
+- [A write hid that its copies were reverted with their memory](a-write-hid-a-revert.md)
 - [An absence was counted after the server had caught up](absence-counted-after-catching-up.md)
 - [A manager that was away hid a write](absent-manager-hid-a-write.md)
 - [`accept-loss --volume` was refused while the server was offered for another volume](accept-loss-of-one-volume-was-refused.md)
