@@ -17,7 +17,7 @@ func (m machine) Apply(index uint64, entry []byte) (any, error) {
 	m.stateMu.Lock()
 	before := m.state.Epoch()
 	result, err := m.replay.Apply(index, c)
-	changed, level := m.state.Epoch() != before, m.state.Level()
+	changed, level := m.state.Epoch() != before, m.state.ServingLevel()
 	m.stateMu.Unlock()
 	if err == nil {
 		err = m.cfg.Link.Release().CheckLevel(m.cfg.Self.Name, level)

@@ -52,7 +52,7 @@ func (l *leader) tryJoin(from cluster.Identity, q wire.Join) (joined wire.Joined
 	l.View(func(s *placement.State) {
 		if s.Cluster() == 0 {
 			err = wire.Busy
-		} else if refusal := q.Release.CheckLevel(from.Name, s.Level()); refusal != nil {
+		} else if refusal := q.Release.CheckLevel(from.Name, s.ServingLevel()); refusal != nil {
 			joined.Refusal = refusal.Error()
 		}
 	})

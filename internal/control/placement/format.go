@@ -24,12 +24,34 @@ func (t *txn) before(format byte) bool { return t.cmd.format < format }
 // upgrade brings the state of an earlier release up to date. Each step runs at the first entry of its format or a
 // later one, and not when a snapshot is read, so that all managers do it at the same point of the log.
 func (t *txn) upgrade() {
-	if t.cmd.format == 0 { // it was never in a log, so it gets the level at which it would be written
+	neverLogged := t.cmd.format == 0
+	waitsForRestore := t.p.Restoring && t.cmd.format >= byte(cluster.FirstLevel)
+	if neverLogged || waitsForRestore { // neither may raise the level: see EntryLevel
 		t.cmd.format = byte(t.Level())
 	}
 	if t.cmd.format >= byte(cluster.FirstLevel) { // it may have been proposed just before the level was raised
 		t.cmd.format = max(t.cmd.format, t.p.Format)
 	}
+	t.upgradeEarlyFormats()
+	if from := t.p.Format; from < t.cmd.format && t.cmd.format > byte(cluster.FirstLevel) {
+		t.p.Format = t.cmd.format
+		t.migrateFrom(from)
+		t.close()
+	}
+}
+
+// migrateFrom runs the migration of each level above one that the state had, up to the one that it has now.
+// These are the only steps that a new level adds: both an upgrade and the end of a restore call this.
+func (t *txn) migrateFrom(was byte) {
+	reaches := func(level byte) bool { return was < level && level <= t.p.Format }
+	if reaches(7) {
+		t.outdateOnUnwritten()
+		t.demoteGroupsOfReaders()
+	}
+}
+
+// upgradeEarlyFormats raises a state from before levels as far as the entry's format, or the first level.
+func (t *txn) upgradeEarlyFormats() {
 	skips5 := t.p.Format < 5 && !t.before(6)
 	if t.p.Format < 5 && !t.before(5) {
 		t.p.Format = 5
@@ -43,15 +65,6 @@ func (t *txn) upgrade() {
 	}
 	if skips5 {
 		t.permitEarlierDrops()
-	}
-	reaches7 := t.p.Format < 7 && t.cmd.format >= 7
-	if t.cmd.format >= byte(cluster.FirstLevel) {
-		t.p.Format = t.cmd.format
-	}
-	if reaches7 && !t.p.Restoring { // an epoch taken now would pass for the lost log's next: see restoration.rebuild
-		t.outdateOnUnwritten()
-		t.demoteGroupsOfReaders()
-		t.close()
 	}
 }
 

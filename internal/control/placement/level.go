@@ -8,14 +8,30 @@ import (
 	"causeway/internal/control/fact"
 )
 
-// Level returns the level at which the next entry is to be written. A new cluster starts at the newest.
+// Level returns the level that the state has reached: every migration up to it has run. A new cluster starts at the newest.
 //
-// A log that is below this release's oldest is raised by that entry. The changelog then has the whole cluster stop.
+// It depends on the log alone, so a rule may test it and still replay unchanged in every later release.
+// It can be below cluster.OldestLevel while an old log is replayed, or an old backup waits for its restore.
 func (s *State) Level() cluster.Level {
-	if s.p.Cluster == 0 {
+	if s.p.Cluster == 0 && s.p.Format == 0 {
 		return cluster.NewestLevel
 	}
-	return max(cluster.Level(s.p.Format), cluster.OldestLevel)
+	return max(cluster.Level(s.p.Format), cluster.FirstLevel)
+}
+
+// ServingLevel returns the level at which this release would serve the state, and which its nodes must support.
+// A log that is below this release's oldest is raised to that by its next entry, or by the end of its restore.
+func (s *State) ServingLevel() cluster.Level { return max(s.Level(), cluster.OldestLevel) }
+
+// EntryLevel returns the level at which the next entry is to be written.
+//
+// A state that waits for a restore keeps its level, since its migrations cannot run yet: an epoch taken now would pass
+// for the lost log's next, and the volumes that need them may be only on the disks. PlanRestore runs them.
+func (s *State) EntryLevel() cluster.Level {
+	if s.p.Restoring {
+		return s.Level()
+	}
+	return s.ServingLevel()
 }
 
 // raiseLevel ends an upgrade. The leader has asked the managers what they run. For the other nodes
@@ -45,7 +61,7 @@ func (t *txn) raiseLevel(to cluster.Level) error {
 
 // levelAfterRestore returns the highest level that the backup or any disk has known, since that disk may be in its format.
 func (s *State) levelAfterRestore(disks []Inventory) (cluster.Level, error) {
-	level := s.Level()
+	level := s.ServingLevel()
 	for _, in := range s.ownDisks(disks) {
 		if in.Catalog != nil {
 			level = max(level, in.Catalog.Level)

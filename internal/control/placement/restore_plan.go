@@ -74,10 +74,11 @@ func PlanRestore(snapshot []byte, q RestoreRequest) (*Restored, error) {
 	if err != nil {
 		return nil, err
 	}
-	reaches7 := t.Level() < 7 && level >= 7
 	t.cmd.format = byte(level)
-	t.upgrade()
+	t.upgradeEarlyFormats()
 	t.close()
+	backupFormat := t.p.Format
+	t.p.Format = byte(level) // rebuild runs the migrations, once it has the volumes that only the disks know
 	t.result.Decisions = nil // the log makes the same ones as it upgrades
 	line, err := t.chooseLine(q.Servers, q.Gone)
 	if err != nil {
@@ -91,7 +92,7 @@ func PlanRestore(snapshot []byte, q RestoreRequest) (*Restored, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.rebuild(servers, q, reaches7)
+	r.rebuild(servers, q, backupFormat)
 	t.p.keepFrom(&persistent{})
 	return &Restored{Previous: r.backup.p.Restored, State: wire.Deflate(&t.p), Decisions: t.result.Decisions}, nil
 }
@@ -158,7 +159,7 @@ func (r *restoration) checkServers(givenUp []string) ([]Inventory, error) {
 	return servers, r.checkRacks(servers)
 }
 
-func (r *restoration) rebuild(servers []Inventory, q RestoreRequest, reaches7 bool) {
+func (r *restoration) rebuild(servers []Inventory, q RestoreRequest, backupFormat byte) {
 	r.recallSnapshotNames()
 	if r.line.backupIsRival {
 		r.forgetBackup()
@@ -185,9 +186,7 @@ func (r *restoration) rebuild(servers []Inventory, q RestoreRequest, reaches7 bo
 	r.recallDone()
 	r.separateMachines(nil)
 	r.doubtClients()
-	if reaches7 {
-		r.outdateOnUnwritten()
-	}
+	r.migrateFrom(backupFormat)
 	for _, v := range r.p.Volumes {
 		r.fenceAll(v) // the lost log may have had writers that nothing remembers
 	}

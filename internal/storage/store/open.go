@@ -79,7 +79,7 @@ func loadManifest(directory disk.FS) (manifest, error) {
 		if slices.ContainsFunc(names, Owns) {
 			return m, damaged("%s is missing", manifestName)
 		}
-		m.version = formats[cluster.OldestLevel]
+		m.version = formats[cluster.FirstLevel]
 		err = m.write(directory)
 	}
 	if err != nil {
@@ -89,7 +89,7 @@ func loadManifest(directory disk.FS) (manifest, error) {
 	if err := directory.SyncDir(); err != nil || m.generation != 0 {
 		return m, err
 	}
-	m = manifest{version: formats[cluster.OldestLevel], generation: 1, replay: position{seq: 1}}
+	m = manifest{version: formats[cluster.FirstLevel], generation: 1, replay: position{seq: 1}}
 	for _, name := range append(fixedNames(), m.indexName()) {
 		f, err := directory.Create(name)
 		if err != nil {

@@ -36,7 +36,11 @@ const (
 
 // Shape says how many of each node a cluster has. Names are as in a lab.
 // Disks is how many of the servers share each machine. Each still has a port of its own.
-type Shape struct{ Managers, Racks, Servers, Gateways, Disks int }
+type Shape struct {
+	Managers, Racks, Servers, Gateways, Disks int
+	// Level, if set, is the newest that the processes say they support, and so the cluster's. See Story.Upgrade.
+	Level cluster.Level
+}
 
 // Cluster is a simulated cluster.
 type Cluster struct {
@@ -44,6 +48,9 @@ type Cluster struct {
 	Exited atomic.Bool
 	// NeverPutBack is the setting of each server that starts.
 	NeverPutBack atomic.Bool
+
+	// upgraded is set once new processes run this release, whatever the shape's level.
+	upgraded atomic.Bool
 
 	Net    *simnet.Network
 	shape  Shape
@@ -166,7 +173,8 @@ func (c *Cluster) restart(name string, p *Process) {
 }
 
 func (c *Cluster) Link(id cluster.Identity, host *simnet.Host, log *slog.Logger) *link.Node {
-	return link.New(link.Config{Self: id, Network: host, Security: simnet.Security{Identity: id}, Log: log})
+	return link.New(link.Config{Self: id, Network: host, Security: simnet.Security{Identity: id}, Log: log,
+		Release: c.release()})
 }
 
 func (c *Cluster) run(ctx context.Context, self cluster.Address, p *Process, links *link.Node, fs disk.FS, log *slog.Logger) error {

@@ -57,6 +57,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [An owner behind attach was refused after a restore](owner-behind-attach-is-refused-after-a-restore.md)
 - [The trash destroyed a parent that a clone had got back](parent-expired-in-the-trash.md)
 - [The planner died unseen after a restore](planner-died-after-a-restore.md)
+- [Raising the level would have skipped a migration](raising-the-level-skipped-a-migration.md)
 - [The recorded side offered a disk that was put back](recorded-side-offered-a-disk-that-was-put-back.md)
 - [The recorded side offered its stale copy](recorded-side-offered-its-stale-copy.md)
 - [A recovered clone could never read its parent again](recovered-clone-lost-its-parent.md)
