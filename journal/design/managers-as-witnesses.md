@@ -9,7 +9,7 @@ A wrong answer is worse than that cost, so the rule is back, and on by default.
 ## The rule
 
 No copy acknowledges a write until most managers have answered a call that it made afterwards. The call leaves a [signed count](signed-counts.md) with them, and a primary's has the unit's floor.
-One round of calls covers all that waits on a server. `member/witnesses.go` has the argument, and `server/witness.go` says what waits.
+One round of calls covers all that waits on a server. `member/count_rounds.go` has the argument, and `server/count_guard.go` says what waits.
 
 | what the experiment lacked | why it matters |
 | --- | --- |

@@ -2,7 +2,7 @@ package wire
 
 import "time"
 
-// KindRemember goes from a server to each manager, before the server acknowledges writes. member/witnesses.go has the rule.
+// KindRemember goes from a server to each manager, before the server acknowledges writes. member/count_rounds.go has the rule.
 // It needs no level: a manager that lacks it answers Denied, and by then has kept the signed count that came with the call.
 const KindRemember Kind = 211
 

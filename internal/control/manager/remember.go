@@ -11,7 +11,7 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// remember is this manager's part as a witness of a server's writes (member/witnesses.go). Those wait for the answer, so it touches no disk.
+// remember is this manager's part as a witness of a server's writes (member/count_rounds.go). Those wait for the answer, so it touches no disk.
 func (m *Manager) remember(r *link.Request) {
 	var q wire.Remember
 	if wire.Unmarshal(r.Header, &q) != nil {

@@ -151,29 +151,20 @@ func (c *clients) finish() {
 		return
 	}
 	committed, confirmed := p.consent()
-	needsQuorum := p.needsQuorum()
-	if needsQuorum {
-		c.askQuorum(committed)
-	}
+	c.seekStandIn(committed)
 	if c.local.horizonAt <= committed {
 		p.fenced = c.local.writers.Horizon
 	}
 	if committed >= p.lastOrdered && p.serving() {
 		c.local.agreed.reach(c.local.head)
 	}
-	for c.writes.Len() > 0 && c.writes.Peek().op <= committed {
-		if needsQuorum && c.writes.Peek().head.Compare(p.quorum.keeps) > 0 {
-			break
-		}
+	for c.writes.Len() > 0 && c.writes.Peek().op <= committed && !p.writeAwaitsStandIn(c.writes.Peek()) {
 		c.settle(c.writes.Pop())
 	}
 	c.answerWrites()
 	c.answerCommits(committed)
 	c.settleConforming(committed)
-	for c.reads.Len() > 0 && c.reads.Peek().number <= confirmed {
-		if needsQuorum && !p.quorum.agreesTo(c.reads.Peek()) {
-			break
-		}
+	for c.reads.Len() > 0 && c.reads.Peek().number <= confirmed && !p.readAwaitsStandIn(c.reads.Peek()) {
 		c.finishRead(c.popRead())
 	}
 }

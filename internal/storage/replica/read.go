@@ -6,13 +6,12 @@ import "causeway/internal/cluster/wire"
 // may do the asking instead if only secondaries are required, since it knows of no learner.
 func (c *clients) startRead(q *Request) {
 	q.firstNumber = c.primary.firstArrival(q)
-	hasQuorum := q.firstNumber != 0 && c.primary.quorum.agreesTo(q)
 	switch secondaries, learners := c.primary.required(); {
-	case c.primary.needsQuorum() && !hasQuorum:
+	case c.primary.readAwaitsStandIn(q):
 		q.number = c.primary.confirmRead()
 		c.primary.noteArrival(q)
 		c.reads.Push(q)
-		c.askQuorum(0)
+		c.seekStandIn(0)
 	case !learners && q.IO.Op == wire.ReadParallel && q.IO.Length <= wire.ParallelLimit:
 		q.Sessions = secondaries
 	case learners || secondaries != wire.Sessions{}:

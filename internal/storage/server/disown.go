@@ -29,7 +29,7 @@ func (s *Server) DisownUnwitnessed() {
 }
 
 func (u *unit) disownUnlessWitnessed(r *replica.Replica, waiter any) wire.Code {
-	if u.s.witnesses.Answered(u.changedBefore) {
+	if u.s.countRounds.Answered(u.changedBefore) {
 		r.Stop()
 		return wire.NotFound
 	}

@@ -32,8 +32,8 @@ func (s *Server) handleHedge(call *link.Request) {
 		return
 	}
 	s.noteRequest(call, &q.IO)
-	q.call, q.Call, q.Gateway = call, q, call.From.Name
-	u.do(func(r *replica.Replica) { r.Hedge(&q.Request, wire.ParseHead(call.Header[wire.IOSize:])) })
+	q.call, q.Call, q.Gateway, q.hedge = call, q, call.From.Name, true
+	u.take(q)
 }
 
 // readHedged holds no range, so it repairs nothing. The replica throws its data away if a change has come meanwhile.

@@ -17,6 +17,9 @@ type request struct {
 	replica.Request
 	call *link.Request // nil once answered
 	read buf.Buf       // a read's data, which waits for the answer
+	// hedge is set for a call of wire.KindHedge.
+	hedge bool
+	guard guard
 	// awaits is set for a request that is refused with wire.AwaitsCopy.
 	awaits bool
 }
@@ -56,13 +59,7 @@ func (s *Server) handleIO(call *link.Request) {
 	}
 	s.noteRequest(call, &q.IO)
 	q.call, q.Call, q.Sending, q.Gateway, q.Data = call, q, call, call.From.Name, call.Body
-	u.mu.Lock()
-	if q.IO.Op.Writes() {
-		q.Access, u.need = &s.access, q.IO.Demand.Need
-	}
-	u.replica.Request(&q.Request)
-	s.hurry(u.id)
-	u.unlock()
+	u.take(q)
 }
 
 // noteRequest takes a client's call as it comes, to the primary or to a secondary.

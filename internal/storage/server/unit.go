@@ -84,7 +84,7 @@ func (u *unit) perform(out replica.Output) {
 	s := u.s
 	switch out := out.(type) {
 	case replica.Answer:
-		u.answerOnceWitnessed(out.Call.(*request))
+		u.finish(out.Call.(*request))
 	case replica.Read:
 		u.read(out.Call.(*request))
 
@@ -230,7 +230,7 @@ func (st *unitStore) Submit(op store.Op) wire.Code {
 	}
 	st.s.watchdog.beginWrite()
 	if op.Head != (cluster.Head{}) && !st.s.neverPutBack {
-		*st.changedBefore = st.s.witnesses.NextRound()
+		*st.changedBefore = st.s.countRounds.NextRound()
 	}
 	if op.Nominees != nil {
 		st.entry.outdated = true

@@ -15,9 +15,9 @@ import (
 // Round numbers a process's rounds, from 1.
 type Round uint64
 
-// rounds makes the calls of Witnesses. Each manager has one in flight at most, so a lost one
+// countCalls makes the calls of CountRounds. Each manager has one in flight at most, so a lost one
 // costs nothing more. One that answers an earlier round is then told the present one.
-type rounds struct {
+type countCalls struct {
 	member *Member
 	// enough is signalled when most managers have answered.
 	enough chan struct{}
@@ -32,18 +32,18 @@ type rounds struct {
 	logLag  time.Duration
 }
 
-func newRounds(m *Member) *rounds {
-	return &rounds{member: m, enough: make(chan struct{}, 1), calling: map[string]func(){}}
+func newCountCalls(m *Member) *countCalls {
+	return &countCalls{member: m, enough: make(chan struct{}, 1), calling: map[string]func(){}}
 }
 
-func (r *rounds) begun() Round        { return Round(r.number.Load()) }
-func (r *rounds) lastAnswered() Round { return Round(r.carried.Load()) }
+func (r *countCalls) begun() Round        { return Round(r.number.Load()) }
+func (r *countCalls) lastAnswered() Round { return Round(r.carried.Load()) }
 
 // gap is the least time between two rounds.
-func (r *rounds) gap() time.Duration { return r.member.QuorumGap() }
+func (r *countCalls) gap() time.Duration { return r.member.QuorumGap() }
 
 // tell begins a round, and ends the last.
-func (r *rounds) tell(floors []wire.Floor) {
+func (r *countCalls) tell(floors []wire.Floor) {
 	view := r.member.View()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -64,14 +64,14 @@ func (r *rounds) tell(floors []wire.Floor) {
 }
 
 // ping has each manager send a packet, if it can.
-func (r *rounds) ping() {
+func (r *countCalls) ping() {
 	for _, manager := range r.member.View().Managers {
 		r.member.peer(manager.Name).Probe()
 	}
 }
 
 // call needs r.mu.
-func (r *rounds) call(manager string) {
+func (r *countCalls) call(manager string) {
 	number, peer := r.number.Load(), r.member.peer(manager)
 	id := peer.Call(wire.KindRemember, r.question, buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
 		var a wire.Remembered
@@ -83,7 +83,7 @@ func (r *rounds) call(manager string) {
 	r.calling[manager] = func() { peer.Cancel(id) }
 }
 
-func (r *rounds) answered(manager string, number uint64, a wire.Remembered) {
+func (r *countCalls) answered(manager string, number uint64, a wire.Remembered) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.calling, manager)
@@ -102,7 +102,7 @@ func (r *rounds) answered(manager string, number uint64, a wire.Remembered) {
 
 // heard waits for most managers to answer the round, and returns the least lag of the log that any of those has found.
 // It counts ticks, so that a pause of this process, as for a snapshot, is not held against the managers.
-func (r *rounds) heard(ctx context.Context, within time.Duration) (logLag time.Duration, ok bool) {
+func (r *countCalls) heard(ctx context.Context, within time.Duration) (logLag time.Duration, ok bool) {
 	ticks := time.NewTicker(timing.Stall)
 	defer ticks.Stop()
 	for range within / timing.Stall {

@@ -48,9 +48,9 @@ const (
 	patiences
 )
 
-// Witnesses holds back what a server does until most managers have heard from it. One round of calls is in flight while the next gathers.
-type Witnesses struct {
-	managers *rounds
+// CountRounds holds back what a server does until most managers have heard from it. One round of calls is in flight while the next gathers.
+type CountRounds struct {
+	managers *countCalls
 	links    *link.Node
 	wake     chan struct{}
 	// planned is set while a round that nobody waits for is on its way.
@@ -76,14 +76,14 @@ type waiter struct {
 	done     func()
 }
 
-// NewWitnesses returns those of a server, which must Run them.
-func (m *Member) NewWitnesses() *Witnesses {
-	return &Witnesses{managers: newRounds(m), links: m.cfg.Link, wake: make(chan struct{}, 1), floors: map[cluster.UnitID]cluster.Head{}}
+// NewCountRounds returns those of a server, which must Run them.
+func (m *Member) NewCountRounds() *CountRounds {
+	return &CountRounds{managers: newCountCalls(m), links: m.cfg.Link, wake: make(chan struct{}, 1), floors: map[cluster.UnitID]cluster.Head{}}
 }
 
 // Defer has done called once most managers have heard from this process, and of the floor unless that is zero, or once they are late.
 // If they are late already, or steadily slow, it returns false, and the caller goes on by itself.
-func (w *Witnesses) Defer(patience Patience, floor wire.Floor, done func()) (deferred bool) {
+func (w *CountRounds) Defer(patience Patience, floor wire.Floor, done func()) (deferred bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if patience < w.least {
@@ -101,7 +101,7 @@ func (w *Witnesses) Defer(patience Patience, floor wire.Floor, done func()) (def
 }
 
 // Await waits Patiently, even for managers that are slow. It is for what needs them anyway.
-func (w *Witnesses) Await(ctx context.Context) {
+func (w *CountRounds) Await(ctx context.Context) {
 	witnessed := make(chan struct{})
 	w.mu.Lock()
 	late := Patiently < w.least
@@ -116,7 +116,7 @@ func (w *Witnesses) Await(ctx context.Context) {
 }
 
 // NextRound returns the number of a round that has yet to begin, and sees to it that one soon does.
-func (w *Witnesses) NextRound() Round {
+func (w *CountRounds) NextRound() Round {
 	next := w.managers.begun() + 1
 	if !w.planned.Load() && w.planned.CompareAndSwap(false, true) {
 		time.AfterFunc(unawaitedWithin, func() {
@@ -128,10 +128,10 @@ func (w *Witnesses) NextRound() Round {
 }
 
 // Answered reports whether most managers have answered that round, or a later one.
-func (w *Witnesses) Answered(round Round) bool { return w.managers.lastAnswered() >= round }
+func (w *CountRounds) Answered(round Round) bool { return w.managers.lastAnswered() >= round }
 
 // Run returns when ctx ends. What waits then is never done, since the process may be stopping for having been put back.
-func (w *Witnesses) Run(ctx context.Context) {
+func (w *CountRounds) Run(ctx context.Context) {
 	for again := (<-chan time.Time)(nil); ; {
 		select {
 		case <-ctx.Done():
@@ -156,7 +156,7 @@ func (w *Witnesses) Run(ctx context.Context) {
 }
 
 // round serves all who wait, and reports whether the managers were prompt. If not, nothing is left waiting.
-func (w *Witnesses) round(ctx context.Context) (prompt bool) {
+func (w *CountRounds) round(ctx context.Context) (prompt bool) {
 	waiting, floors := w.take()
 	began := time.Now()
 	w.managers.tell(floors)
@@ -175,7 +175,7 @@ func (w *Witnesses) round(ctx context.Context) (prompt bool) {
 
 // hearBriefly holds it against the managers that they are unheard only once the server hears somebody. A deaf server that
 // gave up would answer its callers so late that it passed for one with a full port. Those may not ping it in time, so it pings the managers.
-func (w *Witnesses) hearBriefly(ctx context.Context) (logLag time.Duration, prompt bool) {
+func (w *CountRounds) hearBriefly(ctx context.Context) (logLag time.Duration, prompt bool) {
 	const forPing = 2 * timing.Stall
 	logLag, prompt = w.managers.heard(ctx, timing.QuorumRead-forPing)
 	if prompt {
@@ -192,7 +192,7 @@ func (w *Witnesses) hearBriefly(ctx context.Context) (logLag time.Duration, prom
 }
 
 // notePace lets requests go on without slow managers, unless writes must wait for their log.
-func (w *Witnesses) notePace(took, logLag time.Duration) {
+func (w *CountRounds) notePace(took, logLag time.Duration) {
 	w.slow.note(took)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -203,7 +203,7 @@ func holdsWrites(logLag time.Duration) bool {
 	return logLag >= maxLogLag && logLag < maxLogLag+longestHold
 }
 
-func (w *Witnesses) take() (waiting [patiences][]waiter, floors []wire.Floor) {
+func (w *CountRounds) take() (waiting [patiences][]waiter, floors []wire.Floor) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	wait.Happened(w.wake) // this round answers it
@@ -216,7 +216,7 @@ func (w *Witnesses) take() (waiting [patiences][]waiter, floors []wire.Floor) {
 }
 
 // giveUp returns those who wait with a patience, and lets no more of them wait.
-func (w *Witnesses) giveUp(patience Patience) (waiting []waiter) {
+func (w *CountRounds) giveUp(patience Patience) (waiting []waiter) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.least = patience + 1
@@ -225,7 +225,7 @@ func (w *Witnesses) giveUp(patience Patience) (waiting []waiter) {
 }
 
 // holdForLog takes those who have been witnessed, and returns all who may go on.
-func (w *Witnesses) holdForLog(witnessed []waiter, logLag time.Duration) (free []waiter) {
+func (w *CountRounds) holdForLog(witnessed []waiter, logLag time.Duration) (free []waiter) {
 	behind := holdsWrites(logLag)
 	if !behind || time.Since(w.heldAt) >= longestHold {
 		free, w.held = w.held, nil
@@ -244,7 +244,7 @@ func (w *Witnesses) holdForLog(witnessed []waiter, logLag time.Duration) (free [
 }
 
 // awaitPromptness asks no more often than a server reports, since the managers may be late for want of CPU.
-func (w *Witnesses) awaitPromptness(ctx context.Context) {
+func (w *CountRounds) awaitPromptness(ctx context.Context) {
 	for prompt := false; !prompt && wait.Sleep(ctx, wire.ReportEvery); {
 		w.managers.tell(nil)
 		_, prompt = w.managers.heard(ctx, timing.QuorumRead)

@@ -7,15 +7,20 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// This file says what waits until most managers have heard from the server. member/witnesses.go has the argument.
+// This file says what waits until most managers have heard from the server. member/count_rounds.go has the argument.
 
-// untilWitnessed is member.Witnesses.Defer, unless the server's settings waive that.
+// untilWitnessed is member.CountRounds.Defer, unless the server's settings waive that.
 func (s *Server) untilWitnessed(patience member.Patience, floor wire.Floor, done func()) (deferred bool) {
-	return !s.neverPutBack && s.witnesses.Defer(patience, floor, done)
+	return !s.neverPutBack && s.countRounds.Defer(patience, floor, done)
 }
 
-// answerOnceWitnessed holds back a success, unless the managers have just confirmed it as a hedge.
-func (u *unit) answerOnceWitnessed(q *request) {
+// countGuard leaves a signed count with the managers for each request.
+type countGuard struct{}
+
+func (countGuard) admit(u *unit, q *request) { u.begin(q) }
+
+// release holds back a success, unless the managers have just confirmed it as a hedge.
+func (countGuard) release(u *unit, q *request) {
 	patience, floor := member.Briefly, wire.Floor{}
 	if u.replica.Record().Alone() {
 		patience = member.Patiently
@@ -23,7 +28,7 @@ func (u *unit) answerOnceWitnessed(q *request) {
 	if q.IO.Op.Writes() {
 		floor = wire.Floor{Unit: u.id, Epoch: q.Receipt.Head.Epoch, Seq: q.Receipt.Head.Seq}
 	}
-	deferred := q.Code == wire.OK && !q.Hedged && u.s.untilWitnessed(patience, floor, func() {
+	deferred := !q.Hedged && u.s.untilWitnessed(patience, floor, func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.s.answer(u, q)
@@ -58,6 +63,6 @@ func movesHead(apply *link.Request) bool {
 // awaitWitnesses comes before a request to the log. Only the leader hears that, and it may be the one manager that missed a count.
 func (s *Server) awaitWitnesses() {
 	if !s.neverPutBack {
-		s.witnesses.Await(s.ctx)
+		s.countRounds.Await(s.ctx)
 	}
 }

@@ -1,0 +1,58 @@
+package server
+
+import (
+	"causeway/internal/cluster/wire"
+)
+
+// guard keeps a copy that was reverted from serving a request. The replica decides whether the other copies consent
+// (replica/consent.go), and the guard adds whatever the managers must say or hear. Each request has one, from its arrival.
+type guard interface {
+	// admit calls u.begin or u.s.answer, now or later. The unit is locked for this call, and must be for those.
+	admit(u *unit, q *request)
+	// release takes the replica's answer, which is a success, and calls u.s.answer in the same way.
+	release(u *unit, q *request)
+}
+
+// guardFor chooses the guard of a request that has just arrived.
+func (u *unit) guardFor(*request) guard {
+	if u.s.neverPutBack {
+		return noGuard{}
+	}
+	return countGuard{}
+}
+
+// take runs a request that has been parsed.
+func (u *unit) take(q *request) {
+	u.mu.Lock()
+	defer u.unlock()
+	q.guard = u.guardFor(q)
+	q.guard.admit(u, q)
+}
+
+// begin gives the replica a request that its guard has admitted.
+func (u *unit) begin(q *request) {
+	if q.hedge {
+		u.replica.Hedge(&q.Request, wire.ParseHead(q.call.Header[wire.IOSize:]))
+		return
+	}
+	if q.IO.Op.Writes() {
+		q.Access, u.need = &u.s.access, q.IO.Demand.Need
+	}
+	u.replica.Request(&q.Request)
+	u.s.hurry(u.id)
+}
+
+// finish takes the replica's answer. A refusal shows no data, and so needs no guard.
+func (u *unit) finish(q *request) {
+	if q.Code == wire.OK {
+		q.guard.release(u, q)
+	} else {
+		u.s.answer(u, q)
+	}
+}
+
+// noGuard makes no round.
+type noGuard struct{}
+
+func (noGuard) admit(u *unit, q *request)   { u.begin(q) }
+func (noGuard) release(u *unit, q *request) { u.s.answer(u, q) }
