@@ -135,7 +135,7 @@ func rollbackAndOldDisks(t *trial) {
 	t.sleep(floorWindow)
 	t.inflict("kill", pair...)
 	t.save("right", pair...)
-	t.putBack("old", pair...)
+	t.revert("old", pair...)
 	t.inflict("start", pair...)
 
 	m := t.remount("a", first)
@@ -144,7 +144,7 @@ func rollbackAndOldDisks(t *trial) {
 	m.Disconnect()
 
 	t.inflict("kill", pair...)
-	t.putBack("right", pair...)
+	t.revert("right", pair...)
 	t.inflict("start", pair...)
 	t.expectOnEitherCopy("a", first)
 }

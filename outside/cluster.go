@@ -136,8 +136,8 @@ func (t *trial) snapshot(tag string, nodes ...string) {
 	t.inflict("resume", nodes...)
 }
 
-// putBack gives stopped nodes the folders that were saved.
-func (t *trial) putBack(tag string, nodes ...string) {
+// revert gives stopped nodes the folders that were saved.
+func (t *trial) revert(tag string, nodes ...string) {
 	t.note("putting the %s disks in %v", tag, nodes)
 	for _, n := range nodes {
 		t.must(lab.CopyDirectory(filepath.Join(t.dir, tag, n), t.node(n).Dir))

@@ -122,13 +122,13 @@ func (r *rollback) writeUnlogged() {
 // swapDisks starts the stopped servers on the snapshots.
 func (r *rollback) swapDisks() {
 	r.save("right", r.servers...)
-	r.putBack("old", r.servers...)
+	r.revert("old", r.servers...)
 	r.inflict("start", r.servers...)
 }
 
 func (r *rollback) mend() {
 	r.inflict("kill", r.servers...)
-	r.putBack("right", r.servers...)
+	r.revert("right", r.servers...)
 	r.inflict("start", r.servers...)
 	r.v.audit("g2")
 }
@@ -177,7 +177,7 @@ func oldDiskWhilePartnerAway(t *trial) {
 	r := newRollback(t, false)
 	r.writeUnlogged()
 	t.restart("gateways")
-	t.putBack("old", r.servers[0])
+	t.revert("old", r.servers[0])
 	t.inflict("start", r.servers[0])
 	r.v.look("g2")
 	t.inflict("start", r.servers[1])

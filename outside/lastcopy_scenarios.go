@@ -8,13 +8,13 @@ import (
 )
 
 var lastCopyScenarios = []scenario{
-	{"old-copy-gateway-restarted", func(t *trial) { onlyCopyPutBack(t, func(*rollback) {}, "kill") }},
-	{"old-copy-gateway-paused", func(t *trial) { onlyCopyPutBack(t, func(*rollback) {}, "pause") }},
+	{"old-copy-gateway-restarted", func(t *trial) { onlyCopyReverted(t, func(*rollback) {}, "kill") }},
+	{"old-copy-gateway-paused", func(t *trial) { onlyCopyReverted(t, func(*rollback) {}, "pause") }},
 	{"old-copy-witnesses-restarted-before", func(t *trial) {
-		onlyCopyPutBack(t, func(*rollback) { t.restart("g2", "g3", "g4", "g5"); t.sleep(time.Second) }, "kill")
+		onlyCopyReverted(t, func(*rollback) { t.restart("g2", "g3", "g4", "g5"); t.sleep(time.Second) }, "kill")
 	}},
 	{"old-copy-witnesses-dead-before", func(t *trial) {
-		onlyCopyPutBack(t, func(r *rollback) {
+		onlyCopyReverted(t, func(r *rollback) {
 			t.inflict("kill", "g3", "g4")
 			for range 10 { // the server finds them silent
 				r.c.put(0)
@@ -29,7 +29,7 @@ var lastCopyScenarios = []scenario{
 
 // The log has not heard of the last writes, and the gateway that carried them cannot tell.
 // The copy waits for the silent gateways, so in the end they start again, knowing nothing.
-func onlyCopyPutBack(t *trial, before func(*rollback), silence string, dead ...string) {
+func onlyCopyReverted(t *trial, before func(*rollback), silence string, dead ...string) {
 	t.up(3, 5) // with no managers, an only copy needs most gateways
 	r := rollbackIn(t, true)
 	before(r)

@@ -37,7 +37,7 @@ func (t *trial) snapshotLog() {
 // putLogBack kills the managers and some other nodes, and starts them again with the managers' old disks.
 func (t *trial) putLogBack(others ...string) {
 	t.inflict("kill", append(slices.Clone(others), "managers")...)
-	t.putBack("log", t.named("manager")...)
+	t.revert("log", t.named("manager")...)
 	t.inflict("start", append(slices.Clone(others), "managers")...)
 	t.leader()
 }
@@ -295,7 +295,7 @@ func restoreOnlyCopyIsOld(t *trial) {
 	r.c.put(0)
 	t.sleep(floorWindow)
 	t.inflict("kill", r.servers...)
-	t.putBack("old", r.servers...)
+	t.revert("old", r.servers...)
 	t.restore()
 	r.v.look("g2")
 }

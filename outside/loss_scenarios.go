@@ -131,7 +131,7 @@ func acceptCopyKnownToBeOld(t *trial) {
 	c.fill()
 	t.sleep(floorWindow)
 	t.inflict("kill", dies, old)
-	t.putBack("old", old)
+	t.revert("old", old)
 	t.inflict("start", old)
 	said := t.acceptLoss(old)
 	t.expect(!strings.Contains(said, "Nothing is lost") && !strings.Contains(said, "took alone"), "accept-loss understates the loss: %q", said)

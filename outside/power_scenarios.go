@@ -20,7 +20,7 @@ var powerScenarios = []scenario{
 			t.inflict("start", away)
 			t.sleep(3 * time.Second)
 			t.inflict("kill", away)
-			t.putBack("right", away)
+			t.revert("right", away)
 		})
 	}},
 	{"power-survivor-is-empty", emptySurvivor},
@@ -147,7 +147,7 @@ func oldSurvivor(t *trial, beforeItReturns func(away string)) {
 	c.fill()
 	c.goodbye()
 	t.sleep(floorWindow)
-	t.powerCut(func() { t.putBack("old", survivor) }, away)
+	t.powerCut(func() { t.revert("old", survivor) }, away)
 	t.follow("node disk-lost " + away)
 	c.v.look("g1")
 	beforeItReturns(away)
@@ -176,7 +176,7 @@ func unloggedWritesAreKept(t *trial, waitForStatus bool) {
 	t.inflict("kill", "managers")
 	c.fill()
 	c.goodbye()
-	t.powerCut(func() { t.putBack("old", survivor) }, away)
+	t.powerCut(func() { t.revert("old", survivor) }, away)
 	if waitForStatus {
 		t.follow("node disk-lost " + away)
 	} else {

@@ -116,7 +116,7 @@ func putOneBack(s stage) func() {
 	s.sleep(time.Second)
 	s.awaitWhole()
 	s.inflict("kill", node)
-	s.putBack("old", node)
+	s.revert("old", node)
 	return func() { s.inflict("start", node) }
 }
 

@@ -10,7 +10,7 @@ import (
 
 var readScenarios = []scenario{
 	{"unreadable-during-a-drain", unreadableDuringADrain},
-	{"unreadable-source-put-back", unreadableSourcePutBack},
+	{"unreadable-source-put-back", unreadableSourceReverted},
 	{"unreadable-during-a-resync", func(t *trial) { unreadableOnlyCopy(t, false) }},
 	{"unreadable-during-a-rebuild", func(t *trial) { unreadableOnlyCopy(t, true) }},
 	{"unreadable-during-a-scrub", unreadableDuringAScrub},
@@ -68,7 +68,7 @@ func unreadableDuringADrain(t *trial) {
 }
 
 // The source is kept for the blocks that it could not read, and comes back on a disk that has older ones.
-func unreadableSourcePutBack(t *trial) {
+func unreadableSourceReverted(t *trial) {
 	c, source := onlyCopy(t)
 	t.snapshot("old", source)
 	c.fill()
@@ -78,7 +78,7 @@ func unreadableSourcePutBack(t *trial) {
 	t.sleep(retrying)
 	_, _ = t.try("status")
 	t.inflict("kill", source)
-	t.putBack("old", source)
+	t.revert("old", source)
 	t.inflict("start", source)
 	t.sleep(5 * time.Second)
 	c.look()

@@ -131,7 +131,7 @@ func givenUpProgress(n admin.Node) (progress string, done bool, err error) {
 	switch {
 	case n.Undecided > 0, saving && n.Aside > 0: // no wait would empty its disk
 		return "", false, fmt.Errorf("%s has copies of %s set aside, so its drain cannot finish: %s; then drain it again",
-			n.Name, words.Count(n.Aside, "unit"), placement.AsideChoice(n.Name))
+			n.Name, words.Count(n.Aside, "unit"), placement.QuarantineChoice(n.Name))
 	case !saving:
 		return "", true, nil
 	case !n.Reporting:

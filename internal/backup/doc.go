@@ -15,5 +15,5 @@
 //  4. No single answer shows that a backup is deleted. A sweep guards every backup that it has ever seen, but for those that it
 //     deleted itself. It asks for any other maker's records by name. A record that is listed and cannot be read stops it.
 //  5. Nor does silence. A deletion first stores a mark (see marks.go), and a sweep frees only the objects of marked makers.
-//     It frees nothing while there is data that neither a record nor a mark accounts for (see survey.go).
+//     It frees nothing while there is data that neither a record nor a mark accounts for (see scan.go).
 package backup

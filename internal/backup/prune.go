@@ -75,7 +75,7 @@ func (a *Archive) Delete(ctx context.Context, doomed []Backup) (freed int64, _ e
 			return 0, fmt.Errorf("nothing was deleted, since %s has been finished meanwhile: run the command again", b.Ref())
 		}
 	}
-	found, err := s.survey(ctx)
+	found, err := s.scan(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -143,7 +143,7 @@ func (a *Archive) Doomed(ctx context.Context, name string) ([]Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.survey(ctx)
+	found, err := s.scan(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -16,12 +16,12 @@ type Destroyed struct {
 	// Spans are in order, and no two touch.
 	Spans []VolumeSpan `cbor:",omitempty"`
 	// Surveys has one entry for each restore. Earlier releases left out those that were Partial. It is never changed in place.
-	Surveys []Survey `cbor:",omitempty"`
+	Surveys []RestoreHistory `cbor:",omitempty"`
 }
 
-// Survey says which history one restore followed: that of the restore with the epoch First, up to Last, with its Gaps.
+// RestoreHistory says which history one restore followed: that of the restore with the epoch First, up to Last, with its Gaps.
 // A server that last heard of one of those epochs had by then been removed, unless the restore read its disk or has it among Gone.
-type Survey struct {
+type RestoreHistory struct {
 	First, Last Epoch
 	Gone        []string `cbor:",omitempty"`
 	Gaps        []Gap    `cbor:",omitempty"`

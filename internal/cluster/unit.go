@@ -62,9 +62,9 @@ type Unit struct {
 	InUse int64 `cbor:",omitempty"`
 	// LostAt, unless zero, is the acceptance at which an Incomplete unit last lost chunks. Zero stands for Accepted.
 	LostAt Epoch `cbor:",omitempty" json:",omitempty"`
-	// Aside lists the copies that an operator passed over in accepting another, or that the log cannot account for.
+	// Quarantined lists the copies that an operator passed over in accepting another, or that the log cannot account for.
 	// Nothing changes or deletes one, even on Secondary, until an operator says so.
-	Aside []Aside `cbor:",omitempty"`
+	Quarantined []QuarantinedCopy `cbor:"Aside,omitempty" json:"Aside"`
 	// Awaited lists the servers whose copies were set aside by a `disk-lost`, and then forgotten.
 	Awaited []Awaited `cbor:",omitempty"`
 	// Side, while Lost, limits which copies are offered to an operator. It is set if two restores went on without each other's servers.
@@ -84,8 +84,8 @@ type Unit struct {
 	Paused bool
 }
 
-// Aside is a copy that has been set aside. Incomplete is as its unit was until then.
-type Aside struct {
+// QuarantinedCopy is a copy that has been set aside. Incomplete is as its unit was until then.
+type QuarantinedCopy struct {
 	Server     NodeID
 	Incomplete bool `cbor:",omitempty"`
 	// InUse and LostAt, unless zero, are as its unit's were too.
@@ -131,17 +131,17 @@ type Awaited struct {
 	Declared Epoch
 }
 
-// AsideOn returns the copy that is set aside on a server, or nil.
-func (u *Unit) AsideOn(id NodeID) *Aside {
-	if i := slices.IndexFunc(u.Aside, func(a Aside) bool { return a.Server == id }); i >= 0 {
-		return &u.Aside[i]
+// QuarantinedOn returns the copy that is set aside on a server, or nil.
+func (u *Unit) QuarantinedOn(id NodeID) *QuarantinedCopy {
+	if i := slices.IndexFunc(u.Quarantined, func(a QuarantinedCopy) bool { return a.Server == id }); i >= 0 {
+		return &u.Quarantined[i]
 	}
 	return nil
 }
 
 // Retained lists the servers that must keep a copy although it has no part in serving the unit.
 func (u *Unit) Retained() (ids []NodeID) {
-	for _, a := range u.Aside {
+	for _, a := range u.Quarantined {
 		ids = append(ids, a.Server)
 	}
 	return append(ids, u.Sources...)

@@ -44,7 +44,7 @@ type handover struct {
 	home *candidate
 	// awaited have lost their place in near before they could answer. A distant gateway's handshake outlasts its turn.
 	awaited []*candidate
-	keepers keepers
+	keepers preferredGateways
 	// When it last tried a gateway, and when it must next ping the spares.
 	triedAt, pingAt time.Time
 	rescuesFrom     time.Time // see rescuePause

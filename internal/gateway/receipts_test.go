@@ -33,7 +33,7 @@ func TestOnlyADestroyedVolumesReceiptsAreDropped(t *testing.T) {
 
 func TestAFullTrashRefusesAReceipt(t *testing.T) {
 	trash, early, late := newTrash(), wire.Receipt{Head: cluster.Head{Seq: 1}}, wire.Receipt{Head: cluster.Head{Seq: 2}}
-	for i := range maxLodged {
+	for i := range maxStoredReceipts {
 		trash.lodge("s1", cluster.UnitOf(1, i), early)
 	}
 	if trash.lodge("s1", cluster.UnitOf(2, 0), early) {

@@ -11,8 +11,8 @@ import (
 // though it has neither its access lists nor its routes. An attach's receipts are sealed, and need no list. A server's are
 // not, and without a route nothing shows that the unit is its own, so they are given back to that server alone.
 
-// maxLodged bounds the receipts that one server may lodge for the trash.
-const maxLodged = 1 << 19
+// maxStoredReceipts bounds the receipts that one server may lodge for the trash.
+const maxStoredReceipts = 1 << 19
 
 // trash is what a gateway keeps for the volumes in it. The dispatcher's lock guards it.
 type trash struct {
@@ -34,7 +34,7 @@ func (t *trash) lodge(server string, id cluster.UnitID, r wire.Receipt) (kept bo
 		t.lodged[server] = receipts{}
 	}
 	_, known := t.lodged[server][id]
-	kept = known || len(t.lodged[server]) < maxLodged
+	kept = known || len(t.lodged[server]) < maxStoredReceipts
 	if kept {
 		t.lodged[server].raise(id, r)
 	}
@@ -75,11 +75,11 @@ func (g *Gateway) depositForTrash(left receipts) {
 	d := g.dispatcher
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for id, sealed := range left {
+	for id, signed := range left {
 		if !g.trash.has(id) {
 			continue
 		}
-		if r := g.member.View().ReceiptKey.Open(id, sealed); r != (wire.Receipt{}) {
+		if r := g.member.View().ReceiptKey.Open(id, signed); r != (wire.Receipt{}) {
 			d.receipts.raise(id, r)
 			g.trash.unshown.raise(id, r)
 		}

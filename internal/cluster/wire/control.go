@@ -119,7 +119,7 @@ type Status struct {
 	Waits          []Wait
 	Missing        []Shortfall `cbor:",omitempty"`
 	Clients        int
-	Survey         Survey `cbor:",omitempty"`
+	Survey         ReachabilityReport `cbor:",omitempty"`
 	// Traffic is what a gateway's clients get.
 	Traffic Traffic `cbor:",omitzero"`
 	// Stalls has, from level 7, the copies that it has long tried to fill in vain.
@@ -188,8 +188,8 @@ type Wait struct {
 	// copy, and the floor or a gateway's receipt shows writes that it lacks.
 	// The server's own ID means that it waits only for Status.Unanswered and Status.AwaitedManagers.
 	For cluster.NodeID
-	// Nominee means that For is no current copy, but may have been counted in a lost end of the log.
-	Nominee bool `cbor:",omitempty"`
+	// PendingReplica means that For is no current copy, but may have been counted in a lost end of the log.
+	PendingReplica bool `cbor:"Nominee,omitempty" json:"Nominee"`
 }
 
 // ChangeKind is what a server asks of the log.

@@ -79,9 +79,9 @@ type Pruned struct {
 	Began map[int]cluster.Epoch `cbor:",omitempty"`
 }
 
-// SnapshotRoom is what one snapshot takes in some units. KindSnapshotRoom takes a list of units of one
+// SnapshotSpace is what one snapshot takes in some units. KindSnapshotRoom takes a list of units of one
 // volume, and is answered with a map from each snapshot that any of them has.
-type SnapshotRoom struct {
+type SnapshotSpace struct {
 	// Held is the data that no later snapshot has, nor the volume. Own is the part that no earlier one has either.
 	Held, Own int64
 	// Units counts those that can be read as of the snapshot. Whole counts those of them that serve, and miss no block.
@@ -89,8 +89,8 @@ type SnapshotRoom struct {
 }
 
 // Plus returns the sum of two.
-func (r SnapshotRoom) Plus(o SnapshotRoom) SnapshotRoom {
-	return SnapshotRoom{r.Held + o.Held, r.Own + o.Own, r.Units + o.Units, r.Whole + o.Whole}
+func (r SnapshotSpace) Plus(o SnapshotSpace) SnapshotSpace {
+	return SnapshotSpace{r.Held + o.Held, r.Own + o.Own, r.Units + o.Units, r.Whole + o.Whole}
 }
 
 // AppendSince encodes the body of a Map that also asks which extents are Dirty: written or trimmed after an earlier

@@ -10,8 +10,8 @@ type Receipt struct {
 	Head cluster.Head
 	// Since names the term in which this copy has been primary. A later term, on any server, has a higher one.
 	Since cluster.Epoch
-	// Seal is zero except between a gateway and a workstation: see ReceiptKey.
-	Seal uint64 `cbor:",omitempty"`
+	// MAC is zero except between a gateway and a workstation: see ReceiptKey.
+	MAC uint64 `cbor:"Seal,omitempty" json:"Seal"`
 }
 
 // ReceiptSize is the length of an encoded Receipt.
@@ -19,7 +19,7 @@ const ReceiptSize = HeadSize + 16
 
 // Append encodes the receipt.
 func (r Receipt) Append(b []byte) []byte {
-	return le.AppendUint64(le.AppendUint64(AppendHead(b, r.Head), uint64(r.Since)), r.Seal)
+	return le.AppendUint64(le.AppendUint64(AppendHead(b, r.Head), uint64(r.Since)), r.MAC)
 }
 
 // ParseReceipt decodes the last ReceiptSize bytes of b. Too few give the zero Receipt.

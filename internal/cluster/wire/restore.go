@@ -101,9 +101,11 @@ type Described struct {
 type Standing struct {
 	_ struct{} `cbor:",toarray"`
 
-	Epoch, Accepted            cluster.Epoch
-	Floor                      cluster.Head
-	Current, Aside, Incomplete bool
+	Epoch, Accepted cluster.Epoch
+	Floor           cluster.Head
+	Current         bool
+	Quarantined     bool `cbor:"Aside" json:"Aside"`
+	Incomplete      bool
 }
 
 // Holding is a server's copy of one unit. KindHolding takes a list of units, and is answered with one for each.
@@ -156,30 +158,30 @@ type Holding struct {
 type Doubts struct {
 	Lost bool `cbor:",omitempty"`
 	// Declared has the copies that were set aside when their disks were declared lost.
-	Declared []NamedAside      `cbor:",omitempty"`
-	Awaited  []cluster.Awaited `cbor:",omitempty"`
+	Declared []NamedQuarantinedCopy `cbor:",omitempty"`
+	Awaited  []cluster.Awaited      `cbor:",omitempty"`
 	// Target is that of a move that was running, and so may have ended since.
 	Target string `cbor:",omitempty"`
 	// Side goes with Lost.
 	Side *cluster.Side `cbor:",omitempty"`
 	// Copies names all the servers of a unit that has more than two. Any of them may since have gone on without the others.
 	Copies []string `cbor:",omitempty"`
-	// Nominees names the servers that the copy was waiting for (replica/nominees.go). Its record need not list them.
-	Nominees []string `cbor:",omitempty"`
+	// PendingReplicas names the servers that the copy was waiting for (replica/pending_replicas.go). Its record need not list them.
+	PendingReplicas []string `cbor:"Nominees,omitempty" json:"Nominees"`
 }
 
-// NamedAside names its server, which a restore may give another ID.
-type NamedAside struct {
-	cluster.Aside
+// NamedQuarantinedCopy names its server, which a restore may give another ID.
+type NamedQuarantinedCopy struct {
+	cluster.QuarantinedCopy
 	Name string
 }
 
 // DoubtsOf returns the Doubts of a record and of a copy's awaited nominees, or nil.
 func DoubtsOf(u *cluster.Unit, name func(cluster.NodeID) string, awaited ...cluster.NodeID) *Doubts {
-	var declared []NamedAside
-	for _, a := range u.Aside {
+	var declared []NamedQuarantinedCopy
+	for _, a := range u.Quarantined {
 		if a.Declared || a.Shown != 0 {
-			declared = append(declared, NamedAside{a, name(a.Server)})
+			declared = append(declared, NamedQuarantinedCopy{a, name(a.Server)})
 		}
 	}
 	target := ""
@@ -192,14 +194,14 @@ func DoubtsOf(u *cluster.Unit, name func(cluster.NodeID) string, awaited ...clus
 			copies = append(copies, cmp.Or(name(id), "?"))
 		}
 	}
-	var nominees []string
+	var pendingReplicas []string
 	for _, id := range awaited {
-		nominees = append(nominees, cmp.Or(name(id), "?"))
+		pendingReplicas = append(pendingReplicas, cmp.Or(name(id), "?"))
 	}
-	if !u.Lost && len(declared)+len(u.Awaited)+len(copies)+len(nominees) == 0 && target == "" {
+	if !u.Lost && len(declared)+len(u.Awaited)+len(copies)+len(pendingReplicas) == 0 && target == "" {
 		return nil
 	}
-	return &Doubts{u.Lost, declared, u.Awaited, target, u.Side, copies, nominees}
+	return &Doubts{u.Lost, declared, u.Awaited, target, u.Side, copies, pendingReplicas}
 }
 
 // Kept is why a server keeps a copy that has no part in serving its unit.
@@ -214,10 +216,10 @@ const (
 
 // KeptOn returns why a server that a unit retains keeps its copy.
 func KeptOn(u *cluster.Unit, server cluster.NodeID) Kept {
-	switch aside := u.AsideOn(server); {
-	case aside == nil:
+	switch quarantined := u.QuarantinedOn(server); {
+	case quarantined == nil:
 		return KeptAsSource
-	case aside.Spare:
+	case quarantined.Spare:
 		return KeptAsSpare
 	}
 	return KeptForOperator

@@ -92,7 +92,7 @@ func (c *Client) Capacity(ctx context.Context, o CapacityOptions) (Capacity, err
 }
 
 func (s *Service) capacity(ctx context.Context, _ Call, o CapacityOptions) (Capacity, error) {
-	c := s.measureRoom()
+	c := s.measureSpace()
 	if !o.Reclaimable {
 		return c, nil
 	}
@@ -107,7 +107,7 @@ func (s *Service) capacity(ctx context.Context, _ Call, o CapacityOptions) (Capa
 		}
 	})
 	r := new(Reclaimable)
-	r.Snapshots, r.Partial = s.manager.AllSnapshotsRoom(ctx)
+	r.Snapshots, r.Partial = s.manager.AllSnapshotsSpace(ctx)
 	for _, usage := range s.manager.Usage(ctx, trash...) {
 		r.Trash += usage.Held
 		silentCopies -= usage.Copies
@@ -116,7 +116,7 @@ func (s *Service) capacity(ctx context.Context, _ Call, o CapacityOptions) (Capa
 	return c, nil
 }
 
-func (s *Service) measureRoom() (c Capacity) {
+func (s *Service) measureSpace() (c Capacity) {
 	var volumes []cluster.VolumeID
 	var promised float64
 	meanCopy := map[cluster.NodeID]int64{}
@@ -126,12 +126,12 @@ func (s *Service) measureRoom() (c Capacity) {
 			if n.Role != cluster.Server || n.Removed {
 				continue
 			}
-			room := roomOf(e, n)
-			if room.UseUnknown {
+			space := spaceOf(e, n)
+			if space.UseUnknown {
 				c.Unheard = append(c.Unheard, n.Name)
 			}
-			c.Room, c.Servers = c.plus(room), append(c.Servers, ServerRoom{n.Name, n.Rack, room})
-			meanCopy[n.ID] = room.Used / int64(max(1, e.State.Load(n.ID).Copies))
+			c.Room, c.Servers = c.plus(space), append(c.Servers, ServerRoom{n.Name, n.Rack, space})
+			meanCopy[n.ID] = space.Used / int64(max(1, e.State.Load(n.ID).Copies))
 		}
 		for v := range e.State.EachVolume() {
 			volumes, promised = append(volumes, v.ID), promised+promisedTo(v)
@@ -154,20 +154,20 @@ func promisedTo(v *cluster.Volume) float64 { return float64(v.Size) * float64(v.
 
 func useUnknown(e manager.Evidence, n *placement.Node) bool {
 	report, _ := e.Matrix.Latest(n.ID)
-	return report == nil && (e.State.Load(n.ID).Copies > 0 || len(e.State.SetAside(n.ID)) > 0)
+	return report == nil && (e.State.Load(n.ID).Copies > 0 || len(e.State.QuarantinedUnits(n.ID)) > 0)
 }
 
-func roomOf(e manager.Evidence, n *placement.Node) Room {
+func spaceOf(e manager.Evidence, n *placement.Node) Room {
 	report, _ := e.Matrix.Latest(n.ID)
 	if report == nil {
 		return Room{Capacity: n.Capacity, UseUnknown: useUnknown(e, n)}
 	}
 	said := &report.Status
-	room := Room{Used: said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity)}
+	space := Room{Used: said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity)}
 	if n.Takes() {
-		room.Spare = max(0, said.Spare(e.State.Settings().FullPercent))
+		space.Spare = max(0, said.Spare(e.State.Settings().FullPercent))
 	}
-	return room
+	return space
 }
 
 // lossesOfRacks looks at one volume at a time, so that the log does not wait for them all.

@@ -29,7 +29,7 @@ func (s *Service) guardDisk(ctx context.Context, server string) error {
 			return
 		}
 		reporting = e.Matrix.Fresh(n.ID)
-		units = append(setAside(e, n.ID), each(e.State.OnlyCopies(n.ID, nil), func(r placement.Risk) cluster.UnitID { return r.Unit })...)
+		units = append(quarantinedUnits(e, n.ID), each(e.State.OnlyCopies(n.ID, nil), func(r placement.Risk) cluster.UnitID { return r.Unit })...)
 	})
 	units = s.guardedUnits(units)
 	if len(units) == 0 {
@@ -70,10 +70,10 @@ func (s *Service) guardedUnits(units []cluster.UnitID) []cluster.UnitID {
 // guardCopies refuses if a guarded snapshot needs one of a server's copies. Otherwise it returns the snapshots that it has checked.
 func (s *Service) guardCopies(ctx context.Context, server string, units []cluster.UnitID, held holdings) (checked []cluster.SnapshotID, err error) {
 	stakes := s.stakesIn(server, units, held, s.askFirstCopies(ctx, server, units))
-	rooms, _ := s.manager.SnapshotUnitsIn(ctx, stakes.toAsk)
+	spaces, _ := s.manager.SnapshotUnitsIn(ctx, stakes.toAsk)
 	destroyed := map[cluster.VolumeID][]cluster.SnapshotID{}
 	for id, p := range stakes.snapshots {
-		if p.atRisk && rooms[id].Whole < p.units {
+		if p.atRisk && spaces[id].Whole < p.units {
 			destroyed[p.volume] = append(destroyed[p.volume], id)
 		} else {
 			checked = append(checked, id)
@@ -141,13 +141,13 @@ func covers(state *placement.State, p cluster.Snapshot, u cluster.UnitID) bool {
 func (s *Service) askFirstCopies(ctx context.Context, server string, units []cluster.UnitID) placement.Copies {
 	questions := map[cluster.NodeID][]cluster.UnitID{}
 	s.manager.View(func(state *placement.State) {
-		isSecond := func(a cluster.Aside) bool { return a.Second && state.Name(a.Server) == server }
+		isSecond := func(a cluster.QuarantinedCopy) bool { return a.Second && state.Name(a.Server) == server }
 		for _, id := range units {
 			u := state.Unit(id)
-			if u == nil || !slices.ContainsFunc(u.Aside, isSecond) {
+			if u == nil || !slices.ContainsFunc(u.Quarantined, isSecond) {
 				continue
 			}
-			for _, a := range u.Aside {
+			for _, a := range u.Quarantined {
 				if !a.Second && !state.Node(a.Server).DiskLost {
 					questions[a.Server] = append(questions[a.Server], id)
 				}
@@ -158,7 +158,7 @@ func (s *Service) askFirstCopies(ctx context.Context, server string, units []clu
 }
 
 func firstCopyHas(state *placement.State, u *placement.Unit, firsts placement.Copies, id cluster.SnapshotID) bool {
-	return slices.ContainsFunc(u.Aside, func(a cluster.Aside) bool {
+	return slices.ContainsFunc(u.Quarantined, func(a cluster.QuarantinedCopy) bool {
 		h := firsts[a.Server][u.ID]
 		return h.Listed && state.WouldServe(u, a.Server, h, id)
 	})

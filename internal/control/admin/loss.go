@@ -65,7 +65,7 @@ func (s *Service) handleLosses() {
 		risks, _, err := s.risks(ctx, c, n.Name, stuck)
 		return risks, err
 	})
-	handle(s, opAside, s.aside)
+	handle(s, opAside, s.quarantined)
 	handle(s, opAcceptLoss, func(ctx context.Context, c Call, a acceptance) (Done, error) { return s.accept(ctx, c, a, stuck) })
 	handle(s, opUseAside, s.useAside)
 	handle(s, opDiscardAside, s.discardAside)
@@ -80,8 +80,8 @@ func stuck(e manager.Evidence, server cluster.NodeID) []cluster.UnitID {
 	return e.Planner.Stuck(server)
 }
 
-func setAside(e manager.Evidence, server cluster.NodeID) []cluster.UnitID {
-	return each(e.State.SetAside(server), func(u *placement.Unit) cluster.UnitID { return u.ID })
+func quarantinedUnits(e manager.Evidence, server cluster.NodeID) []cluster.UnitID {
+	return each(e.State.QuarantinedUnits(server), func(u *placement.Unit) cluster.UnitID { return u.ID })
 }
 
 // aboutServer shows f the leader's evidence.
@@ -113,7 +113,7 @@ func (s *Service) risks(ctx context.Context, c Call, server string, offered offe
 		ids = slices.DeleteFunc(offered(e, id), func(u cluster.UnitID) bool { return held[u].Unit != u || e.State.Unit(u).Epoch > asked })
 		risks = each(e.State.Risks(id, ids, placement.Copies{id: held}), describeRisk(e.State))
 		for i, r := range risks {
-			risks[i].noteAside(e.State, id)
+			risks[i].noteQuarantine(e.State, id)
 			risks[i].Loss += hiddenSnapshots(e.State, id, held[r.Unit])
 			risks[i].Digest = digestOf(risks[i].Loss)
 		}
@@ -155,7 +155,7 @@ func (s *Service) awaitEviction(ctx context.Context, units []placement.Ref, epoc
 		for id := range volumes {
 			servers = append(servers, s.uninformed(id, epoch)...)
 		}
-		servers = append(servers, s.manager.UninformedAside(ids, epoch)...)
+		servers = append(servers, s.manager.UninformedQuarantined(ids, epoch)...)
 		slices.Sort(servers)
 		return slices.Compact(servers)
 	})
@@ -213,7 +213,7 @@ func (s *Service) diskLost(ctx context.Context, c Call, a acceptance) (Done, err
 func (s *Service) discardAside(ctx context.Context, c Call, a acceptance) (Done, error) {
 	discard := &placement.Discard{Server: a.Name, Units: a.units()}
 	if !s.repeated(c) {
-		risks, err := s.aside(ctx, c, named{a.Name})
+		risks, err := s.quarantined(ctx, c, named{a.Name})
 		if err == nil {
 			err = a.checkAgainst(risks, a.Risks)
 		}
@@ -231,24 +231,24 @@ func (s *Service) discardAside(ctx context.Context, c Call, a acceptance) (Done,
 	return Done{result.Epoch}, err
 }
 
-// aside answers even if the server does not, since its copies must be discarded before it can be removed.
-func (s *Service) aside(ctx context.Context, c Call, n named) (risks []Risk, err error) {
-	if risks, _, err = s.risks(ctx, c, n.Name, setAside); err == nil && len(risks) > 0 {
+// quarantined answers even if the server does not, since its copies must be discarded before it can be removed.
+func (s *Service) quarantined(ctx context.Context, c Call, n named) (risks []Risk, err error) {
+	if risks, _, err = s.risks(ctx, c, n.Name, quarantinedUnits); err == nil && len(risks) > 0 {
 		return risks, nil
 	}
 	err = s.aboutServer(c, n.Name, func(e manager.Evidence, id cluster.NodeID) {
-		risks = each(e.State.Unasked(id, setAside(e, id)), describeRisk(e.State))
+		risks = each(e.State.Unasked(id, quarantinedUnits(e, id)), describeRisk(e.State))
 		for i := range risks {
-			risks[i].noteAside(e.State, id)
+			risks[i].noteQuarantine(e.State, id)
 		}
 	})
 	return risks, err
 }
 
-// noteAside adds how a server's copy came to be set aside, if it is.
-func (r *Risk) noteAside(state *placement.State, server cluster.NodeID) {
-	if aside := state.Unit(r.Unit).AsideOn(server); aside != nil {
-		r.Second, r.Uncompared = aside.Second, aside.Uncompared
+// noteQuarantine adds how a server's copy came to be set aside, if it is.
+func (r *Risk) noteQuarantine(state *placement.State, server cluster.NodeID) {
+	if quarantined := state.Unit(r.Unit).QuarantinedOn(server); quarantined != nil {
+		r.Second, r.Uncompared = quarantined.Second, quarantined.Uncompared
 	}
 }
 
@@ -263,7 +263,7 @@ func (s *Service) useAside(ctx context.Context, c Call, a acceptance) (Done, err
 		}
 	})
 	c.closed.volumes = slices.Collect(maps.Values(volumes))
-	return s.accept(ctx, c, a, setAside)
+	return s.accept(ctx, c, a, quarantinedUnits)
 }
 
 func (s *Service) onlyCopies(ctx context.Context, c Call, n named) (risks []Risk, _ error) {
@@ -316,12 +316,12 @@ func unitsOfVolumes(state *placement.State, units []*placement.Unit) string {
 }
 
 // noteLosses adds what is left of accepted losses and of restores.
-func (s *Status) noteLosses(state *placement.State, aside asideData) {
+func (s *Status) noteLosses(state *placement.State, quarantined quarantinedData) {
 	for _, n := range state.Nodes() {
 		if spares := state.SpareFor(n.ID); len(spares) > 0 {
 			s.Notes = append(s.Notes, fmt.Sprintf("%s keeps a spare of %s, which moved while on one copy. It is freed once a server in another rack has a current copy too.", n.Name, unitsOfVolumes(state, spares)))
 		}
-		s.Notes = append(s.Notes, asideNotes(state, n, aside)...)
+		s.Notes = append(s.Notes, quarantineNotes(state, n, quarantined)...)
 	}
 	if units := state.Incomplete(); len(units) > 0 {
 		s.Notes = append(s.Notes, fmt.Sprintf("An incomplete copy was accepted for %s: what it lacked gives I/O errors, unless it has been written since.", unitsOfVolumes(state, units)))

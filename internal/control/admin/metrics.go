@@ -30,10 +30,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	var rows []string
 	c.manager.Inspect(func(e manager.Evidence) { rows = e.Matrix.Snapshot().Rows })
-	collect(c.summarise(false), c.measureRoom(), strings.Join(rows, ""), out)
+	collect(c.summarise(false), c.measureSpace(), strings.Join(rows, ""), out)
 }
 
-func collect(s Status, room Capacity, cells string, out chan<- prometheus.Metric) {
+func collect(s Status, space Capacity, cells string, out chan<- prometheus.Metric) {
 	// Labels are given as name, value, name, value.
 	emit := func(name, help string, value int64, labels ...string) {
 		kind, fixed := prometheus.GaugeValue, prometheus.Labels{}
@@ -52,8 +52,8 @@ func collect(s Status, room Capacity, cells string, out chan<- prometheus.Metric
 	emit("resynced_bytes_total", "Bytes copied by finished resyncs.", s.BytesResynced)
 	emit("used_bytes", "Bytes that the servers store, but for those that have not reported to the leader since it started.", s.Used)
 	emit("capacity_bytes", "Bytes that the servers can store.", s.Capacity)
-	emit("promised_bytes", "Bytes that the volumes would take if they were written in full.", room.Promised)
-	count("rack_loss_fits", "1 if the copies of any one rack could be made again in the others.", one(room.RackLossFits))
+	emit("promised_bytes", "Bytes that the volumes would take if they were written in full.", space.Promised)
+	count("rack_loss_fits", "1 if the copies of any one rack could be made again in the others.", one(space.RackLossFits))
 	count("clients", "Clients that are connected, once for each volume and gateway.", s.Serving.Clients)
 	count("clients_failing", "Clients that the cluster has given an error in the last 3 s.", s.Serving.Failing)
 	count("clients_slowed", "Other clients that have waited for 1 s, or have been late in each of the last 3 s.", s.Serving.Slowed)

@@ -127,7 +127,7 @@ func (e evidence) nextForMissing(m *Missing) string {
 		return fmt.Sprintf(fetched+"If it never will, `causeway node give-up %s` deletes the copy that it keeps for them.", words.And(m.KeptOn), m.KeptOn[0])
 	}
 	u := e.State.Unit(m.unit)
-	if len(u.Aside) > 0 {
+	if len(u.Quarantined) > 0 {
 		return fmt.Sprintf("They are fetched if a copy that is set aside, on %s, has them unchanged and can read them: bring it back, and discard nothing until then. "+
 			"Failing that, write those blocks again from a backup.", e.State.List(u.Retained()))
 	}

@@ -161,7 +161,7 @@ func describeUnit(state *placement.State, u *cluster.Unit) Unit {
 	copies := state.Names(u.Copies())
 	return Unit{Volume: volumeName(state, u.ID), Index: u.ID.Index(), Epoch: u.Epoch, Copies: copies, Current: u.CurrentCount(),
 		Degraded: !u.AllCurrent(), Lost: u.Lost, MovingTo: state.Name(u.Target), Leaving: state.Name(u.Leaving), Paused: u.Paused,
-		Incomplete: u.Incomplete, Aside: each(u.Aside, func(a cluster.Aside) string { return state.Name(a.Server) })}
+		Incomplete: u.Incomplete, Aside: each(u.Quarantined, func(a cluster.QuarantinedCopy) string { return state.Name(a.Server) })}
 }
 
 func listDecisions(state *placement.State, f DecisionFilter) ([]Decision, error) {

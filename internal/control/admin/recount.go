@@ -12,15 +12,15 @@ import (
 
 func (s *Service) setCopies(ctx context.Context, c Call, r recount) (Volume, error) {
 	if !s.repeated(c) {
-		if err := s.checkRoom(ctx, r); err != nil {
+		if err := s.checkFreeSpace(ctx, r); err != nil {
 			return Volume{}, err
 		}
 	}
 	return s.commitVolume(ctx, c, placement.Command{SetCopies: &placement.SetCopies{Name: r.Name, Copies: r.Copies}})
 }
 
-// checkRoom refuses more copies than would fit. Volumes are thin, so status may still find later that one lacks room.
-func (s *Service) checkRoom(ctx context.Context, r recount) error {
+// checkFreeSpace refuses more copies than would fit. Volumes are thin, so status may still find later that one lacks room.
+func (s *Service) checkFreeSpace(ctx context.Context, r recount) error {
 	var raised *cluster.Volume
 	s.manager.View(func(state *placement.State) {
 		v, err := findVolume(state, r.Name)
@@ -33,15 +33,15 @@ func (s *Service) checkRoom(ctx context.Context, r recount) error {
 		return nil
 	}
 	sizes := s.manager.Usage(ctx, raised.ID)[raised.ID].Units
-	var need, room int64
+	var need, space int64
 	s.manager.Inspect(func(e manager.Evidence) {
 		if e.Planner != nil {
-			need, room = e.Planner.RoomFor(raised.ID, r.Copies, sizes)
+			need, space = e.Planner.FreeSpaceFor(raised.ID, r.Copies, sizes)
 		}
 	})
-	if room < need {
+	if space < need {
 		return errorf(Refused, "a further copy of %s takes %s, and working servers in other racks have room for %s below full-percent: "+
-			"add a server, or free some space", r.Name, humanize.IBytes(uint64(need)), humanize.IBytes(uint64(room)))
+			"add a server, or free some space", r.Name, humanize.IBytes(uint64(need)), humanize.IBytes(uint64(space)))
 	}
 	return nil
 }

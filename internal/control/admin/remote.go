@@ -47,7 +47,7 @@ func Dial(creds *pki.Credentials, file *config.Cluster) *Client {
 	heard := &standings{}
 	for i, m := range file.Managers {
 		endpoints[i] = remote{pool, m.Name, m.Address, headersFor(file), heard}
-		v.witnesses = append(v.witnesses, remote{witnesses, m.Name, m.Address, headersFor(file), heard})
+		v.others = append(v.others, remote{witnesses, m.Name, m.Address, headersFor(file), heard})
 	}
 	c := NewClient(endpoints...)
 	c.vetting = v

@@ -59,7 +59,7 @@ func ownLoss(n Node) string {
 	if n.GivenUp && n.Copies == 0 { // with copies, it is refused in any case
 		advice := "keep it running until it has deleted those copies, or keep its disk"
 		if n.Aside > 0 {
-			advice = "it also has copies set aside, and " + placement.AsideChoice(n.Name) + "; then drain it again"
+			advice = "it also has copies set aside, and " + placement.QuarantineChoice(n.Name) + "; then drain it again"
 		}
 		return fmt.Sprintf("%s may have the last good copy of some blocks, in the copies that were given up or in kept-* files in its folder: "+
 			"%s, and see docs/runbook.md#bad-blocks", n.Name, advice)

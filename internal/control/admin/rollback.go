@@ -44,8 +44,8 @@ func (s *Service) rollBackVolume(ctx context.Context, c Call, r Rollback) (Volum
 // checkWhole refuses a rollback unless every unit says that it has the snapshot, and each snapshot that it inherits from.
 func (s *Service) checkWhole(ctx context.Context, target cluster.Volume, to cluster.Snapshot) error {
 	for v, p, found := target, to, true; found; v, p, found = s.parentOf(v) {
-		rooms, silent := s.manager.SnapshotUnits(ctx, v.ID)
-		lost := rooms[p.ID].Units < v.Layout().Units(p.Size)
+		spaces, silent := s.manager.SnapshotUnits(ctx, v.ID)
+		lost := spaces[p.ID].Units < v.Layout().Units(p.Size)
 		switch {
 		case silent > 0:
 			return errorf(Refused, "the servers of some of volume %s's units did not answer, so nothing was done: "+

@@ -39,8 +39,8 @@ type Service struct {
 	admitted   admitted
 	turnedAway turnedAway
 	challenge  RestoreChallenge
-	// asideData holds the last status's.
-	asideData atomic.Value
+	// quarantinedData holds the last status's.
+	quarantinedData atomic.Value
 }
 
 // Options configure a Service.

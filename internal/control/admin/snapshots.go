@@ -100,7 +100,7 @@ func (s *Service) listSnapshots(ctx context.Context, _ Call, of ofVolume) ([]Sna
 	if err != nil || len(v.List) == 0 {
 		return all, err
 	}
-	rooms, silent := s.manager.SnapshotRoom(ctx, v.volume.ID)
+	spaces, silent := s.manager.SnapshotSpace(ctx, v.volume.ID)
 	later, _ := s.snapshotsOf(of.Volume)
 	var clones map[cluster.SnapshotID][]string
 	var incomplete []cluster.Unit
@@ -117,10 +117,10 @@ func (s *Service) listSnapshots(ctx context.Context, _ Call, of ofVolume) ([]Sna
 			continue
 		}
 		d, then := v.describe(p), v.volume
-		d.Held, d.Own, d.SilentUnits = rooms[p.ID].Held, rooms[p.ID].Own, silent
+		d.Held, d.Own, d.SilentUnits = spaces[p.ID].Held, spaces[p.ID].Own, silent
 		then.Size, d.Clones = p.Size, clones[p.ID]
 		if still, _ := later.Named(p.Name); still.ID == p.ID { // or its deletion would look like a loss
-			d.LostUnits = max(then.Units()-rooms[p.ID].Units-silent, 0)
+			d.LostUnits = max(then.Units()-spaces[p.ID].Units-silent, 0)
 		}
 		for _, u := range incomplete {
 			d.IncompleteUnits += one(!u.LostSnapshot(p.ID))

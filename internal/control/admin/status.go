@@ -22,7 +22,7 @@ const ReleaseManagersCommand = "causeway managers release"
 
 func (s *Service) status(ctx context.Context, c Call, _ none) (Status, error) {
 	if !c.stale {
-		s.learnAsideData(ctx)
+		s.learnQuarantinedData(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerWait)
 	defer cancel()
@@ -87,7 +87,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 		status.noteSnapshots(e.State, s.manager)
 		status.noteFileSystems(e)
 		status.countMissing(e)
-		status.noteLosses(e.State, s.knownAsideData())
+		status.noteLosses(e.State, s.knownQuarantinedData())
 		status.judgeServing(e.Traffic())
 	})
 	if sentence := s.manager.Restoring(); sentence != "" {

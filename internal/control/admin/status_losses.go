@@ -14,7 +14,7 @@ import (
 // waysBack says how to undo each acceptance that replaced a server's copies. The commands name the units,
 // since its other copies that are set aside may be of another loss. No command can name a volume in the trash,
 // and none is given that would bring back only blank copies, or those of a lost disk.
-func waysBack(state *placement.State, n *placement.Node, aside []*placement.Unit, data asideData) (notes []string) {
+func waysBack(state *placement.State, n *placement.Node, quarantined []*placement.Unit, data quarantinedData) (notes []string) {
 	if n.DiskLost {
 		return nil
 	}
@@ -24,13 +24,13 @@ func waysBack(state *placement.State, n *placement.Node, aside []*placement.Unit
 		volume cluster.VolumeID
 	}
 	mayHaveData := map[group]bool{}
-	for _, u := range aside {
+	for _, u := range quarantined {
 		if !data.isBlank(n, u) {
-			mayHaveData[group{u.AsideOn(n.ID).LedUntil, u.ID.Volume()}] = true
+			mayHaveData[group{u.QuarantinedOn(n.ID).LedUntil, u.ID.Volume()}] = true
 		}
 	}
-	for _, u := range aside {
-		until := u.AsideOn(n.ID).LedUntil
+	for _, u := range quarantined {
+		until := u.QuarantinedOn(n.ID).LedUntil
 		if until == 0 || inTrash(state, u.ID) || !mayHaveData[group{until, u.ID.Volume()}] {
 			continue
 		}

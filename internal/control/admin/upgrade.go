@@ -93,8 +93,8 @@ func (s *Service) fleet(running map[string]wire.Running) (f upgrade.Fleet) {
 		f.Level, f.Degraded = state.Level(), state.Counts().Degraded
 		for _, n := range state.Nodes() {
 			if !n.Removed {
-				setAside := n.Maintenance || n.Role == cluster.Gateway && n.Draining
-				f.Members = append(f.Members, upgrade.Member{Identity: n.Identity, Rack: n.Rack, Release: n.Release, SetAside: setAside})
+				quarantinedUnits := n.Maintenance || n.Role == cluster.Gateway && n.Draining
+				f.Members = append(f.Members, upgrade.Member{Identity: n.Identity, Rack: n.Rack, Release: n.Release, OutOfService: quarantinedUnits})
 			}
 		}
 	})

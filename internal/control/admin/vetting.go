@@ -17,8 +17,8 @@ import (
 // is enough: a liar can thus stop commands, with an error that names it. vouching.go keeps it from having one succeed.
 
 const (
-	// witnessWait bounds the wait for the others. Some calls must work while those are down, so their silence stops none from being sent.
-	witnessWait = time.Second
+	// othersWait bounds the wait for the others. Some calls must work while those are down, so their silence stops none from being sent.
+	othersWait = time.Second
 	// dissentWait is how much longer the rest get once most are in favour. Those may all be revoked.
 	dissentWait = 300 * time.Millisecond
 	// vettedFor spares a burst of connections the same questions.
@@ -27,9 +27,9 @@ const (
 
 // vetting checks managers' credentials for a client.
 type vetting struct {
-	file      *config.Cluster
-	witnesses []remote // as file.Managers; only the folder vets these
-	passed    sync.Map // from a serial number to when it last did
+	file   *config.Cluster
+	others []remote // as file.Managers; only the folder vets these
+	passed sync.Map // from a serial number to when it last did
 	// vouchedFor has the serial numbers of those that are believed.
 	vouchedFor sync.Map
 }
@@ -60,11 +60,11 @@ func (v *vetting) byAll(ctx context.Context, addr string, shown cluster.Credenti
 
 // findAccuser returns a manager that knows a credential to be revoked.
 func (v *vetting) findAccuser(ctx context.Context, addr string, shown cluster.Credential) string {
-	ctx, cancel := context.WithTimeout(ctx, witnessWait)
+	ctx, cancel := context.WithTimeout(ctx, othersWait)
 	defer cancel()
-	testimonies, asked := make(chan testimony, len(v.witnesses)), 0
-	for place, witness := range v.witnesses {
-		if witness.addr != addr {
+	testimonies, asked := make(chan testimony, len(v.others)), 0
+	for place, other := range v.others {
+		if other.addr != addr {
 			asked++
 			go func() { testimonies <- v.hear(ctx, place, shown) }()
 		}
@@ -72,10 +72,10 @@ func (v *vetting) findAccuser(ctx context.Context, addr string, shown cluster.Cr
 	for inFavour := 1; asked > 0; asked-- {
 		t := <-testimonies
 		if t.stance == accuses {
-			return v.witnesses[t.place].name
+			return v.others[t.place].name
 		}
 		inFavour += one(t.stance == vouches)
-		if inFavour > len(v.witnesses)/2 {
+		if inFavour > len(v.others)/2 {
 			time.AfterFunc(dissentWait, cancel)
 		}
 	}
@@ -91,7 +91,7 @@ func (v *vetting) hear(ctx context.Context, place int, shown cluster.Credential)
 	var last Reply
 	ask := func(op string, result any) (fresh bool) {
 		var err error
-		last, err = v.witnesses[place].Call(ctx, Call{Op: op})
+		last, err = v.others[place].Call(ctx, Call{Op: op})
 		return err == nil && last.Error == nil && json.Unmarshal(last.Result, result) == nil && !last.Stale
 	}
 	var all cluster.Revocations

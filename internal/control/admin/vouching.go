@@ -45,23 +45,23 @@ func needsVouching(call Call, r Reply) bool {
 
 // awaitVouching returns once the holder of a credential can be believed. While that takes long, it tells overdue why.
 func (v *vetting) awaitVouching(ctx context.Context, call Call, shown cluster.Credential, overdue func(why string)) error {
-	heard := make([]testimony, len(v.witnesses))
+	heard := make([]testimony, len(v.others))
 	if _, done := v.vouchedFor.Load(shown.Serial); done || areEnough(shown.Name, heard, false) {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	testimonies := make(chan testimony)
-	for place := range v.witnesses {
+	for place := range v.others {
 		go v.keepHearing(ctx, place, shown, testimonies)
 	}
-	late := time.NewTicker(witnessWait)
+	late := time.NewTicker(othersWait)
 	defer late.Stop()
 	for !areEnough(shown.Name, heard, guidesRestore(call)) {
 		select {
 		case t := <-testimonies:
 			if t.stance == accuses {
-				return accusation(v.witnesses[t.place].name, shown)
+				return accusation(v.others[t.place].name, shown)
 			}
 			heard[t.place] = t
 		case <-late.C:
@@ -108,7 +108,7 @@ func (v *vetting) keepHearing(ctx context.Context, place int, shown cluster.Cred
 func (v *vetting) describeDoubt(subject string, heard []testimony) string {
 	var missing []string
 	for place, t := range heard {
-		name := v.witnesses[place].name
+		name := v.others[place].name
 		hasSpoken := t.by != subject && (t.stance == vouches || t.stance == abstains)
 		if name != subject && !hasSpoken {
 			missing = append(missing, name)

@@ -76,7 +76,7 @@ func TestTheOthersSilenceVouchesForNoManager(t *testing.T) {
 		"two of five are revoked":        {{"m2", agrees}, {"m3", hangs}, {"m4", hangs}, {"m5", hangs}},
 	} {
 		c := clientOf(t, append([]standIn{{"m1", agrees}}, others...)...)
-		c.Timeout = 3 * witnessWait
+		c.Timeout = 3 * othersWait
 		running.Go(func() {
 			if _, err := c.Revoke(t.Context(), Revocation{Names: []string{"edit-7"}}); err == nil {
 				t.Errorf("%s: a command took m1's word", name)
@@ -93,7 +93,7 @@ func TestTheOthersSilenceVouchesForNoManager(t *testing.T) {
 func TestEnoughManagersVouchThoughSomeCannot(t *testing.T) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	awake := time.Now().Add(3 * witnessWait)
+	awake := time.Now().Add(3 * othersWait)
 	late := func(w http.ResponseWriter, r *http.Request) {
 		if time.Now().Before(awake) {
 			hangsUp(w, r)
@@ -139,7 +139,7 @@ func TestARestoresStatusIsNotStale(t *testing.T) {
 	}
 	c := clientOf(t, standIn{"m1", agrees}, standIn{"m2", bare}, standIn{"m3", bare})
 	must(c.Status(t.Context()))(t)
-	c.Timeout = witnessWait
+	c.Timeout = othersWait
 	if _, err := c.Revoke(t.Context(), Revocation{Names: []string{"edit-7"}}); err == nil {
 		t.Error("what did for the status did for a command")
 	}

@@ -30,18 +30,18 @@ func (l Loss) Shortfall(spare map[string]int64) (bytes int64, enoughRacks bool) 
 		}
 	}
 	var all int64
-	for room := range maps.Values(spare) {
-		all += room
+	for freeSpace := range maps.Values(spare) {
+		all += freeSpace
 	}
 	enoughRacks = true
 	for racks, held := range barred {
-		room, usable := all, len(spare)
+		freeSpace, usable := all, len(spare)
 		for _, rack := range slices.Compact(racks[:]) {
 			if _, left := spare[rack]; left {
-				room, usable = room-spare[rack], usable-1
+				freeSpace, usable = freeSpace-spare[rack], usable-1
 			}
 		}
-		bytes, enoughRacks = max(bytes, held-room), enoughRacks && usable > 0
+		bytes, enoughRacks = max(bytes, held-freeSpace), enoughRacks && usable > 0
 	}
 	return bytes, enoughRacks
 }

@@ -9,8 +9,8 @@ import (
 // unplaced matches single bytes to single places, by augmenting paths.
 func unplaced(l Loss, spare map[string]int64) (left int64) {
 	var places []string
-	for rack, room := range spare {
-		places = append(places, slices.Repeat([]string{rack}, int(room))...)
+	for rack, freeSpace := range spare {
+		places = append(places, slices.Repeat([]string{rack}, int(freeSpace))...)
 	}
 	holds := make([]*Beside, len(places))
 	var place func(b *Beside, tried []bool) bool

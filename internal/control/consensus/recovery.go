@@ -77,7 +77,7 @@ func (n *Node) recover() {
 	if r.done {
 		return
 	}
-	n.takeCensus()
+	n.summarizePeers()
 	for _, p := range n.peers {
 		n.greet(p)
 	}
@@ -96,7 +96,7 @@ func (n *Node) hear(name string, s *standing) {
 		n.logID = s.Log
 		n.setPoint(s.Admitted, s.Admitted.Term)
 	}
-	n.takeCensus()
+	n.summarizePeers()
 }
 
 // setPoint records a recovery point. Each one is safe by itself, so the lowest stands.
@@ -125,8 +125,8 @@ func (n *Node) checkRecovered() {
 
 const releaseHint = "`causeway managers release`"
 
-func (n *Node) takeCensus() {
-	r, c := &n.recovery, n.census()
+func (n *Node) summarizePeers() {
+	r, c := &n.recovery, n.peerSummary()
 	voters := c.roster.voters()
 	switch {
 	case len(c.foreign) > 0:
@@ -204,7 +204,7 @@ func (n *Node) Release(ctx context.Context) error {
 				delete(n.recovery.heard, name)
 			}
 		}
-		c := n.census()
+		c := n.peerSummary()
 		if c.last.Index == 0 {
 			return errors.New("no manager in reach has a log; start one that has, or restore a backup")
 		}

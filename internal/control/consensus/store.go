@@ -58,7 +58,7 @@ func (s *store) load(log *slog.Logger) error {
 	data, err := readLog(s.fs)
 	if disk.Unreadable(err) {
 		log.Error("part of the managers' log cannot be read; it is kept as "+logFile+".unreadable-*, and will be copied from the other managers", "offset", len(data), "error", err)
-		err = setLogAside(s.fs, data)
+		err = quarantineLog(s.fs, data)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

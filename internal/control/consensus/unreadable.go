@@ -32,9 +32,9 @@ func readLog(directory disk.FS) ([]byte, error) {
 	return data, err
 }
 
-// setLogAside renames an unreadable log, and keeps it for good: if too many managers' logs are damaged, it may yet be read.
+// quarantineLog renames an unreadable log, and keeps it for good: if too many managers' logs are damaged, it may yet be read.
 // The log is marked as damaged first, so that a crash cannot make the folder pass for an empty one.
-func setLogAside(directory disk.FS, readable []byte) error {
+func quarantineLog(directory disk.FS, readable []byte) error {
 	if err := disk.WriteFile(directory, damagedFile, readable); err != nil {
 		return err
 	}

@@ -53,13 +53,13 @@ func (sf *savedFloors) nextPage() cluster.UnitID {
 	return slices.Min(ends) + 1
 }
 
-// floorKeeper has what the file does.
-type floorKeeper struct {
+// floorFile has what the file does.
+type floorFile struct {
 	saved atomic.Pointer[savedFloors] // nil if there is no file
 }
 
 // load does without a file that cannot be read: a manager's disk may always be empty.
-func (k *floorKeeper) load(directory disk.FS) error {
+func (k *floorFile) load(directory disk.FS) error {
 	var saved savedFloors
 	data, err := disk.ReadFile(directory, floorsFile)
 	if err != nil || !wire.UnmarshalFile(data, &saved) {
@@ -73,7 +73,7 @@ func (k *floorKeeper) load(directory disk.FS) error {
 }
 
 // unlogged returns the saved floors that a state lacks, or may lack because it has yet to catch up.
-func (k *floorKeeper) unlogged(s *placement.State) (lacked savedFloors) {
+func (k *floorFile) unlogged(s *placement.State) (lacked savedFloors) {
 	saved := k.saved.Load()
 	if saved == nil || s.Cluster() != 0 && s.Cluster() != saved.Cluster {
 		return lacked
@@ -86,13 +86,13 @@ func (k *floorKeeper) unlogged(s *placement.State) (lacked savedFloors) {
 // knownFloors returns the highest floor of each unit that this manager has and the log may lack, in the order of their units.
 func (m *Manager) knownFloors() (known savedFloors) {
 	m.View(func(s *placement.State) {
-		saved := m.keeper.unlogged(s)
+		saved := m.floorFile.unlogged(s)
 		for _, e := range saved.Early {
 			m.floors.addEarly(e)
 		}
 		known = savedFloors{floorsVersion, s.Cluster(), append(m.floors.prune(s), saved.Floors...), m.floors.listEarly()}
 	})
-	if saved := m.keeper.saved.Load(); known.Cluster == 0 && saved != nil {
+	if saved := m.floorFile.saved.Load(); known.Cluster == 0 && saved != nil {
 		known.Cluster = saved.Cluster
 	}
 	slices.SortFunc(known.Floors, func(a, b wire.Floor) int { return cmp.Or(cmp.Compare(a.Unit, b.Unit), b.Head().Compare(a.Head())) })
@@ -116,7 +116,7 @@ func (m *Manager) keepFloors() {
 }
 
 func (m *Manager) saveFloors() error {
-	saved := m.keeper.saved.Load()
+	saved := m.floorFile.saved.Load()
 	if m.Healthy() != nil {
 		known := m.knownFloors()
 		unchanged := saved != nil && slices.Equal(known.Floors, saved.Floors) && slices.Equal(known.Early, saved.Early)
@@ -126,18 +126,18 @@ func (m *Manager) saveFloors() error {
 		if err := disk.WriteFile(m.cfg.FS, floorsFile, wire.MarshalFile(known)); err != nil {
 			return err
 		}
-		m.keeper.saved.Store(&known)
+		m.floorFile.saved.Store(&known)
 		return nil
 	}
 	var lacked savedFloors
-	m.View(func(s *placement.State) { lacked = m.keeper.unlogged(s) })
+	m.View(func(s *placement.State) { lacked = m.floorFile.unlogged(s) })
 	if saved == nil || !lacked.empty() {
 		return nil
 	}
 	if err := m.cfg.FS.Remove(floorsFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	m.keeper.saved.Store(nil)
+	m.floorFile.saved.Store(nil)
 	return nil
 }
 

@@ -234,9 +234,9 @@ func (l *leader) takeOverIncidents(elected incident.Time) (gap incident.Fault, o
 // timeUnled goes by the manager that last saw a leader, or if all have restarted since, by the first to start.
 func timeUnled(found []chronicle) time.Duration {
 	shorter := func(a, b chronicle) int { return cmp.Compare(a.Unled, b.Unled) }
-	witnesses := slices.DeleteFunc(slices.Clone(found), func(c chronicle) bool { return !c.Witnessed })
-	if len(witnesses) == 0 {
+	probers := slices.DeleteFunc(slices.Clone(found), func(c chronicle) bool { return !c.Witnessed })
+	if len(probers) == 0 {
 		return slices.MaxFunc(found, shorter).Unled
 	}
-	return slices.MinFunc(witnesses, shorter).Unled
+	return slices.MinFunc(probers, shorter).Unled
 }

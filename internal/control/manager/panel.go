@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	serverWitnesses  = 3
-	gatewayWitnesses = 3
+	serverProbers  = 3
+	gatewayProbers = 3
 )
 
 type witness struct {
@@ -52,7 +52,7 @@ func (l *leader) chooseWitnesses(suspect, asker cluster.NodeID) []witness {
 		candidates = append(candidates, candidate{n, rank})
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
-	room := map[cluster.Role]int{cluster.Server: serverWitnesses, cluster.Gateway: gatewayWitnesses}
+	room := map[cluster.Role]int{cluster.Server: serverProbers, cluster.Gateway: gatewayProbers}
 	heard := map[cluster.Machine]bool{l.state.Node(asker).Machine(): true}
 	var chosen []witness
 	for _, c := range candidates {

@@ -10,7 +10,7 @@ import (
 
 func TestTheLeadersOwnLookChangesNoVerdictsTime(t *testing.T) {
 	convictedAfter := func(screened, noise time.Duration) time.Duration {
-		said := testimony{panel: 1, livePatience: 2 * wire.WitnessWait, screened: screened, witnesses: map[cluster.NodeID]account{}}
+		said := testimony{panel: 1, livePatience: 2 * wire.WitnessWait, screened: screened, probers: map[cluster.NodeID]account{}}
 		age := screened
 		for ; !said.convicts(noise); age += wire.WitnessProbe {
 			said.add(1, wire.Witnessed{Machine: wire.MachineAccepts}, wire.WitnessProbe)
@@ -25,7 +25,7 @@ func TestTheLeadersOwnLookChangesNoVerdictsTime(t *testing.T) {
 }
 
 func TestTheLeadersOwnLookConvictsNobody(t *testing.T) {
-	said := testimony{panel: 1, livePatience: 2 * wire.WitnessWait, screened: wire.WitnessWait, witnesses: map[cluster.NodeID]account{}}
+	said := testimony{panel: 1, livePatience: 2 * wire.WitnessWait, screened: wire.WitnessWait, probers: map[cluster.NodeID]account{}}
 	said.add(1, wire.Witnessed{Late: true}, wire.WitnessProbe)
 	if said.convicts(0) {
 		t.Error("a server that no witness has missed is convicted")

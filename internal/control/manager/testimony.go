@@ -20,9 +20,9 @@ type testimony struct {
 	// paused for good, but is far more often just late. One whose machine does not answer either has one probe's time.
 	livePatience time.Duration
 	// screened is how long the leader missed it before they were asked.
-	screened  time.Duration
-	witnesses map[cluster.NodeID]account
-	leader    wire.Machine // as in an account, for the leader's own connections
+	screened time.Duration
+	probers  map[cluster.NodeID]account
+	leader   wire.Machine // as in an account, for the leader's own connections
 	// talkedAt is the round's age when packets were first found to come from a machine that is shut, or zero.
 	talkedAt time.Duration
 	// excuse is the longest silence that queues have explained in this round.
@@ -42,7 +42,7 @@ type account struct {
 
 // add takes the answer of a witness that did not reach the suspect.
 func (t *testimony) add(from cluster.NodeID, w wire.Witnessed, probed time.Duration) {
-	t.witnesses[from] = t.witnesses[from].with(w, probed)
+	t.probers[from] = t.probers[from].with(w, probed)
 }
 
 func (a account) with(w wire.Witnessed, probed time.Duration) account {
@@ -59,7 +59,7 @@ func (a account) with(w wire.Witnessed, probed time.Duration) account {
 // machine returns the best that anybody has found of the suspect's machine.
 func (t *testimony) machine() wire.Machine {
 	best := t.leader
-	for _, a := range t.witnesses {
+	for _, a := range t.probers {
 		best = max(best, a.machine)
 	}
 	return best
@@ -67,7 +67,7 @@ func (t *testimony) machine() wire.Machine {
 
 // shut reports whether most witnesses' latest connections got no answer. The machine is then dead or deaf, or its port is full.
 func (t *testimony) shut() bool {
-	return 2*t.count(func(a account) bool { return a.shut }) > len(t.witnesses)
+	return 2*t.count(func(a account) bool { return a.shut }) > len(t.probers)
 }
 
 // convicts reports whether the suspect has been missed for long enough, and for no less than least.
@@ -89,7 +89,7 @@ func (t *testimony) convicts(least time.Duration) bool {
 }
 
 func (t *testimony) count(says func(account) bool) (n int) {
-	for _, a := range t.witnesses {
+	for _, a := range t.probers {
 		if says(a) {
 			n++
 		}
@@ -99,5 +99,5 @@ func (t *testimony) count(says func(account) bool) (n int) {
 
 // missedBy returns the witnesses that tried and failed to reach the suspect.
 func (t *testimony) missedBy() []cluster.NodeID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.witnesses)), func(id cluster.NodeID) bool { return t.witnesses[id].missedFor == 0 })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.probers)), func(id cluster.NodeID) bool { return t.probers[id].missedFor == 0 })
 }

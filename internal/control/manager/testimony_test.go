@@ -37,7 +37,7 @@ func TestHowManyProbesConvict(t *testing.T) {
 		"they have waited, in a noisy fleet": {[]says{{waited}, {waited}, {waited}}, 200 * time.Millisecond, 10},
 		"a noisy fleet":                      {[]says{{missed}, {missed}, {missed}}, 120 * time.Millisecond, 6},
 	} {
-		said := testimony{panel: 5, livePatience: wire.WitnessWait, witnesses: map[cluster.NodeID]account{}}
+		said := testimony{panel: 5, livePatience: wire.WitnessWait, probers: map[cluster.NodeID]account{}}
 		probes := never
 		for probe := 1; probe < 100 && probes == never; probe++ {
 			for i, answers := range c.panel {

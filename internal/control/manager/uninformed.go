@@ -34,17 +34,20 @@ func (m *Manager) UninformedServers(id cluster.VolumeID, epoch cluster.Epoch) (n
 	return names
 }
 
-// UninformedAside names the servers that may not know that their copies of some units were set aside by an epoch,
+// UninformedQuarantined names the servers that may not know that their copies of some units were set aside by an epoch,
 // if a gateway may not know either. Together they would go on serving those copies.
 // Such a server is often dead for good, so this takes an operator's word that a node is removed, or its disk lost.
-func (m *Manager) UninformedAside(units []cluster.UnitID, epoch cluster.Epoch) (names []string) {
+func (m *Manager) UninformedQuarantined(units []cluster.UnitID, epoch cluster.Epoch) (names []string) {
 	m.View(func(s *placement.State) {
 		if !slices.ContainsFunc(m.lacking(s, cluster.Gateway, epoch), func(n *placement.Node) bool { return !n.Removed }) {
 			return
 		}
 		for _, n := range m.lacking(s, cluster.Server, epoch) {
-			served := func(a cluster.Aside) bool { return a.Server == n.ID && !a.NotServing }
-			keeps := func(id cluster.UnitID) bool { u := s.Unit(id); return u != nil && slices.ContainsFunc(u.Aside, served) }
+			served := func(a cluster.QuarantinedCopy) bool { return a.Server == n.ID && !a.NotServing }
+			keeps := func(id cluster.UnitID) bool {
+				u := s.Unit(id)
+				return u != nil && slices.ContainsFunc(u.Quarantined, served)
+			}
 			if !n.Removed && !n.DiskLost && slices.ContainsFunc(units, keeps) {
 				names = append(names, n.Name)
 			}

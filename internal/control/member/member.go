@@ -151,7 +151,7 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	m.apply(first)
 	m.forgetUnlisted(borrowed)
 	cfg.Link.AnswerRunning()
-	link.Answer(cfg.Link, wire.KindWitness, m.witness)
+	link.Answer(cfg.Link, wire.KindWitness, m.probeSuspect)
 	link.Answer(cfg.Link, wire.KindPauses, answerPauses)
 	link.Answer(cfg.Link, wire.KindRecall, m.recall)
 	link.Answer(cfg.Link, wire.KindMeter, m.meter)

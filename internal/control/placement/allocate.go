@@ -45,9 +45,9 @@ type candidate struct {
 	*Node
 	// trouble ranks servers that are a last resort.
 	trouble int
-	// room is its free bytes.
-	room     float64
-	promised int64
+	// freeSpace is its free bytes.
+	freeSpace float64
+	promised  int64
 	allotment
 	machine *machine
 	// rounds is how often it, or its machine, has had its share of the present batch.
@@ -100,7 +100,7 @@ func (s *State) NewAllocator(hints *Hints) *Allocator {
 		if int(n.ID) < len(hints.Fullness) {
 			free = max(1, 100-int(hints.Fullness[n.ID]))
 		}
-		c.room = float64(cmp.Or(n.Capacity, largest, 1)) * float64(free) / 100
+		c.freeSpace = float64(cmp.Or(n.Capacity, largest, 1)) * float64(free) / 100
 		if n.Held {
 			c.trouble = 1
 		}
@@ -141,13 +141,13 @@ func (a *Allocator) mark(ids []cluster.NodeID, trouble int) {
 func (a *Allocator) shareOut() {
 	var sound, all float64
 	for _, c := range a.servers {
-		all += c.room
+		all += c.freeSpace
 		if c.trouble == 0 {
-			sound += c.room
+			sound += c.freeSpace
 		}
 	}
 	for _, c := range a.servers {
-		c.share = c.room / cmp.Or(sound, all)
+		c.share = c.freeSpace / cmp.Or(sound, all)
 		c.machine.share += c.share
 	}
 }
@@ -267,7 +267,7 @@ func (a *Allocator) bid(c *candidate, stay []cluster.NodeID, size int64) bid {
 	}
 	// Each unit that is shared already counts as half a copy more. Otherwise servers that fill in step
 	// would always choose each other, and one of them would send most of the other's rebuild.
-	b.fill = (float64(c.promised) + float64(size)*(1+together/2)) / c.room
+	b.fill = (float64(c.promised) + float64(size)*(1+together/2)) / c.freeSpace
 	return b
 }
 
@@ -296,7 +296,7 @@ func (a *Allocator) rounds(c *candidate) int {
 }
 
 func (a *Allocator) rank(c *candidate, size int64) {
-	c.rounds, c.fill = a.rounds(c), float64(c.promised+size)/c.room
+	c.rounds, c.fill = a.rounds(c), float64(c.promised+size)/c.freeSpace
 }
 
 func (a *Allocator) count(c *candidate, size int64) {

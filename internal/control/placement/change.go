@@ -165,7 +165,7 @@ func (t *txn) changeGroup(group []*Change, spare bool) {
 	case c.Kind == wire.ReleaseSource:
 		d.Action, d.Fact.Kind = ActionReleaseSource, fact.SourceReleased
 	case c.Kind == wire.ShowHead:
-		d.Action, d.Fact.Kind = ActionSetAside, fact.DiskTurnedUp
+		d.Action, d.Fact.Kind = ActionQuarantine, fact.DiskTurnedUp
 	default:
 		t.close()
 		return
@@ -210,7 +210,7 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 		raiseFloor()
 	case c.Kind == wire.ReleaseSource && primary && !u.Degraded && slices.Contains(u.Sources, c.Partner):
 		t.editDropping(u, func() { u.dropSource(c.Partner) })
-	case c.Kind == wire.ShowHead && u.AsideOn(c.From) != nil && u.AsideOn(c.From).Declared && !t.before(5):
+	case c.Kind == wire.ShowHead && u.QuarantinedOn(c.From) != nil && u.QuarantinedOn(c.From).Declared && !t.before(5):
 		t.edit(u, func() { t.noteReturned(u, c.From, claim) })
 	case c.Kind == wire.Renew && primary:
 		t.edit(u, func() {

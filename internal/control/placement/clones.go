@@ -102,7 +102,7 @@ func (t *txn) flattened(c *Flattened) error {
 	if parent == (cluster.Parent{}) {
 		return nil
 	}
-	if err := cmp.Or(t.checkUnreplaced(v, c.Since), t.checkNoneAside(v, "may need its parent")); err != nil {
+	if err := cmp.Or(t.checkUnreplaced(v, c.Since), t.checkNoneQuarantined(v, "may need its parent")); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(v.Records, func(u *Unit) bool { return u.Degraded }) {

@@ -157,7 +157,7 @@ func TestTheThirdCopyCountsWhenADiskIsDeclaredLost(t *testing.T) {
 	}
 	f.must(Command{DiskLost: f.Name(c), Confirmed: &Confirmed{KeepCopies: true}})
 	f.expectCurrent(u, a, b)
-	if u.AsideOn(c) == nil {
+	if u.QuarantinedOn(c) == nil {
 		t.Errorf("the unit is %+v", u)
 	}
 }

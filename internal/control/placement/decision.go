@@ -36,7 +36,7 @@ const (
 	ActionOldDisk       Action = "old-disk"
 	ActionDiskLost      Action = "disk-lost"
 	ActionAccept        Action = "accept"
-	ActionSetAside      Action = "set-aside"
+	ActionQuarantine    Action = "set-aside"
 	ActionDiscard       Action = "discard-aside"
 	ActionReleaseSource Action = "release-source"
 	ActionGiveUp        Action = "give-up"

@@ -16,10 +16,10 @@ import (
 // server's disk, if anywhere. So its current copies are set aside, where no
 // resync overwrites them and no move deletes them.
 
-// setAsideDeclared leaves a unit to its other current copies.
-func (t *txn) setAsideDeclared(u *Unit, id cluster.NodeID) {
+// quarantineDeclared leaves a unit to its other current copies.
+func (t *txn) quarantineDeclared(u *Unit, id cluster.NodeID) {
 	t.edit(u, func() {
-		u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: id, Incomplete: u.Incomplete, Declared: true,
+		u.Quarantined = append(slices.Clone(u.Quarantined), cluster.QuarantinedCopy{Server: id, Incomplete: u.Incomplete, Declared: true,
 			LostAt: t.presentLostAt(u, id)})
 		u.Drop(id)
 	})
@@ -28,28 +28,28 @@ func (t *txn) setAsideDeclared(u *Unit, id cluster.NodeID) {
 // forgettable reports whether a server's copy is set aside only in case its disk turns up, and the unit
 // has done without it: the others have passed every check, and no loss has been accepted since.
 func (t *txn) forgettable(u *Unit, id cluster.NodeID) bool {
-	return u.AsideOn(id).Declared && t.before(5) || t.doneWithout(u, id) || !t.before(7) && t.guardedOnLostDisk(u, id)
+	return u.QuarantinedOn(id).Declared && t.before(5) || t.doneWithout(u, id) || !t.before(7) && t.guardedOnLostDisk(u, id)
 }
 
 func (s *State) doneWithout(u *Unit, id cluster.NodeID) bool {
-	return u.AsideOn(id).Declared && !u.inDoubt() && u.Accepted <= s.Node(id).Declared
+	return u.QuarantinedOn(id).Declared && !u.inDoubt() && u.Accepted <= s.Node(id).Declared
 }
 
 // Undecided counts the copies that are set aside on a server, and that keep it from being removed until an operator has chosen.
 func (s *State) Undecided(id cluster.NodeID) int {
-	return len(slices.DeleteFunc(s.SetAside(id), func(u *Unit) bool { return u.AsideOn(id).Spare || s.doneWithout(u, id) }))
+	return len(slices.DeleteFunc(s.QuarantinedUnits(id), func(u *Unit) bool { return u.QuarantinedOn(id).Spare || s.doneWithout(u, id) }))
 }
 
 // forgetDeclared takes such copies out of the records once the declaration seems true: the server is removed, or is back
 // on an empty disk. That lets nobody delete them. If the disk turns up after all, they are strays, and are set aside again.
 func (t *txn) forgetDeclared(n *Node) {
-	for _, u := range t.SetAside(n.ID) {
+	for _, u := range t.QuarantinedUnits(n.ID) {
 		if t.forgettable(u, n.ID) {
 			t.edit(u, func() {
-				if !t.before(5) && !u.AsideOn(n.ID).Stale {
+				if !t.before(5) && !u.QuarantinedOn(n.ID).Stale {
 					u.await(n.Name, n.Declared)
 				}
-				u.Aside = withoutServer(u.Aside, n.ID)
+				u.Quarantined = withoutServer(u.Quarantined, n.ID)
 			})
 		}
 	}
@@ -61,9 +61,9 @@ func (t *txn) keepDeclared(u *Unit) {
 	if t.before(5) {
 		return
 	}
-	u.Aside, u.Awaited = slices.Clone(u.Aside), nil
-	for i := range u.Aside {
-		u.Aside[i].Declared = false
+	u.Quarantined, u.Awaited = slices.Clone(u.Quarantined), nil
+	for i := range u.Quarantined {
+		u.Quarantined[i].Declared = false
 	}
 }
 
@@ -81,12 +81,12 @@ func (u *Unit) awaits(server string, written cluster.Epoch) bool {
 // noteReturned runs inside edit, or a restore. The disk has turned up, so its copy is an operator's to
 // give up, and the unit's primary learns how far it had come (replica/returned.go).
 func (t *txn) noteReturned(u *Unit, id cluster.NodeID, claim wire.Claim) {
-	u.Aside = slices.Clone(u.Aside)
-	aside := u.AsideOn(id)
-	aside.Declared = false
-	furthest := claim.Head.Compare(aside.Head) >= 0 // another disk of the server may have shown more
-	if furthest && !aside.Stale && !t.Node(id).BackEarly {
-		aside.Head, aside.Since, aside.Shown = claim.Head, claim.Since, t.p.Epoch
+	u.Quarantined = slices.Clone(u.Quarantined)
+	quarantined := u.QuarantinedOn(id)
+	quarantined.Declared = false
+	furthest := claim.Head.Compare(quarantined.Head) >= 0 // another disk of the server may have shown more
+	if furthest && !quarantined.Stale && !t.Node(id).BackEarly {
+		quarantined.Head, quarantined.Since, quarantined.Shown = claim.Head, claim.Since, t.p.Epoch
 	}
 }
 
@@ -94,13 +94,13 @@ func (t *txn) noteReturned(u *Unit, id cluster.NodeID, claim wire.Claim) {
 // operator, and served on, perhaps for months. Such a copy stays set aside, but it is no news, and stops no unit.
 func (t *txn) markBackEarly() {
 	for _, n := range t.p.Nodes {
-		n.BackEarly = !n.DiskLost && slices.ContainsFunc(t.SetAside(n.ID), func(u *Unit) bool { return u.AsideOn(n.ID).Declared })
+		n.BackEarly = !n.DiskLost && slices.ContainsFunc(t.QuarantinedUnits(n.ID), func(u *Unit) bool { return u.QuarantinedOn(n.ID).Declared })
 	}
 }
 
 // Outrun returns a server whose disk has turned up with writes that keep the unit from being served, or zero.
 func (u *Unit) Outrun() cluster.NodeID {
-	for _, a := range u.Aside {
+	for _, a := range u.Quarantined {
 		if a.Head != (cluster.Head{}) && u.Counts(a.Head) && (u.Floor == a.Head || u.Forked()) {
 			return a.Server
 		}

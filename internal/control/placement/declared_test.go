@@ -47,7 +47,7 @@ func TestAnotherDisksCopyIsNotTakenForTheOneSetAside(t *testing.T) {
 	f.acceptCopy(u.Primary, u)
 	discard := Command{Discard: &Discard{Server: f.Name(passed), Units: []Ref{u.Ref()}}}
 	f.must(f.onAnotherDisk(passed, Stray{Unit: u.ID, Incomplete: true}))
-	if !u.AsideOn(passed).Incomplete {
+	if !u.QuarantinedOn(passed).Incomplete {
 		t.Error("the copy would serve zeros for what it lacks")
 	}
 	f.refuse(discard, "has changed")
@@ -67,7 +67,7 @@ func TestStaleCopyThatIsKeptForItsBlocksIsNotWeighed(t *testing.T) {
 	f.must(finish)
 	f.must(f.restart(stale))
 	f.must(f.ask(stale, wire.ShowHead, u, 3))
-	if aside := u.AsideOn(stale); aside == nil || aside.Declared || aside.Head != (cluster.Head{}) {
-		t.Errorf("the copy is kept as %+v", aside)
+	if quarantined := u.QuarantinedOn(stale); quarantined == nil || quarantined.Declared || quarantined.Head != (cluster.Head{}) {
+		t.Errorf("the copy is kept as %+v", quarantined)
 	}
 }

@@ -22,8 +22,8 @@ func TestUpgradeWeighsOnlyADiskThatHasYetToTurnUp(t *testing.T) {
 			}
 			f.must(f.restart(away))
 			f.must(f.ask(away, wire.ShowHead, u, 3))
-			if aside := u.AsideOn(away); aside == nil || aside.Declared || (aside.Head == cluster.Head{}) != back {
-				t.Errorf("the copy is kept as %+v", aside)
+			if quarantined := u.QuarantinedOn(away); quarantined == nil || quarantined.Declared || (quarantined.Head == cluster.Head{}) != back {
+				t.Errorf("the copy is kept as %+v", quarantined)
 			}
 		})
 	}

@@ -23,9 +23,9 @@ type candidate5 struct {
 	*Node
 	// trouble ranks servers that are a last resort.
 	trouble int
-	// room weighs the server's share, in MiB that are free.
-	room   uint64
-	copies int
+	// freeSpace weighs the server's share, in MiB that are free.
+	freeSpace uint64
+	copies    int
 	// tie scatters equal servers, so that partners are not all neighbours.
 	tie      uint32
 	position int
@@ -50,7 +50,7 @@ func (s *State) newAllocator5(hints *Hints) *allocator5 {
 		if int(n.ID) < len(hints.Fullness) {
 			free = max(1, 100-int(hints.Fullness[n.ID]))
 		}
-		c.room = uint64(max(cmp.Or(n.Capacity, largest)>>20, 1)) * uint64(free)
+		c.freeSpace = uint64(max(cmp.Or(n.Capacity, largest)>>20, 1)) * uint64(free)
 		if n.Held {
 			c.trouble = 1
 		}
@@ -142,8 +142,8 @@ func (a *allocator5) count(id cluster.NodeID) {
 
 // compare orders two servers by their weights per unit of room.
 func (c *candidate5) compare(weight int, o *candidate5, oWeight int) int {
-	cHi, cLo := bits.Mul64(uint64(weight), o.room)
-	oHi, oLo := bits.Mul64(uint64(oWeight), c.room)
+	cHi, cLo := bits.Mul64(uint64(weight), o.freeSpace)
+	oHi, oLo := bits.Mul64(uint64(oWeight), c.freeSpace)
 	return cmp.Or(cmp.Compare(cHi, oHi), cmp.Compare(cLo, oLo), cmp.Compare(c.tie, o.tie))
 }
 
@@ -167,5 +167,5 @@ func (a *allocator5) forNewUnit() []cluster.NodeID {
 }
 
 func (a *allocator5) forAccepted(u *Unit, accepted *Node) cluster.NodeID {
-	return a.partner(accepted.ID, func(n *Node) bool { return u.AsideOn(n.ID) == nil })
+	return a.partner(accepted.ID, func(n *Node) bool { return u.QuarantinedOn(n.ID) == nil })
 }

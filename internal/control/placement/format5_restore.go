@@ -67,7 +67,7 @@ func (t *txn) rebuild5(c *Rebuild) error {
 		return err
 	}
 	t.heedFork5(c.Catalog)
-	t.survey5(servers, c.Catalog)
+	t.restoreHistory5(servers, c.Catalog)
 	for _, n := range t.Gateways() {
 		if t.gatewayRemovedSince5(c.Catalog, n) {
 			t.dismiss(n)
@@ -230,29 +230,29 @@ func (s *State) lastRestore5(c *catalog5) cluster.Epoch {
 	return max(s.p.Restored, c.Destroyed.Restored)
 }
 
-// surveys5 returns those of the restores so far, which may have come after this state's end.
-func (s *State) surveys5(c *catalog5) []cluster.Survey {
+// restoreHistories5 returns those of the restores so far, which may have come after this state's end.
+func (s *State) restoreHistories5(c *catalog5) []cluster.RestoreHistory {
 	if c == nil || c.Destroyed == nil {
 		return s.p.Surveys
 	}
 	return c.Destroyed.Surveys
 }
 
-// survey5 records which disks a restore accounts for. After a fork, or without a list of the servers, it cannot tell.
-func (t *txn) survey5(servers []Inventory, c *catalog5) {
+// restoreHistory5 records which disks a restore accounts for. After a fork, or without a list of the servers, it cannot tell.
+func (t *txn) restoreHistory5(servers []Inventory, c *catalog5) {
 	if t.before(5) {
 		return
 	}
-	t.p.Surveys = t.surveys5(c)
+	t.p.Surveys = t.restoreHistories5(c)
 	if c != nil && c.Processes != nil && t.forked5(c) == 0 {
-		t.p.Surveys = append(slices.Clip(t.p.Surveys), cluster.Survey{First: t.lastRestore5(c), Last: max(t.p.Epoch, c.Epoch), Gone: t.awaited5(servers, c)})
+		t.p.Surveys = append(slices.Clip(t.p.Surveys), cluster.RestoreHistory{First: t.lastRestore5(c), Last: max(t.p.Epoch, c.Epoch), Gone: t.awaited5(servers, c)})
 	}
 }
 
 // removedEarlier5 reports whether a disk is of a server that had been removed before an earlier restore. One that a restore
 // gave up may have the newest data, even if it has been removed since.
 func (s *State) removedEarlier5(c *catalog5, in Inventory) bool {
-	return c != nil && !slices.Contains(c.Servers, in.From.Name) && slices.ContainsFunc(s.surveys5(c), func(v cluster.Survey) bool {
+	return c != nil && !slices.Contains(c.Servers, in.From.Name) && slices.ContainsFunc(s.restoreHistories5(c), func(v cluster.RestoreHistory) bool {
 		return v.First <= in.Join.Seen && in.Join.Seen <= v.Last && !slices.Contains(v.Gone, in.From.Name)
 	})
 }

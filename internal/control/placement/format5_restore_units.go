@@ -43,7 +43,7 @@ func (c found5) heard() cluster.Epoch {
 // heedHead corrects the standing of a copy that was set aside, and has been written since.
 // An operator went back to it, so shortly before a crash that its catalog had yet to say so.
 func (c *found5) heedHead() {
-	if s := c.Standing; s != nil && s.Aside && c.Kept == wire.KeptForOperator && c.Head.Epoch > s.Epoch {
+	if s := c.Standing; s != nil && s.Quarantined && c.Kept == wire.KeptForOperator && c.Head.Epoch > s.Epoch {
 		c.Standing = &wire.Standing{Epoch: c.Head.Epoch, Accepted: c.Head.Epoch, Current: true, Incomplete: s.Incomplete}
 	}
 }
@@ -57,14 +57,14 @@ func (r *restoration5) placeUnits() {
 		}
 	}
 	var lost, unconfirmed []cluster.UnitID
-	diverged, withAside := 0, 0
+	diverged, withQuarantined := 0, 0
 	partings := r.chooseSides()
 	for u := range r.Units() {
 		opposed, copies := partings[u.ID.Volume()].opposedCopies(r.copies[u.ID])
 		if r.catalog != nil {
 			copies = r.recall(u, copies)
 		}
-		u.Aside = append(u.Aside, opposed...)
+		u.Quarantined = append(u.Quarantined, opposed...)
 		rivals := r.backup.rivals5(copies)
 		switch {
 		case rivals != nil:
@@ -84,15 +84,15 @@ func (r *restoration5) placeUnits() {
 		}
 		if !r.before(5) {
 			keepUnplaced5(u, copies)
-			r.dateAside(u)
-			if len(u.Aside) > len(u.Spares()) {
-				withAside++
+			r.dateQuarantined(u)
+			if len(u.Quarantined) > len(u.Spares()) {
+				withQuarantined++
 			}
 		}
 	}
 	r.offerSides(partings)
-	if withAside > 0 {
-		r.note(fact.Fact{Kind: fact.AsideAfterRestore, Count: withAside})
+	if withQuarantined > 0 {
+		r.note(fact.Fact{Kind: fact.QuarantinedAfterRestore, Count: withQuarantined})
 	}
 	if diverged > 0 {
 		r.note(fact.Fact{Kind: fact.CopiesDiverged, Count: diverged})
@@ -113,21 +113,21 @@ func keepUnplaced5(u *Unit, copies []found5) {
 	for _, id := range u.Sources {
 		if id == u.Primary || id == u.Secondary { // there was no other server
 			u.dropSource(id)
-			u.Aside = append(u.Aside, cluster.Aside{Server: id, Incomplete: u.Incomplete})
+			u.Quarantined = append(u.Quarantined, cluster.QuarantinedCopy{Server: id, Incomplete: u.Incomplete})
 		}
 	}
 	for _, c := range copies {
 		if c.hasData() && !u.Holds(c.server) {
-			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: u.Incomplete, Spare: c.Kept == wire.KeptAsSpare && !u.Lost})
+			u.Quarantined = append(u.Quarantined, cluster.QuarantinedCopy{Server: c.server, Incomplete: u.Incomplete, Spare: c.Kept == wire.KeptAsSpare && !u.Lost})
 		}
 	}
 }
 
-// dateAside notes when each copy that is set aside was last written.
-func (r *restoration5) dateAside(u *Unit) {
+// dateQuarantined notes when each copy that is set aside was last written.
+func (r *restoration5) dateQuarantined(u *Unit) {
 	for _, c := range r.copies[u.ID] {
-		if aside := u.AsideOn(c.server); aside != nil {
-			aside.Written = c.Head.Epoch
+		if quarantined := u.QuarantinedOn(c.server); quarantined != nil {
+			quarantined.Written = c.Head.Epoch
 		}
 	}
 }
@@ -143,7 +143,7 @@ func (r *restoration5) recall(u *Unit, copies []found5) (rest []found5) {
 	wasIncomplete := u.Incomplete
 	for _, c := range copies {
 		if s := c.Standing; s != nil && s.Accepted == u.Accepted {
-			u.Incomplete = u.Incomplete || s.Incomplete && !s.Aside
+			u.Incomplete = u.Incomplete || s.Incomplete && !s.Quarantined
 			u.InUse = max(u.InUse, c.InUse) // only an acceptance changes it
 			if s.Floor.Compare(u.Floor) > 0 {
 				u.Floor = s.Floor
@@ -151,7 +151,7 @@ func (r *restoration5) recall(u *Unit, copies []found5) (rest []found5) {
 		}
 	}
 	declared, copies := r.recallDoubts(u, copies)
-	u.Aside, u.Sources = declared, nil
+	u.Quarantined, u.Sources = declared, nil
 	for i, c := range copies {
 		// One that has not heard of the acceptance was passed over by it. One that
 		// an earlier restore left out may have writes that the newest never had.
@@ -165,10 +165,10 @@ func (r *restoration5) recall(u *Unit, copies []found5) (rest []found5) {
 			u.Sources = append(u.Sources, c.server)
 		case !passedOver && c.Kept != wire.KeptForOperator: // it is merely stale, and may be the best that is left
 			rest = append(rest, c)
-		case s != nil && (s.Aside || passedOver):
-			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: s.Incomplete})
+		case s != nil && (s.Quarantined || passedOver):
+			u.Quarantined = append(u.Quarantined, cluster.QuarantinedCopy{Server: c.server, Incomplete: s.Incomplete})
 		case passedOver:
-			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: wasIncomplete})
+			u.Quarantined = append(u.Quarantined, cluster.QuarantinedCopy{Server: c.server, Incomplete: wasIncomplete})
 		default:
 			rest = append(rest, c)
 		}
@@ -214,7 +214,7 @@ func (r *restoration5) lacksWrites(u *Unit, copies []found5) bool {
 		// It was never written, unless it was deleted or is on servers that are gone. A disk with
 		// no catalog does not list an unwritten unit, so there the backup's word stands.
 		unlisted := slices.ContainsFunc(here, func(id cluster.NodeID) bool { return !r.hasCatalog[id] })
-		return len(u.Aside) > 0 || r.anyGone && !unlisted || r.emptied[u.ID.Volume()]
+		return len(u.Quarantined) > 0 || r.anyGone && !unlisted || r.emptied[u.ID.Volume()]
 	case r.reborn(u) && !r.backup.Knows(best.Head.Epoch):
 		return true
 	}
@@ -295,7 +295,7 @@ func (r *restoration5) replace(u *Unit, copies []found5, present []*Node, lost b
 	})
 	*u = Unit{Unit: cluster.Unit{
 		ID: u.ID, Epoch: r.p.Epoch, Size: u.Size, Shared: u.Shared, Born: u.Born,
-		Accepted: u.Accepted, Incomplete: u.Incomplete, InUse: u.InUse, Aside: u.Aside, Awaited: u.Awaited, Sources: u.Sources,
+		Accepted: u.Accepted, Incomplete: u.Incomplete, InUse: u.InUse, Quarantined: u.Quarantined, Awaited: u.Awaited, Sources: u.Sources,
 		Primary: primary.ID, Secondary: secondary.ID, Degraded: true, Floor: head, Lost: lost,
 	}}
 	if lost {
@@ -322,7 +322,7 @@ func newestFirst5(a, b found5) int {
 
 // recallDoubts marks a unit that was last known to be lost. It returns the copies that a declaration had set aside, and the others.
 // Those stay as they were, so that their heads are still weighed (declared.go).
-func (r *restoration5) recallDoubts(u *Unit, copies []found5) (declared []cluster.Aside, rest []found5) {
+func (r *restoration5) recallDoubts(u *Unit, copies []found5) (declared []cluster.QuarantinedCopy, rest []found5) {
 	if r.before(5) {
 		return nil, copies
 	}
@@ -346,26 +346,26 @@ func (r *restoration5) recallDoubts(u *Unit, copies []found5) (declared []cluste
 		u.Side = nil
 	}
 	r.wentOnWithout[u.ID] = !slices.ContainsFunc(r.gone, func(name string) bool {
-		return !slices.ContainsFunc(doubts.Declared, func(a wire.NamedAside) bool { return a.Name == name && a.Declared })
+		return !slices.ContainsFunc(doubts.Declared, func(a wire.NamedQuarantinedCopy) bool { return a.Name == name && a.Declared })
 	})
 	for _, c := range copies {
 		name := r.Name(c.server)
-		i := slices.IndexFunc(doubts.Declared, func(a wire.NamedAside) bool { return a.Name == name })
+		i := slices.IndexFunc(doubts.Declared, func(a wire.NamedQuarantinedCopy) bool { return a.Name == name })
 		switch {
 		case c.Empty && c.Head == cluster.Head{}, c.heard() > at:
 			rest = append(rest, c)
 		case i >= 0:
-			aside := doubts.Declared[i].Aside
-			aside.Server = c.server
-			declared = append(declared, aside)
+			quarantined := doubts.Declared[i].QuarantinedCopy
+			quarantined.Server = c.server
+			declared = append(declared, quarantined)
 		case u.awaits(name, c.heard()):
-			declared = append(declared, cluster.Aside{Server: c.server, Incomplete: u.Incomplete, Declared: true})
+			declared = append(declared, cluster.QuarantinedCopy{Server: c.server, Incomplete: u.Incomplete, Declared: true})
 		default:
 			rest = append(rest, c)
 		}
 	}
 	for _, a := range doubts.Declared {
-		found := slices.ContainsFunc(declared, func(kept cluster.Aside) bool { return r.Name(kept.Server) == a.Name })
+		found := slices.ContainsFunc(declared, func(kept cluster.QuarantinedCopy) bool { return r.Name(kept.Server) == a.Name })
 		if a.Declared && !a.Stale && !found { // a later restore may find it
 			u.await(a.Name, at)
 		}
@@ -406,7 +406,7 @@ func (c found5) side() side5 {
 
 // offerable reports whether a copy has been filled, and its own side has not set it aside.
 func (c found5) offerable() bool {
-	return c.Head != cluster.Head{} && c.Standing != nil && !c.Standing.Aside
+	return c.Head != cluster.Head{} && c.Standing != nil && !c.Standing.Quarantined
 }
 
 // chooseSides returns the partings of the volumes that both sides had.
@@ -467,13 +467,13 @@ func (r *restoration5) anyCopy(id cluster.VolumeID, is func(found5) bool) bool {
 
 // opposedCopies takes out of a unit's copies those that the rival has written, if the last restore's side is chosen and has one
 // to offer. The unit then takes nothing from their history, such as that it is incomplete.
-func (p parting5) opposedCopies(copies []found5) (opposed []cluster.Aside, rest []found5) {
+func (p parting5) opposedCopies(copies []found5) (opposed []cluster.QuarantinedCopy, rest []found5) {
 	if p.chosen != lastSide5 || !slices.ContainsFunc(copies, func(c found5) bool { return !c.leftOut && c.offerable() }) {
 		return nil, copies
 	}
 	for _, c := range copies {
 		if c.rival && p.wrote(c) {
-			opposed = append(opposed, c.aside())
+			opposed = append(opposed, c.quarantined())
 		} else {
 			rest = append(rest, c)
 		}
@@ -481,8 +481,8 @@ func (p parting5) opposedCopies(copies []found5) (opposed []cluster.Aside, rest 
 	return opposed, rest
 }
 
-func (c found5) aside() cluster.Aside {
-	return cluster.Aside{Server: c.server, Incomplete: c.Standing == nil || c.Standing.Incomplete}
+func (c found5) quarantined() cluster.QuarantinedCopy {
+	return cluster.QuarantinedCopy{Server: c.server, Incomplete: c.Standing == nil || c.Standing.Incomplete}
 }
 
 // offerSides records the Side of the units that wait. An earlier restore's choice for a volume stands.
@@ -523,7 +523,7 @@ func (r *restoration5) sideOf(copies []found5, p parting5) *cluster.Side {
 
 // withholdRivals offers nothing in place of a rival's copy, of which the earlier choice may have known nothing.
 func (r *restoration5) withholdRivals(u *Unit) {
-	offer := cluster.Side{Servers: []string{r.Name(cmp.Or(u.NewestAside(), u.Secondary))}}
+	offer := cluster.Side{Servers: []string{r.Name(cmp.Or(u.NewestQuarantined(), u.Secondary))}}
 	if u.Side != nil {
 		offer = *u.Side
 	}
@@ -558,7 +558,7 @@ func (r *restoration5) offerReturned(u *Unit) {
 func (r *restoration5) keepOffered(u *Unit) {
 	for _, c := range r.copies[u.ID] {
 		if u.Side != nil && slices.Contains(u.Side.Servers, r.Name(c.server)) && c.Head != (cluster.Head{}) && !u.Holds(c.server) {
-			u.Aside = append(u.Aside, c.aside())
+			u.Quarantined = append(u.Quarantined, c.quarantined())
 		}
 	}
 }

@@ -201,7 +201,7 @@ func (r *restoration5) extend(v *volume, size int64) {
 	}
 }
 
-// makeRoom deals with data that no description accounts for.
+// makeSpace deals with data that no description accounts for.
 func (r *restoration5) makeRoom(id cluster.VolumeID, found *reach5) {
 	v := r.volumes[id]
 	switch {

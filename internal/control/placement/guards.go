@@ -44,9 +44,9 @@ func (s *State) guardSnapshotsAt(v *volume, now time.Duration, harms func(cluste
 	return cmp.Or(v.Snapshots.Guard(v.Name, now, harms), s.guardClones(v, harms))
 }
 
-// guardAside refuses to discard a copy unless the leader has found that each guarded snapshot can do without it.
+// guardQuarantined refuses to discard a copy unless the leader has found that each guarded snapshot can do without it.
 // One may have been locked or cloned since the leader looked.
-func (t *txn) guardAside(u *Unit, spared []cluster.SnapshotID) error {
+func (t *txn) guardQuarantined(u *Unit, spared []cluster.SnapshotID) error {
 	return t.guardSnapshots(t.volumes[u.ID.Volume()], func(id cluster.SnapshotID) bool {
 		unchecked := t.before(7) && cluster.Epoch(id) > u.Accepted
 		return u.inDoubt() || !unchecked && !slices.Contains(spared, id)

@@ -11,15 +11,15 @@ import (
 // Too high a figure gives errors for bytes that were never written, but too low a one would give zeros for lost data.
 func (s *State) inUse(u *Unit, server cluster.NodeID, h wire.Holding) int64 {
 	v := s.volumes[u.ID.Volume()]
-	switch aside := u.AsideOn(server); {
+	switch quarantined := u.QuarantinedOn(server); {
 	case v.SizesUnknown:
 		return 0
 	case u.incomplete(server, h):
-	case aside == nil && h.Loss != 0 && h.Head.Epoch < u.Accepted: // it is of a history that the record has forgotten
-	case aside == nil: // it is a whole copy of the present history, and lacks nothing new
+	case quarantined == nil && h.Loss != 0 && h.Head.Epoch < u.Accepted: // it is of a history that the record has forgotten
+	case quarantined == nil: // it is a whole copy of the present history, and lacks nothing new
 		return u.InUse
-	case aside.InUse != 0: // or of the history that it was set aside with
-		return aside.InUse
+	case quarantined.InUse != 0: // or of the history that it was set aside with
+		return quarantined.InUse
 	}
 	return roundUp(v.Layout().Below(u.ID.Index(), v.Size), cluster.BlockSize)
 }
@@ -27,8 +27,8 @@ func (s *State) inUse(u *Unit, server cluster.NodeID, h wire.Holding) int64 {
 // incompleteWith reports whether a unit will be Incomplete once a server's copy is accepted.
 func (u *Unit) incompleteWith(server cluster.NodeID, h wire.Holding) bool {
 	was := u.Incomplete
-	if aside := u.AsideOn(server); aside != nil {
-		was = aside.Incomplete
+	if quarantined := u.QuarantinedOn(server); quarantined != nil {
+		was = quarantined.Incomplete
 	}
 	// A unit is Lost when its primary is on another disk, whose copy may be of another history than the record.
 	return was || h.Loss != 0 || u.incomplete(server, h) || u.Lost && u.Accepted != 0 && h.Incomplete
@@ -46,10 +46,10 @@ func (s *State) lostAt(u *Unit, server cluster.NodeID, h wire.Holding) cluster.E
 
 // loggedLostAt is zero unless the log knows the copy's history.
 func (s *State) loggedLostAt(u *Unit, server cluster.NodeID, h wire.Holding) cluster.Epoch {
-	switch aside := u.AsideOn(server); {
+	switch quarantined := u.QuarantinedOn(server); {
 	case u.incomplete(server, h):
-	case aside != nil:
-		return aside.LostAt
+	case quarantined != nil:
+		return quarantined.LostAt
 	case u.Current(server) || h.Head.Epoch >= u.Accepted:
 		return s.presentLostAt(u, server)
 	}
@@ -68,7 +68,7 @@ func (s *State) presentLostAt(u *Unit, server cluster.NodeID) cluster.Epoch {
 // lostAt is for a copy with a Standing that a restore sets aside.
 func (c found) lostAt() cluster.Epoch {
 	switch s := c.Standing; {
-	case s.Aside:
+	case s.Quarantined:
 		return c.LostAt
 	case s.Current && s.Incomplete && c.Snapshot != 0:
 		return cmp.Or(c.LostAt, s.Accepted)
@@ -83,8 +83,8 @@ func (r *restoration) heedLosses(u *Unit, placed []found) {
 		u.Incomplete, u.LostAt = true, cmp.Or(u.LostAt, placed[0].Loss)
 	}
 	for _, c := range r.copies[u.ID] {
-		if aside := u.AsideOn(c.server); aside != nil && c.Loss != 0 {
-			aside.Incomplete, aside.LostAt = true, cmp.Or(aside.LostAt, c.Loss)
+		if quarantined := u.QuarantinedOn(c.server); quarantined != nil && c.Loss != 0 {
+			quarantined.Incomplete, quarantined.LostAt = true, cmp.Or(quarantined.LostAt, c.Loss)
 		}
 	}
 }

@@ -40,7 +40,7 @@ func TestChangingBackLeavesGrownBytesAsZeros(t *testing.T) {
 	u := f.incompleteUnit()
 	accepted, lost := u.Primary, u.LostEnd()
 	f.must(Command{ResizeVolume: &ResizeVolume{Name: "v", Size: 8 << 20}})
-	f.acceptAt(u, u.Aside[0].Server, cluster.Head{Epoch: 1, Seq: 1})
+	f.acceptAt(u, u.Quarantined[0].Server, cluster.Head{Epoch: 1, Seq: 1})
 	f.acceptAt(u, accepted, cluster.Head{Epoch: 2, Seq: 1})
 	if u.LostEnd() != lost {
 		t.Errorf("the first %d bytes count as lost, and before only %d did", u.LostEnd(), lost)

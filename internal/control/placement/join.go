@@ -47,7 +47,7 @@ func (t *txn) join(j *Join) error {
 	if n.Boot != j.Boot {
 		t.boot(n, j)
 	}
-	t.setAsideStrays(n, j.Strays, max(j.WeighBefore, n.OtherDisk))
+	t.quarantineStrays(n, j.Strays, max(j.WeighBefore, n.OtherDisk))
 	t.result.Joined = wire.Joined{Cluster: t.p.Cluster, ID: n.ID, Epoch: n.Joined}
 	return nil
 }
@@ -245,7 +245,7 @@ func (t *txn) loseDisk(n *Node, keep bool) (kept int) {
 	}
 	for _, u := range t.Held(n.ID) {
 		if keep && !u.Degraded && u.Current(n.ID) {
-			t.setAsideDeclared(u, n.ID)
+			t.quarantineDeclared(u, n.ID)
 			kept++
 		} else {
 			t.loseCopy(u, n.ID, n.Boot)

@@ -19,7 +19,7 @@ import (
 func (t *txn) replaceLeaving(u *Unit, lacks bool) {
 	if u.Degraded && u.Leaving == u.Primary && !t.before(4) {
 		if t.Node(u.Target).Rack == t.Node(u.Primary).Rack {
-			u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: u.Primary, Incomplete: u.Incomplete, Spare: true,
+			u.Quarantined = append(slices.Clone(u.Quarantined), cluster.QuarantinedCopy{Server: u.Primary, Incomplete: u.Incomplete, Spare: true,
 				LostAt: t.presentLostAt(u, u.Primary)})
 		} else {
 			u.Leaving = u.Copies()[u.CopyCount()-1]
@@ -38,8 +38,8 @@ func (t *txn) replaceLeaving(u *Unit, lacks bool) {
 // lacks blocks that the primary could not read, a spare may be the last to have them.
 func (t *txn) freeSpares(u *Unit, lacks bool) {
 	u.noteLacks(lacks)
-	var rest []cluster.Aside
-	for _, a := range u.Aside {
+	var rest []cluster.QuarantinedCopy
+	for _, a := range u.Quarantined {
 		if !a.Spare {
 			rest = append(rest, a)
 		} else if lacks && !t.before(5) {
@@ -47,20 +47,20 @@ func (t *txn) freeSpares(u *Unit, lacks bool) {
 			u.Sources = append(u.Sources, a.Server)
 		}
 	}
-	u.Aside = rest
+	u.Quarantined = rest
 }
 
 // keepSpares leaves the spares to an operator, who has accepted a copy that may lack what they have.
 func (u *Unit) keepSpares() {
-	u.Aside = slices.Clone(u.Aside)
-	for i := range u.Aside {
-		u.Aside[i].Spare = false
+	u.Quarantined = slices.Clone(u.Quarantined)
+	for i := range u.Quarantined {
+		u.Quarantined[i].Spare = false
 	}
 }
 
 // Spares returns the servers that keep a spare of the unit, the newest first.
 func (u *Unit) Spares() (ids []cluster.NodeID) {
-	for _, a := range slices.Backward(u.Aside) {
+	for _, a := range slices.Backward(u.Quarantined) {
 		if a.Spare {
 			ids = append(ids, a.Server)
 		}
@@ -70,5 +70,5 @@ func (u *Unit) Spares() (ids []cluster.NodeID) {
 
 // SpareFor returns the units of which a server keeps a spare, in the order of their IDs.
 func (s *State) SpareFor(id cluster.NodeID) []*Unit {
-	return slices.DeleteFunc(s.SetAside(id), func(u *Unit) bool { return !u.AsideOn(id).Spare })
+	return slices.DeleteFunc(s.QuarantinedUnits(id), func(u *Unit) bool { return !u.QuarantinedOn(id).Spare })
 }

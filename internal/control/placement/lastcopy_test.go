@@ -62,7 +62,7 @@ func TestMoveWithinARackKeepsASpare(t *testing.T) {
 	f.wipe(u.Primary)
 	f.must(Command{Accept: &Accept{Server: f.Name(u.Secondary), Units: []Ref{u.Ref()}, Copies: []wire.Holding{{Unit: u.ID}}}})
 	f.must(f.ask(u.Primary, wire.Rejoin, u, 3))
-	if u.Degraded || u.AsideOn(source) == nil {
+	if u.Degraded || u.QuarantinedOn(source) == nil {
 		t.Errorf("the spare was freed for two copies of an older one: %+v", u)
 	}
 }

@@ -72,7 +72,7 @@ func (s *State) OnlyCopies(server cluster.NodeID, copies Copies) []Risk {
 			risks = append(risks, s.risk(u, s.lastAtHand(u, server)))
 		}
 	}
-	for _, u := range s.SetAside(server) {
+	for _, u := range s.QuarantinedUnits(server) {
 		if !slices.Contains(holdersOf(&u.Unit), server) && !s.worksWithout(u, server) {
 			risks = append(risks, s.risk(u, s.lastAtHand(u, server)))
 		}
@@ -131,7 +131,7 @@ func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 			loss.Kind = s.doubt(u, server)
 		case u.Current(server) && !u.Lacking && s.learnerAhead(u) != 0:
 			loss.Kind, loss.Other = fact.RisksOldManagers, s.Name(s.learnerAhead(u))
-		case u.AsideOn(server) != nil:
+		case u.QuarantinedOn(server) != nil:
 			loss.Kind, loss.Other = fact.RisksGoingBack, s.Name(u.Primary)
 		case !u.Degraded:
 			loss.Kind = fact.RisksOldDisk
@@ -171,7 +171,7 @@ func (s *State) CheckNotShownSince(c *Discard) error {
 		if n == nil || u == nil {
 			continue
 		}
-		if aside := u.AsideOn(n.ID); aside != nil && aside.Shown > ref.Epoch {
+		if quarantined := u.QuarantinedOn(n.ID); quarantined != nil && quarantined.Shown > ref.Epoch {
 			return errChanged(ref.Unit)
 		}
 	}
@@ -185,7 +185,7 @@ func (s *State) acceptable(u *Unit, server cluster.NodeID) error {
 		return errors.New("only a server's copy can be accepted")
 	case n.DiskLost:
 		return fmt.Errorf("%s's disk is lost: start it on a working disk first, or accept another server", n.Name)
-	case !u.HasCopy(server) && u.AsideOn(server) == nil && !u.Lost:
+	case !u.HasCopy(server) && u.QuarantinedOn(server) == nil && !u.Lost:
 		return fmt.Errorf("%s has no copy of unit %s: accept %s", n.Name, u.ID, strings.Join(s.Names(u.Copies()), " or "))
 	}
 	return nil
@@ -250,7 +250,7 @@ func (t *txn) accept(a *Accept) error {
 			case asked:
 				incomplete := u.incompleteWith(n.ID, h)
 				inUse, lostAt := t.inUse(u, n.ID, h), t.lostAt(u, n.ID, h)
-				t.setAsideFor(u, n, servers)
+				t.quarantineFor(u, n, servers)
 				u.Incomplete, u.InUse, u.LostAt = incomplete, 0, lostAt
 				if incomplete && !t.before(5) {
 					u.InUse = inUse
@@ -311,7 +311,7 @@ func (t *txn) declareDiskLost(name string) error {
 		d.Details = append(d.Details, fact.Fact{Kind: fact.HadOnlyCopies, Count: only})
 	}
 	if kept := t.loseDisk(n, t.cmd.Confirmed != nil && t.cmd.Confirmed.KeepCopies); kept > 0 {
-		d.Details = append(d.Details, fact.Fact{Kind: fact.KeptAside, Count: kept})
+		d.Details = append(d.Details, fact.Fact{Kind: fact.KeptInQuarantine, Count: kept})
 	}
 	t.decide(d)
 	return nil

@@ -154,8 +154,8 @@ func (t *txn) remove(name string) error {
 	if spares := t.SpareFor(n.ID); len(spares) > 0 {
 		return fmt.Errorf("%s keeps a spare of %s that moved while on one copy: give them a second copy first, as `causeway status` says", name, words.Count(len(spares), "unit"))
 	}
-	if aside := slices.DeleteFunc(t.SetAside(n.ID), func(u *Unit) bool { return t.forgettable(u, n.ID) }); len(aside) > 0 {
-		return fmt.Errorf("%s has copies of %s set aside: %s", name, words.Count(len(aside), "unit"), AsideChoice(name))
+	if quarantined := slices.DeleteFunc(t.QuarantinedUnits(n.ID), func(u *Unit) bool { return t.forgettable(u, n.ID) }); len(quarantined) > 0 {
+		return fmt.Errorf("%s has copies of %s set aside: %s", name, words.Count(len(quarantined), "unit"), QuarantineChoice(name))
 	}
 	if last := t.mayBeLastOn(n); len(last) > 0 {
 		return fmt.Errorf("%s may still have its old copy of %s that no working server has: bring those servers back, or run `causeway node disk-lost` on them, as `causeway status` says", name, words.Count(len(last), "unit"))

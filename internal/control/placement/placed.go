@@ -91,7 +91,7 @@ func (a *Allocator) placeAccepted(c *Accept) (placed [][]cluster.NodeID) {
 			return nil
 		}
 		passed := u.passedOver()
-		second := a.Partner([]cluster.NodeID{accepted.ID}, u.promised, func(n *Node) bool { return u.AsideOn(n.ID) == nil && !slices.Contains(passed, n.ID) })
+		second := a.Partner([]cluster.NodeID{accepted.ID}, u.promised, func(n *Node) bool { return u.QuarantinedOn(n.ID) == nil && !slices.Contains(passed, n.ID) })
 		placed = append(placed, slices.DeleteFunc([]cluster.NodeID{second}, func(id cluster.NodeID) bool { return id == 0 }))
 	}
 	return placed
@@ -142,7 +142,7 @@ func (c *chosen) forNewUnit() (servers []cluster.NodeID) {
 
 func (c *chosen) forAccepted(u *Unit, accepted *Node) cluster.NodeID {
 	servers := c.forNewUnit()
-	if len(servers) != 1 || !c.state.mayTake(servers) || c.state.InRack(servers, accepted.Rack) || u.AsideOn(servers[0]) != nil {
+	if len(servers) != 1 || !c.state.mayTake(servers) || c.state.InRack(servers, accepted.Rack) || u.QuarantinedOn(servers[0]) != nil {
 		return 0
 	}
 	return servers[0]

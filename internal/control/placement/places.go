@@ -50,7 +50,7 @@ func (t *txn) placeSharer(r roster, v *volume, q *wire.Register) (cluster.Genera
 	return t.admitWriter(v, q)
 }
 
-// makeRoom is for the entries of format 5.
+// makeSpace is for the entries of format 5.
 func (t *txn) makeRoom(v *volume, w cluster.Writer) {
 	if o := &v.Ownership; len(o.Writers) >= writers.MaxShared && o.find(w) < 0 {
 		t.endStranded(v, w.Identity)

@@ -83,11 +83,11 @@ func (u *Unit) Promised() int64 { return u.promised }
 // LostInRestore reports whether the unit waits because a restore found no copy that is known to be whole.
 func (u *Unit) LostInRestore() bool { return u.Lost && u.LostBoot == 0 }
 
-// NewestAside returns the server of the newest copy that is set aside, if that was written after
+// NewestQuarantined returns the server of the newest copy that is set aside, if that was written after
 // all that the log knows the other copies to have. Otherwise it returns zero.
-func (u *Unit) NewestAside() (server cluster.NodeID) {
+func (u *Unit) NewestQuarantined() (server cluster.NodeID) {
 	newest := max(u.Floor.Epoch, u.Accepted)
-	for _, a := range u.Aside {
+	for _, a := range u.Quarantined {
 		if a.Written > newest {
 			server, newest = a.Server, a.Written
 		}
@@ -127,7 +127,7 @@ func (s *State) Movable(u *Unit, leaving, target cluster.NodeID) bool {
 	t := s.Node(target)
 	adds := leaving == 0 && s.CopiesLacking(u) > 0
 	return !u.Lost && (u.HasCopy(leaving) || adds) &&
-		t != nil && t.Takes() && target != leaving && u.AsideOn(target) == nil && !s.InRack(u.OtherCopies(leaving), t.Rack)
+		t != nil && t.Takes() && target != leaving && u.QuarantinedOn(target) == nil && !s.InRack(u.OtherCopies(leaving), t.Rack)
 }
 
 // Standing is a verdict that has been committed and not lifted.

@@ -111,7 +111,7 @@ func (l *line) removedDisk(in Inventory) bool {
 	if in.Catalog == nil || slices.ContainsFunc(l.latest(), func(p *past) bool { return slices.Contains(p.catalog.Servers, name) }) {
 		return false
 	}
-	accountedFor := func(v cluster.Survey) bool {
+	accountedFor := func(v cluster.RestoreHistory) bool {
 		return !v.Partial && v.First <= seen && seen <= v.Last && !inGap(v.Gaps, seen) && !slices.Contains(v.Gone, name)
 	}
 	return seen >= l.lastRestore() && l.removedServer(name) || slices.ContainsFunc(l.followed.surveys, accountedFor)

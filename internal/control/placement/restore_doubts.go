@@ -12,7 +12,7 @@ import (
 
 // recallDoubts marks a unit that was last known to be lost. It returns the copies that a declaration had set aside, and the others.
 // Those stay as they were, so that their heads are still weighed (declared.go).
-func (r *restoration) recallDoubts(u *Unit, copies []found) (declared []cluster.Aside, rest []found) {
+func (r *restoration) recallDoubts(u *Unit, copies []found) (declared []cluster.QuarantinedCopy, rest []found) {
 	doubts := wire.DoubtsOf(&u.Unit, r.Name)
 	at := r.line.fork.recordEpoch(u.Epoch, u.Accepted, cluster.Head{}, doubts)
 	for _, c := range copies {
@@ -31,26 +31,26 @@ func (r *restoration) recallDoubts(u *Unit, copies []found) (declared []cluster.
 		u.Side = nil
 	}
 	r.wentOnWithout[u.ID] = !slices.ContainsFunc(r.gone, func(name string) bool {
-		return !slices.ContainsFunc(doubts.Declared, func(a wire.NamedAside) bool { return a.Name == name && a.Declared })
+		return !slices.ContainsFunc(doubts.Declared, func(a wire.NamedQuarantinedCopy) bool { return a.Name == name && a.Declared })
 	})
 	for _, c := range copies {
 		name := r.Name(c.server)
-		i := slices.IndexFunc(doubts.Declared, func(a wire.NamedAside) bool { return a.Name == name })
+		i := slices.IndexFunc(doubts.Declared, func(a wire.NamedQuarantinedCopy) bool { return a.Name == name })
 		switch {
 		case c.Empty && c.Head == cluster.Head{}, c.heard() > at:
 			rest = append(rest, c)
 		case i >= 0:
-			aside := doubts.Declared[i].Aside
-			aside.Server = c.server
-			declared = append(declared, aside)
+			quarantined := doubts.Declared[i].QuarantinedCopy
+			quarantined.Server = c.server
+			declared = append(declared, quarantined)
 		case u.awaits(name, c.heard()):
-			declared = append(declared, cluster.Aside{Server: c.server, Incomplete: u.Incomplete, Declared: true})
+			declared = append(declared, cluster.QuarantinedCopy{Server: c.server, Incomplete: u.Incomplete, Declared: true})
 		default:
 			rest = append(rest, c)
 		}
 	}
 	for _, a := range doubts.Declared {
-		found := slices.ContainsFunc(declared, func(kept cluster.Aside) bool { return r.Name(kept.Server) == a.Name })
+		found := slices.ContainsFunc(declared, func(kept cluster.QuarantinedCopy) bool { return r.Name(kept.Server) == a.Name })
 		if a.Declared && !a.Stale && !found { // a later restore may find it
 			u.await(a.Name, at)
 		}
@@ -62,8 +62,8 @@ func (r *restoration) recallDoubts(u *Unit, copies []found) (declared []cluster.
 // The primary so weighs them before it first serves, whatever becomes of those servers.
 func (r *restoration) showHeads(u *Unit) {
 	for _, c := range r.copies[u.ID] {
-		aside := u.AsideOn(c.server)
-		unweighed := aside != nil && aside.Declared && !u.Lost
+		quarantined := u.QuarantinedOn(c.server)
+		unweighed := quarantined != nil && quarantined.Declared && !u.Lost
 		// Without its term a head may seem to be ahead, and stop a sound unit. That is left to its server.
 		if unweighed && c.Since != 0 && c.Head != (cluster.Head{}) {
 			r.noteReturned(u, c.server, wire.Claim{Head: c.Head, Since: c.Since})

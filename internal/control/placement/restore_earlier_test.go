@@ -150,7 +150,7 @@ func TestNamesakesWithTheSameEpochsAreNotMixed(t *testing.T) {
 	c.d["s1"].Holdings, c.d["s2"].Holdings = c.d["s3"].Holdings, c.d["s4"].Holdings
 	c.restore(c.backup["an older backup"], c.d)
 	u := c.Unit(cluster.UnitOf(c.id, 0))
-	if !u.Lost || len(u.Aside) != 2 {
+	if !u.Lost || len(u.Quarantined) != 2 {
 		t.Errorf("the unit is %+v", u)
 	}
 }

@@ -32,9 +32,9 @@ func (f *fixture) disks() disks {
 		in := &Inventory{From: n.Identity, Inventory: wire.Inventory{Catalog: catalog,
 			Join: wire.Join{Cluster: f.Cluster(), Rack: n.Rack, Seen: f.Epoch(), Earlier: f.boots[n.Name]}}}
 		for _, u := range delta.Units {
-			standing := &wire.Standing{Epoch: u.Epoch, Accepted: u.Accepted, Floor: u.Floor, Current: u.Current(n.ID), Aside: slices.Contains(u.Retained(), n.ID)}
+			standing := &wire.Standing{Epoch: u.Epoch, Accepted: u.Accepted, Floor: u.Floor, Current: u.Current(n.ID), Quarantined: slices.Contains(u.Retained(), n.ID)}
 			h := wire.Holding{Unit: u.ID, Empty: true, Standing: standing, Doubts: wire.DoubtsOf(&u, f.Name)}
-			if standing.Aside {
+			if standing.Quarantined {
 				h.Kept = wire.KeptOn(&u, n.ID)
 			}
 			if u.Holds(n.ID) {

@@ -10,9 +10,9 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// putBack gives the log two histories. Only v's secondary, which was away for the first, hears of the second.
+// revert gives the log two histories. Only v's secondary, which was away for the first, hears of the second.
 // finish gets the disks, and in turn each log that a restore could start from.
-func putBack(t *testing.T, lostEnd, since func(*fixture), finish func(f *fixture, log []byte, d disks)) {
+func revert(t *testing.T, lostEnd, since func(*fixture), finish func(f *fixture, log []byte, d disks)) {
 	for _, from := range []string{"the exposed log", "a backup of it", "a backup of the lost end", "an older backup"} {
 		t.Run(from, func(t *testing.T) {
 			f := newFixture(t, 2, 4, 1)
@@ -36,7 +36,7 @@ func putBack(t *testing.T, lostEnd, since func(*fixture), finish func(f *fixture
 }
 
 func TestARestoreWaitsForAServerThatOnlyTheLostEndHad(t *testing.T) {
-	putBack(t, func(f *fixture) { f.must(f.start("added", "r1")) }, func(*fixture) {}, func(f *fixture, log []byte, d disks) {
+	revert(t, func(f *fixture) { f.must(f.start("added", "r1")) }, func(*fixture) {}, func(f *fixture, log []byte, d disks) {
 		delete(d, "added")
 		if awaited, _ := f.Awaited(f.hear(log, d).Servers, nil); !slices.Equal(awaited, []string{"added"}) {
 			f.t.Errorf("the restore waits for %v", awaited)
@@ -125,14 +125,14 @@ func TestARestoreFollowsTheOnlyBranchWithCommands(t *testing.T) {
 		f.restore(log, d)
 		f.expectCommands("ann", 3)
 	}
-	t.Run("the lost end", func(t *testing.T) { putBack(t, commands("ann", 3), idle, check) })
-	t.Run("the other", func(t *testing.T) { putBack(t, idle, commands("ann", 3), check) })
+	t.Run("the lost end", func(t *testing.T) { revert(t, commands("ann", 3), idle, check) })
+	t.Run("the other", func(t *testing.T) { revert(t, idle, commands("ann", 3), check) })
 }
 
 func TestARestoreHasTheOperatorChooseBetweenBranchesWithCommands(t *testing.T) {
 	for _, keepLostEnd := range []bool{false, true} {
 		t.Run(fmt.Sprint(keepLostEnd), func(t *testing.T) {
-			putBack(t, commands("ann", 3), commands("bob", 2), func(f *fixture, log []byte, d disks) {
+			revert(t, commands("ann", 3), commands("bob", 2), func(f *fixture, log []byte, d disks) {
 				away := f.holders()[1]
 				others := slices.DeleteFunc(f.Names([]cluster.NodeID{1, 2, 3, 4}), func(name string) bool { return name == away })
 				d["spare"] = &Inventory{From: cluster.Identity{Name: "spare", Role: cluster.Server}, Inventory: wire.Inventory{Join: wire.Join{Rack: "r9"}}}
@@ -159,7 +159,7 @@ func TestAVolumeThatChangedHandsInBothBranchesHasNoLastWriter(t *testing.T) {
 			f.expect("the write", f.session(tag), 0)
 		}
 	}
-	putBack(t, write("/a"), write("/b"), func(f *fixture, log []byte, d disks) {
+	revert(t, write("/a"), write("/b"), func(f *fixture, log []byte, d disks) {
 		f.restore(log, f.writtenBy(d, 1))
 		f.expect("a's return", f.session("/a"), wire.Unlisted)
 		f.expect("b's return", f.session("/b"), wire.Unlisted)
@@ -174,7 +174,7 @@ func TestCopiesThatWereWrittenInBothBranchesWait(t *testing.T) {
 			heads[i] = cluster.Head{Epoch: f.Epoch(), Seq: 1}
 		}
 	}
-	putBack(t, step(0), step(1), func(f *fixture, log []byte, d disks) {
+	revert(t, step(0), step(1), func(f *fixture, log []byte, d disks) {
 		id, holders := cluster.UnitOf(f.VolumeNamed("v").ID, 0), f.holders()
 		d.write(holders[0], id, heads[0])
 		d.write(holders[1], id, heads[1])

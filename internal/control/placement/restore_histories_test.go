@@ -18,7 +18,7 @@ func (f *fixture) allow(writers ...string) {
 
 func TestTwoHistoriesGiveTheirVolumesDifferentIDs(t *testing.T) {
 	var masters, trial cluster.VolumeID
-	putBack(t, func(f *fixture) { masters = f.must(create("masters", 4)).Volume.ID },
+	revert(t, func(f *fixture) { masters = f.must(create("masters", 4)).Volume.ID },
 		func(f *fixture) { trial = f.must(create("trial", 4)).Volume.ID },
 		func(f *fixture, _ []byte, _ disks) {
 			if masters == trial {
@@ -28,7 +28,7 @@ func TestTwoHistoriesGiveTheirVolumesDifferentIDs(t *testing.T) {
 }
 
 func TestAForkIsDatedByTheFirstGapThatOneHistoryLacks(t *testing.T) {
-	putBack(t, func(f *fixture) {
+	revert(t, func(f *fixture) {
 		f.order(Command{SetAccess: &SetAccess{Name: "v", Writers: []string{"w2", "w3"}}})
 		f.restartManagers(MinSkip + 1000)
 	}, func(f *fixture) {
@@ -54,7 +54,7 @@ func TestTheChangesOfOneHistoryAreNoRivals(t *testing.T) {
 		}
 	}
 	t.Run("a server stopped between them", func(t *testing.T) {
-		putBack(t, lostEnd, func(*fixture) {}, func(f *fixture, log []byte, d disks) {
+		revert(t, lostEnd, func(*fixture) {}, func(f *fixture, log []byte, d disks) {
 			for name, in := range d {
 				if !slices.Contains(f.holders(), name) {
 					in.Catalog = new(*early[f.holders()[0]].Catalog)
@@ -64,7 +64,7 @@ func TestTheChangesOfOneHistoryAreNoRivals(t *testing.T) {
 		})
 	})
 	t.Run("the backup was taken between them", func(t *testing.T) {
-		putBack(t, lostEnd, func(*fixture) {}, func(f *fixture, _ []byte, d disks) { check(f, backup, d) })
+		revert(t, lostEnd, func(*fixture) {}, func(f *fixture, _ []byte, d disks) { check(f, backup, d) })
 	})
 }
 
@@ -88,7 +88,7 @@ func TestASecondRestoreSetsAReturnedCopyAsideThoughNoLossWasAccepted(t *testing.
 	second.write(f.Name(f.Unit(u.ID).Primary), u.ID, cluster.Head{Epoch: f.Epoch(), Seq: 1})
 	second[away] = first[away]
 	f.restore(backup, second)
-	if now := f.Unit(u.ID); now.Lost || now.AsideOn(f.named[away].ID) == nil || now.AsideOn(f.named[away].ID).Spare {
+	if now := f.Unit(u.ID); now.Lost || now.QuarantinedOn(f.named[away].ID) == nil || now.QuarantinedOn(f.named[away].ID).Spare {
 		t.Errorf("the unit is %+v", now)
 	}
 }

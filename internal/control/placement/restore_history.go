@@ -29,7 +29,7 @@ type past struct {
 	catalog *wire.Catalog
 	// restored is the epoch of its last restore, and surveys has those that led up to it.
 	restored cluster.Epoch
-	surveys  []cluster.Survey
+	surveys  []cluster.RestoreHistory
 	// commanded is the epoch of the last command that it knows to have succeeded.
 	commanded cluster.Epoch
 	// parted is the last epoch that it shares with the history that is followed, if it went on apart from that.
@@ -61,7 +61,7 @@ func pastOf(disk *Inventory, c *wire.Catalog) *past {
 // restores did not see (restore_returned.go). It also returns the epoch after which the other went on apart, if it did.
 func (p *past) follows(o *past) (parted cluster.Epoch, all bool) {
 	older := o.catalog.Epoch <= p.catalog.Epoch
-	after := slices.IndexFunc(p.surveys, func(v cluster.Survey) bool { return v.First == o.restored })
+	after := slices.IndexFunc(p.surveys, func(v cluster.RestoreHistory) bool { return v.First == o.restored })
 	switch {
 	case o.restored == p.restored:
 		parted = parting(p.catalog, o.catalog)
@@ -208,9 +208,9 @@ func (l *line) lastRestore() cluster.Epoch {
 }
 
 // survey returns the record of a restore that follows the line.
-func (l *line) survey(gone []string) cluster.Survey {
+func (l *line) survey(gone []string) cluster.RestoreHistory {
 	c := l.followed.catalog
-	return cluster.Survey{First: l.lastRestore(), Last: c.Epoch, Gaps: c.Gaps, Gone: gone, Partial: c.Processes == nil || l.fork.at != 0}
+	return cluster.RestoreHistory{First: l.lastRestore(), Last: c.Epoch, Gaps: c.Gaps, Gone: gone, Partial: c.Processes == nil || l.fork.at != 0}
 }
 
 // fork is where the log has parted since its last restore. It is zero if it has not.

@@ -33,7 +33,7 @@ func (l *line) checkNamesakes(claims map[cluster.VolumeID][]claim) error {
 		}
 		server := p.disk.From.Name
 		for _, h := range p.disk.Holdings {
-			placed := h.Standing != nil && !h.Standing.Aside
+			placed := h.Standing != nil && !h.Standing.Quarantined
 			beyondPair := h.Doubts != nil && (h.Doubts.Target == server || slices.Index(h.Doubts.Copies, server) >= 2)
 			if withoutSeries[h.Unit.Volume()] && placed && !beyondPair {
 				holders[h.Unit] = append(holders[h.Unit], holder{server, h.Standing.Epoch, h.Standing.Current})

@@ -98,7 +98,7 @@ func (r *restoration) undone() func(cluster.Done) bool {
 			served[u.Accepted]++
 		}
 		for _, c := range r.copies[u.ID] {
-			if (c.Standing == nil || !c.Standing.Aside) && slices.Contains(u.Retained(), c.server) {
+			if (c.Standing == nil || !c.Standing.Quarantined) && slices.Contains(u.Retained(), c.server) {
 				revived[r.Name(c.server)] = true
 			}
 		}

@@ -32,12 +32,12 @@ var decisionsAboutCopies = map[string]func(*fixture, *Unit) (Command, string){
 	},
 	"accept-loss": func(f *fixture, u *Unit) (Command, string) { return f.acceptance(u, u.Secondary), f.Name(u.Secondary) },
 	"use-aside": func(f *fixture, u *Unit) (Command, string) {
-		aside := f.setPrimaryAside(u)
-		return f.acceptance(u, aside), f.Name(aside)
+		quarantined := f.quarantinePrimary(u)
+		return f.acceptance(u, quarantined), f.Name(quarantined)
 	},
 	"discard-aside": func(f *fixture, u *Unit) (Command, string) {
-		aside := f.Name(f.setPrimaryAside(u))
-		return Command{Request: 7, Discard: &Discard{Server: aside, Units: []Ref{u.Ref()}}}, aside
+		quarantined := f.Name(f.quarantinePrimary(u))
+		return Command{Request: 7, Discard: &Discard{Server: quarantined, Units: []Ref{u.Ref()}}}, quarantined
 	},
 	"give-up": func(f *fixture, u *Unit) (Command, string) {
 		source := f.neighbour(u.Primary)
@@ -52,7 +52,7 @@ func (f *fixture) acceptance(u *Unit, server cluster.NodeID) Command {
 	return Command{Request: 7, Accept: &Accept{Server: f.Name(server), Units: []Ref{u.Ref()}, Copies: f.disks()[f.Name(server)].Holdings}}
 }
 
-func (f *fixture) setPrimaryAside(u *Unit) cluster.NodeID {
+func (f *fixture) quarantinePrimary(u *Unit) cluster.NodeID {
 	primary, c := u.Primary, f.acceptance(u, u.Secondary)
 	c.Request = 0
 	f.must(c)
@@ -122,7 +122,7 @@ func TestARepeatedDiscardDoesNotSucceedIfTheCopyIsSetAsideAgain(t *testing.T) {
 	d := f.disks()
 	d.write(server, u.ID, head)
 	f.restore(backup, d)
-	if len(f.SetAside(f.named[server].ID)) == 0 {
+	if len(f.QuarantinedUnits(f.named[server].ID)) == 0 {
 		t.Fatal("the copy was not set aside again")
 	}
 	f.expectUnknown(c)

@@ -52,7 +52,7 @@ func (s *sides) advice(side int) string {
 // offersOnly reports whether the unit has a side's copy and no other. It has only that one, and servers are gone, so it waits.
 func (s *sides) offersOnly(side int) bool {
 	u := s.Unit(s.unit)
-	return u.Lost && s.Name(u.Secondary) == s.halves[side][0] && len(u.Aside) == 0 && u.Floor.Seq == uint64(5+side)
+	return u.Lost && s.Name(u.Secondary) == s.halves[side][0] && len(u.Quarantined) == 0 && u.Floor.Seq == uint64(5+side)
 }
 
 var bothOrders = [][2]cluster.Epoch{{0, MaxLeap / 2}, {MaxLeap / 2, 0}, {0, 1}}

@@ -19,7 +19,7 @@ func TestAnAcceptanceAfterARestoreSetsAsideOnlyCopiesThatExist(t *testing.T) {
 	f.restore(backup, d, gone)
 	accept := &Accept{Server: left, Units: []Ref{f.Unit(u.ID).Ref()}, Copies: d[left].Holdings}
 	f.must(Command{Accept: accept})
-	if now := f.Unit(u.ID); len(now.Aside) > 0 || now.Primary != u.Secondary {
+	if now := f.Unit(u.ID); len(now.Quarantined) > 0 || now.Primary != u.Secondary {
 		t.Errorf("only %s has a copy, but the record is %+v", left, now)
 	}
 

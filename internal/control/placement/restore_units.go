@@ -59,7 +59,7 @@ func (c found) mayHavePassedOver(other found) bool {
 // heedHead corrects the standing of a copy that was set aside, and has been written since.
 // An operator went back to it, so shortly before a crash that its catalog had yet to say so.
 func (c *found) heedHead() {
-	if s := c.Standing; s != nil && s.Aside && c.Kept == wire.KeptForOperator && c.Head.Epoch > s.Epoch {
+	if s := c.Standing; s != nil && s.Quarantined && c.Kept == wire.KeptForOperator && c.Head.Epoch > s.Epoch {
 		c.Standing = &wire.Standing{Epoch: c.Head.Epoch, Accepted: c.Head.Epoch, Current: true, Incomplete: s.Incomplete}
 		c.LostAt = 0
 	}
@@ -74,9 +74,9 @@ func (r *restoration) placeUnits() {
 		}
 	}
 	var lost []cluster.UnitID
-	diverged, withAside := 0, 0
+	diverged, withQuarantined := 0, 0
 	for u := range r.Units() {
-		asideInBackup, acceptedInBackup := slices.Clone(u.Aside), u.Accepted
+		quarantinedInBackup, acceptedInBackup := slices.Clone(u.Quarantined), u.Accepted
 		copies := r.recall(u, r.copies[u.ID])
 		switch rivals := r.line.fork.rivals(copies); {
 		case rivals != nil:
@@ -92,16 +92,16 @@ func (r *restoration) placeUnits() {
 			r.replace(u, copies, present, false)
 		}
 		keepUnplaced(u, copies)
-		r.dateAside(u)
-		r.recallComparisons(u, asideInBackup, acceptedInBackup)
+		r.dateQuarantined(u)
+		r.recallComparisons(u, quarantinedInBackup, acceptedInBackup)
 		r.heedLosses(u, copies)
 		r.showHeads(u)
-		if len(u.Aside) > len(u.Spares()) {
-			withAside++
+		if len(u.Quarantined) > len(u.Spares()) {
+			withQuarantined++
 		}
 	}
-	if withAside > 0 {
-		r.note(fact.Fact{Kind: fact.AsideAfterRestore, Count: withAside})
+	if withQuarantined > 0 {
+		r.note(fact.Fact{Kind: fact.QuarantinedAfterRestore, Count: withQuarantined})
 	}
 	if diverged > 0 {
 		r.note(fact.Fact{Kind: fact.CopiesDiverged, Count: diverged})
@@ -117,38 +117,38 @@ func keepUnplaced(u *Unit, copies []found) {
 	for _, id := range u.Sources {
 		if u.HasCopy(id) { // there was no other server
 			u.dropSource(id)
-			u.Aside = append(u.Aside, cluster.Aside{Server: id, Incomplete: u.Incomplete})
+			u.Quarantined = append(u.Quarantined, cluster.QuarantinedCopy{Server: id, Incomplete: u.Incomplete})
 		}
 	}
 	for _, c := range copies {
 		if !c.Empty && !u.Holds(c.server) {
-			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: u.Incomplete, Spare: c.Kept == wire.KeptAsSpare && !u.Lost})
+			u.Quarantined = append(u.Quarantined, cluster.QuarantinedCopy{Server: c.server, Incomplete: u.Incomplete, Spare: c.Kept == wire.KeptAsSpare && !u.Lost})
 		}
 	}
 }
 
 // recallComparisons keeps the backup's advice on the copies that are set aside. The disks have none,
 // so after a later acceptance any of them may be one that nobody has compared.
-func (r *restoration) recallComparisons(u *Unit, inBackup []cluster.Aside, accepted cluster.Epoch) {
-	for i := range u.Aside {
-		aside := &u.Aside[i]
-		known := slices.IndexFunc(inBackup, func(a cluster.Aside) bool { return a.Server == aside.Server })
+func (r *restoration) recallComparisons(u *Unit, inBackup []cluster.QuarantinedCopy, accepted cluster.Epoch) {
+	for i := range u.Quarantined {
+		quarantined := &u.Quarantined[i]
+		known := slices.IndexFunc(inBackup, func(a cluster.QuarantinedCopy) bool { return a.Server == quarantined.Server })
 		switch {
-		case r.before(7), aside.Spare:
+		case r.before(7), quarantined.Spare:
 		case u.Accepted != accepted:
-			aside.Uncompared = true
+			quarantined.Uncompared = true
 		case known >= 0:
 			was := inBackup[known]
-			aside.Uncompared, aside.LedUntil, aside.Second = was.Uncompared, was.LedUntil, was.Second
+			quarantined.Uncompared, quarantined.LedUntil, quarantined.Second = was.Uncompared, was.LedUntil, was.Second
 		}
 	}
 }
 
-// dateAside notes when each copy that is set aside was last written.
-func (r *restoration) dateAside(u *Unit) {
+// dateQuarantined notes when each copy that is set aside was last written.
+func (r *restoration) dateQuarantined(u *Unit) {
 	for _, c := range r.copies[u.ID] {
-		if aside := u.AsideOn(c.server); aside != nil {
-			aside.Written = c.Head.Epoch
+		if quarantined := u.QuarantinedOn(c.server); quarantined != nil {
+			quarantined.Written = c.Head.Epoch
 		}
 	}
 }
@@ -164,9 +164,9 @@ func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 	wasIncomplete := u.Incomplete
 	for _, c := range copies {
 		if s := c.Standing; s != nil && s.Accepted == u.Accepted {
-			u.Incomplete = u.Incomplete || s.Incomplete && !s.Aside && s.Accepted != 0 // only an acceptance makes it so
-			u.InUse = max(u.InUse, c.InUse)                                            // only an acceptance changes it
-			if !s.Aside {
+			u.Incomplete = u.Incomplete || s.Incomplete && !s.Quarantined && s.Accepted != 0 // only an acceptance makes it so
+			u.InUse = max(u.InUse, c.InUse)                                                  // only an acceptance changes it
+			if !s.Quarantined {
 				u.LostAt = max(u.LostAt, c.LostAt)
 			}
 			if s.Floor.Compare(u.Floor) > 0 {
@@ -175,7 +175,7 @@ func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 		}
 	}
 	declared, copies := r.recallDoubts(u, copies)
-	u.Aside, u.Sources = declared, nil
+	u.Quarantined, u.Sources = declared, nil
 	for i, c := range copies {
 		// One that has not heard of the acceptance was passed over by it. One that
 		// an earlier restore left out may have writes that the newest never had.
@@ -189,10 +189,10 @@ func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 			u.Sources = append(u.Sources, c.server)
 		case !passedOver && c.Kept != wire.KeptForOperator: // it is merely stale, and may be the best that is left
 			rest = append(rest, c)
-		case s != nil && (s.Aside || passedOver):
-			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: s.Incomplete, LostAt: c.lostAt()})
+		case s != nil && (s.Quarantined || passedOver):
+			u.Quarantined = append(u.Quarantined, cluster.QuarantinedCopy{Server: c.server, Incomplete: s.Incomplete, LostAt: c.lostAt()})
 		case passedOver:
-			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: wasIncomplete})
+			u.Quarantined = append(u.Quarantined, cluster.QuarantinedCopy{Server: c.server, Incomplete: wasIncomplete})
 		default:
 			rest = append(rest, c)
 		}
@@ -217,7 +217,7 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		return true // a server that is gone may have been its partner, and have written alone
 	case anyGone && !r.stayed(copies):
 		return true // or the unit may have moved there, as the last thing that these servers did
-	case anyGone && slices.ContainsFunc(r.contemporaries(copies), r.awaitsGoneNominee):
+	case anyGone && slices.ContainsFunc(r.contemporaries(copies), r.awaitsGonePendingReplica):
 		return true
 	case r.line.fork.since(u.Born) && u.Born < r.p.Restored && r.line.fork.lost(best.Head.Epoch):
 		return true // the lost end gave its ID to another unit
@@ -260,9 +260,9 @@ func (r *restoration) allPartnersFound(copies []found) bool {
 	return paired(latest) && !slices.ContainsFunc(latest, listsGone)
 }
 
-// awaitsGoneNominee reports whether a copy was waiting for a server that is gone. A lost end of the log may have counted that one.
-func (r *restoration) awaitsGoneNominee(c found) bool {
-	return c.Doubts != nil && slices.ContainsFunc(c.Doubts.Nominees, r.isGone)
+// awaitsGonePendingReplica reports whether a copy was waiting for a server that is gone. A lost end of the log may have counted that one.
+func (r *restoration) awaitsGonePendingReplica(c found) bool {
+	return c.Doubts != nil && slices.ContainsFunc(c.Doubts.PendingReplicas, r.isGone)
 }
 
 func (r *restoration) isGone(name string) bool { return r.named[name] == nil || r.named[name].DiskLost }
@@ -322,7 +322,7 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 	})
 	*u = Unit{Unit: cluster.Unit{
 		ID: u.ID, Epoch: r.p.Epoch, Size: u.Size, Shared: u.Shared, Born: u.Born,
-		Accepted: u.Accepted, Incomplete: u.Incomplete, InUse: u.InUse, Aside: u.Aside, Awaited: u.Awaited, Sources: u.Sources,
+		Accepted: u.Accepted, Incomplete: u.Incomplete, InUse: u.InUse, Quarantined: u.Quarantined, Awaited: u.Awaited, Sources: u.Sources,
 		Floor: head, Lost: lost, LostAt: u.LostAt, Inherited: u.Inherited, Rollback: u.Rollback,
 	}, SparedRollback: u.SparedRollback}
 	u.SetCopies([]cluster.NodeID{primary.ID}, stale)

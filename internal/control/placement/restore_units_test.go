@@ -48,7 +48,7 @@ func TestRestoringTheSameBackupAgainSetsAReturnedCopyAside(t *testing.T) {
 	second.write(f.Name(u.Secondary), u.ID, cluster.Head{Epoch: f.Epoch(), Seq: 1})
 	second[away] = first[away]
 	f.restore(backup, second)
-	if now := f.Unit(u.ID); now.Primary != u.Secondary || now.AsideOn(u.Primary) == nil {
+	if now := f.Unit(u.ID); now.Primary != u.Secondary || now.QuarantinedOn(u.Primary) == nil {
 		t.Errorf("the unit is %+v", now)
 	}
 }
@@ -71,7 +71,7 @@ func TestARestoreKeepsASourceAndACooldown(t *testing.T) {
 			}
 			f.restore(backup, d)
 			now := f.Unit(u.ID)
-			if !slices.Equal(now.Sources, []cluster.NodeID{u.Secondary}) || len(now.Aside) > 0 || now.Lost || f.Cooling(now, f.stamp) == 0 {
+			if !slices.Equal(now.Sources, []cluster.NodeID{u.Secondary}) || len(now.Quarantined) > 0 || now.Lost || f.Cooling(now, f.stamp) == 0 {
 				t.Errorf("the unit is %+v", now)
 			}
 		})
@@ -98,7 +98,7 @@ func TestARestoreServesASetAsideCopyThatWasWrittenSince(t *testing.T) {
 	d.write(f.Name(u.Secondary), u.ID, cluster.Head{Epoch: f.Epoch(), Seq: 1})
 	d.write(f.Name(u.Primary), u.ID, cluster.Head{Epoch: f.Epoch() + 1, Seq: 1})
 	f.restore(f.Snapshot(), d)
-	if now := f.Unit(u.ID); now.Lost || now.Primary != u.Primary || now.AsideOn(u.Secondary) == nil {
+	if now := f.Unit(u.ID); now.Lost || now.Primary != u.Primary || now.QuarantinedOn(u.Secondary) == nil {
 		t.Errorf("the unit is %+v", now)
 	}
 }

@@ -228,7 +228,7 @@ func (r *restoration) extend(v *volume, size int64) {
 	}
 }
 
-// makeRoom deals with data that no description accounts for.
+// makeSpace deals with data that no description accounts for.
 func (r *restoration) makeRoom(id cluster.VolumeID, found *reach) {
 	v := r.volumes[id]
 	switch {

@@ -34,7 +34,7 @@ func (s *State) checkRollBack(c *RollBack) error {
 		return snapshots.ErrGone
 	}
 	later := func(id cluster.SnapshotID) bool { return id > c.Snapshot }
-	if err := cmp.Or(v.needsSizes(), s.guardSnapshots(v, later), s.checkNoneAside(v, "would be rolled back too")); err != nil {
+	if err := cmp.Or(v.needsSizes(), s.guardSnapshots(v, later), s.checkNoneQuarantined(v, "would be rolled back too")); err != nil {
 		return err
 	}
 	if slices.Max(v.Snapshots.IDs(cluster.SnapshotReady)) > c.Newest {
@@ -106,7 +106,7 @@ func (s *State) CheckErasesNoCopy(a *Accept) error {
 }
 
 func (u *Unit) returnsAfterRollback(server cluster.NodeID, h wire.Holding) bool {
-	return h.RolledBack < u.Rollback.Epoch && u.AsideOn(server) != nil
+	return h.RolledBack < u.Rollback.Epoch && u.QuarantinedOn(server) != nil
 }
 
 // catchUpRollback takes a rollback that an earlier restore missed, unless it could destroy what has been written since.

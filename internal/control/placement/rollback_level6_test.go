@@ -15,7 +15,7 @@ func TestNoCopyIsBroughtBackIntoARollbackAtLevel6(t *testing.T) {
 		return f.CheckErasesNoCopy(&Accept{Server: f.Name(u.Secondary), Copies: []wire.Holding{{Unit: u.ID, RolledBack: rolledBack}}})
 	}
 	stale := check(0)
-	u.Aside = []cluster.Aside{{Server: u.Secondary}}
+	u.Quarantined = []cluster.QuarantinedCopy{{Server: u.Secondary}}
 	missed, tookPart := check(0), check(f.Epoch())
 	f.p.Format = 7
 	if upgraded := check(0); missed == nil || stale != nil || tookPart != nil || upgraded != nil {

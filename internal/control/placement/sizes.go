@@ -119,7 +119,7 @@ func (t *txn) stateSizes(c *StateSizes) error {
 	return nil
 }
 
-// checkRoom refuses sizes that have no room for the data that was found.
+// checkFreeSpace refuses sizes that have no room for the data that was found.
 func (v *volume) checkRoom(size int64, l cluster.Layout) error {
 	if l.UnitSize < v.Written.Longest {
 		return fmt.Errorf("a unit of %s has data up to %s, so its units are larger than %s: give the --size and --unit-size that it was created with",

@@ -42,8 +42,8 @@ func (t *txn) keepSource(u *Unit, lacks bool) {
 	case !lacks || leaving == nil:
 	case !leaving.DiskLost || leaving.Failed: // a disk that failed may come back
 		u.Sources = append(u.Sources, u.Leaving)
-	case u.AsideOn(u.Leaving) == nil && !t.before(5): // nothing waits for one that was declared lost, but it too may turn up
-		u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: u.Leaving, Incomplete: u.Incomplete, Declared: true, Stale: true})
+	case u.QuarantinedOn(u.Leaving) == nil && !t.before(5): // nothing waits for one that was declared lost, but it too may turn up
+		u.Quarantined = append(slices.Clone(u.Quarantined), cluster.QuarantinedCopy{Server: u.Leaving, Incomplete: u.Incomplete, Declared: true, Stale: true})
 	}
 }
 

@@ -83,7 +83,7 @@ func (s *State) IsStray(c wire.Claim, server cluster.NodeID) bool {
 		return false
 	}
 	ahead := c.Head != cluster.Head{} && u.Counts(c.Head) // claims before format 6 have no head
-	return u.leavesOut(server) || (ahead || !u.Covers(c.Epoch)) && u.AsideOn(server) == nil
+	return u.leavesOut(server) || (ahead || !u.Covers(c.Epoch)) && u.QuarantinedOn(server) == nil
 }
 
 func (u *Unit) leavesOut(server cluster.NodeID) bool { return !u.Holds(server) && !u.MayDelete(server) }
@@ -107,10 +107,10 @@ func (t *txn) takeStrays(c *Change) {
 			strays = append(strays, Stray{Unit: claim.Unit, Incomplete: claim.Lacks, Written: claim.Head.Epoch})
 		}
 	}
-	t.setAsideStrays(n, strays, n.OtherDisk)
+	t.quarantineStrays(n, strays, n.OtherDisk)
 }
 
-func (t *txn) setAsideStrays(n *Node, strays []Stray, weighBefore cluster.Epoch) {
+func (t *txn) quarantineStrays(n *Node, strays []Stray, weighBefore cluster.Epoch) {
 	for _, c := range strays {
 		u := t.Unit(c.Unit)
 		// A primary on another disk has lost its unit. Nothing touches its copy
@@ -119,22 +119,22 @@ func (t *txn) setAsideStrays(n *Node, strays []Stray, weighBefore cluster.Epoch)
 		if u == nil || u.Primary == n.ID && !u.LostInRestore() || u.Current(n.ID) {
 			continue
 		}
-		aside := cluster.Aside{Server: n.ID, Declared: u.awaits(n.Name, c.Written)}
-		if kept := u.AsideOn(n.ID); kept != nil && !kept.Spare {
-			aside = *kept // of another disk, whose head still counts
+		quarantined := cluster.QuarantinedCopy{Server: n.ID, Declared: u.awaits(n.Name, c.Written)}
+		if kept := u.QuarantinedOn(n.ID); kept != nil && !kept.Spare {
+			quarantined = *kept // of another disk, whose head still counts
 		}
 		mayBeAhead := c.Written != 0 && u.Accepted <= c.Written && c.Written < weighBefore
 		if mayBeAhead {
-			aside.Declared, aside.Stale, n.BackEarly = true, false, false
+			quarantined.Declared, quarantined.Stale, n.BackEarly = true, false, false
 		}
-		aside.Incomplete, aside.InUse, aside.LostAt, aside.Written = c.Incomplete && u.Accepted != 0, 0, 0, c.Written
+		quarantined.Incomplete, quarantined.InUse, quarantined.LostAt, quarantined.Written = c.Incomplete && u.Accepted != 0, 0, 0, c.Written
 		t.edit(u, func() {
 			u.dropSource(n.ID)
-			u.Aside, u.Strayed = append(withoutServer(u.Aside, n.ID), aside), t.p.Epoch
+			u.Quarantined, u.Strayed = append(withoutServer(u.Quarantined, n.ID), quarantined), t.p.Epoch
 			if u.Target == n.ID {
 				t.endMove(u)
 			}
 		})
 	}
-	t.decideAbout(n, ActionSetAside, fact.Fact{Kind: fact.StraysSetAside, Count: len(t.touched)})
+	t.decideAbout(n, ActionQuarantine, fact.Fact{Kind: fact.StraysQuarantined, Count: len(t.touched)})
 }

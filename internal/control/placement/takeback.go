@@ -44,12 +44,12 @@ func (s *State) checkUnreplaced(v *volume, since cluster.Epoch) error {
 	return nil
 }
 
-// checkNoneAside refuses a command after which use-aside would not give a copy as it was.
-func (s *State) checkNoneAside(v *volume, harm string) error {
+// checkNoneQuarantined refuses a command after which use-aside would not give a copy as it was.
+func (s *State) checkNoneQuarantined(v *volume, harm string) error {
 	for _, u := range v.Records {
-		if len(u.Aside) > 0 {
+		if len(u.Quarantined) > 0 {
 			return fmt.Errorf("volume %s has a copy set aside on %s that %s: "+
-				"first run `causeway node use-aside` or `discard-aside`, until none is left", v.Name, s.Name(u.Aside[0].Server), harm)
+				"first run `causeway node use-aside` or `discard-aside`, until none is left", v.Name, s.Name(u.Quarantined[0].Server), harm)
 		}
 	}
 	return nil

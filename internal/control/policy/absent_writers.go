@@ -23,7 +23,7 @@ func (b *Planner) watchWriters() {
 	if b.now-b.absences.at < wire.ReportEvery {
 		return
 	}
-	attached, silent, reporting := map[wire.User]int{}, map[wire.User]int{}, map[cluster.NodeID]*wire.Survey{}
+	attached, silent, reporting := map[wire.User]int{}, map[wire.User]int{}, map[cluster.NodeID]*wire.ReachabilityReport{}
 	for _, g := range b.nodes(cluster.Gateway) {
 		if b.late(g) {
 			continue

@@ -77,7 +77,7 @@ func (b *budget) fit(n *placement.Node) bool {
 
 // reaches reports whether a server is fit, and the unit's primary could send it the unit.
 func (b *budget) reaches(u *placement.Unit, n *placement.Node) bool {
-	return u.AsideOn(n.ID) == nil && b.inReach(u, n)
+	return u.QuarantinedOn(n.ID) == nil && b.inReach(u, n)
 }
 
 // inReach is reaches, but for a copy that is set aside on the server, and that a move there would replace.

@@ -21,8 +21,8 @@ type obstacles struct {
 	// stalled has the targets that made no progress.
 	stalled []cluster.NodeID
 	// occupied counts the units whose only targets have a copy of them set aside, and keeper is one of those.
-	occupied int
-	keeper   cluster.NodeID
+	occupied       int
+	occupiedServer cluster.NodeID
 }
 
 // turn orders the units that wait to leave.
@@ -221,9 +221,9 @@ func (p *plan) bestTarget(d *departure, u *placement.Unit, leaving cluster.NodeI
 
 // countHomeless counts a unit that no server can take, apart if one could but for its copy that is set aside.
 func (p *plan) countHomeless(u *placement.Unit, leaving cluster.NodeID, o *obstacles) {
-	for _, a := range u.Aside {
+	for _, a := range u.Quarantined {
 		if n := p.state.Node(a.Server); !a.Spare && n.ID != leaving && !p.state.InRack(u.OtherCopies(leaving), n.Rack) && p.inReach(u, n) {
-			o.occupied, o.keeper = o.occupied+1, n.ID
+			o.occupied, o.occupiedServer = o.occupied+1, n.ID
 			return
 		}
 	}
@@ -251,8 +251,8 @@ func (p *plan) noteObstacles(d *departure, o *obstacles) {
 	note(o.tooBig, ", because no working server in a suitable rack has room%s below %d%%: add one, or %s.", data, p.settings.FullPercent, free)
 	note(o.homeless, ", because no other server in a suitable rack is working and in reach of the data: bring one back, or add one.")
 	if o.occupied > 0 {
-		keeper := p.state.Name(o.keeper)
-		note(o.occupied, ", because the servers that could take the data, such as %s, have copies of it set aside: %s. Or add a server.", keeper, placement.AsideChoice(keeper))
+		occupiedServer := p.state.Name(o.occupiedServer)
+		note(o.occupied, ", because the servers that could take the data, such as %s, have copies of it set aside: %s. Or add a server.", occupiedServer, placement.QuarantineChoice(occupiedServer))
 	}
 	note(o.silent, " until a current copy is back to send the data.")
 	note(o.held, " while an ambiguous verdict holds the sender: mend the cut, or run `causeway node drain %s`.", d.Name)

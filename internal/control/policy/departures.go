@@ -61,7 +61,7 @@ func (b *Planner) brakes(fails func(*placement.Node) bool) func(*placement.Node)
 			failing = append(failing, n)
 		}
 	}
-	tooMany := len(failing) > 0 && census(failing).OverBrake(census(servers), b.state.Settings())
+	tooMany := len(failing) > 0 && countServers(failing).OverBrake(countServers(servers), b.state.Settings())
 	return func(n *placement.Node) bool {
 		elsewhere := func(o *placement.Node) bool { return o.Machine() != n.Machine() }
 		// An empty server is part of this fault unless it went so much earlier that its units have been rebuilt meanwhile.
@@ -74,12 +74,12 @@ func (b *Planner) brakes(fails func(*placement.Node) bool) func(*placement.Node)
 	}
 }
 
-func census(servers []*placement.Node) verdict.Census {
+func countServers(servers []*placement.Node) verdict.ServerCount {
 	machines := map[cluster.Machine]bool{}
 	for _, n := range servers {
 		machines[n.Machine()] = true
 	}
-	return verdict.Census{Servers: len(servers), Machines: len(machines)}
+	return verdict.ServerCount{Servers: len(servers), Machines: len(machines)}
 }
 
 // lostTwo reports whether a unit of three copies is left with one, which is not a server's. The brakes let it get a second.

@@ -34,7 +34,7 @@ func (h lostHeads) favourPrimary(u *placement.Unit, stale cluster.NodeID) bool {
 // unweighed returns a server that is back with a copy which the unit went on without, or zero.
 // No copy of a lost unit serves, so none has compared its head with that one's.
 func (b *Planner) unweighed(u *placement.Unit, stale cluster.NodeID) cluster.NodeID {
-	for _, a := range u.Aside {
+	for _, a := range u.Quarantined {
 		mayBeAhead := a.Declared && !a.Stale || a.Head != cluster.Head{}
 		if n := b.state.Node(a.Server); mayBeAhead && a.Server != stale && !n.DiskLost && !n.Down {
 			return a.Server

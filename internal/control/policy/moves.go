@@ -152,7 +152,7 @@ func (p *plan) tend() {
 		}
 		switch gone := p.leaving[u.Target]; {
 		case target.MayBeAhead && slices.ContainsFunc(u.CurrentCopies(), p.mayBeAhead):
-			// A copy that has yet to start may need the target's name (replica/nominees_old.go).
+			// A copy that has yet to start may need the target's name (replica/pending_replicas_old.go).
 		case gone != nil && gone.due:
 			cancel("Moves to %s are cancelled, because %s.", target.Name, gone.why)
 		case !wanted && u.Cause == placement.MoveAdd, p.sheds(u):

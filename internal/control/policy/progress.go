@@ -239,7 +239,7 @@ func (b *Planner) idle(u *placement.Unit, on cluster.NodeID) time.Duration {
 
 // stalled reports whether patience with a copy has run out. One that is set aside never catches up, so it gets none.
 func (b *Planner) stalled(u *placement.Unit, on cluster.NodeID) bool {
-	return u.AsideOn(on) != nil && b.sends(u) || b.idle(u, on) >= b.patience()
+	return u.QuarantinedOn(on) != nil && b.sends(u) || b.idle(u, on) >= b.patience()
 }
 
 func (b *Planner) hung(id cluster.NodeID) bool { return b.said(b.state.Node(id)).DiskHung }

@@ -97,9 +97,9 @@ func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 		}
 		e.troubled = true
 	}
-	surveys := b.surveys(e)
-	b.findSmallOnly(e, surveys)
-	for g, survey := range surveys {
+	reachabilityReports := b.reachabilityReports(e)
+	b.findSmallOnly(e, reachabilityReports)
+	for g, survey := range reachabilityReports {
 		for _, id := range survey.Stuck {
 			e.units[id] = stuck
 		}
@@ -123,7 +123,7 @@ func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 }
 
 // findSmallOnly finds the servers that some gateway is not known to reach with packets as large as a request's.
-func (b *Planner) findSmallOnly(e *serviceEvidence, inService map[cluster.NodeID]wire.Survey) {
+func (b *Planner) findSmallOnly(e *serviceEvidence, inService map[cluster.NodeID]wire.ReachabilityReport) {
 	smallOnly := func(id cluster.NodeID) bool {
 		last, _ := b.matrix.Latest(id)
 		return last != nil && last.SmallOnly
@@ -139,9 +139,9 @@ func (b *Planner) findSmallOnly(e *serviceEvidence, inService map[cluster.NodeID
 	}
 }
 
-// surveys returns those of the gateways that take clients or have some, and notes what it means that any are missing.
-func (b *Planner) surveys(e *serviceEvidence) map[cluster.NodeID]wire.Survey {
-	surveys, silent := map[cluster.NodeID]wire.Survey{}, []cluster.NodeID(nil)
+// reachabilityReports returns those of the gateways that take clients or have some, and notes what it means that any are missing.
+func (b *Planner) reachabilityReports(e *serviceEvidence) map[cluster.NodeID]wire.ReachabilityReport {
+	reachabilityReports, silent := map[cluster.NodeID]wire.ReachabilityReport{}, []cluster.NodeID(nil)
 	open := false
 	for _, g := range b.nodes(cluster.Gateway) {
 		e.gateways[noGateway] = append(e.gateways[noGateway], g.ID)
@@ -153,7 +153,7 @@ func (b *Planner) surveys(e *serviceEvidence) map[cluster.NodeID]wire.Survey {
 				e.everywhere = silentGateways
 			}
 		case last.Status.Clients > 0 || g.Fenced == 0 && !g.Draining:
-			surveys[g.ID], open = last.Status.Survey, open || g.Fenced == 0
+			reachabilityReports[g.ID], open = last.Status.Survey, open || g.Fenced == 0
 		}
 	}
 	if e.gateways[silentGateways] = silent; !open && len(silent) > 0 {
@@ -161,5 +161,5 @@ func (b *Planner) surveys(e *serviceEvidence) map[cluster.NodeID]wire.Survey {
 	} else if !open {
 		e.everywhere = noGateway
 	}
-	return surveys
+	return reachabilityReports
 }

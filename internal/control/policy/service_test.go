@@ -14,14 +14,14 @@ func TestServiceFollowsTheGatewaysSurveys(t *testing.T) {
 	w.volume("a", 4)
 	first := cluster.UnitOf(w.state.VolumeNamed("a").ID, 0)
 	for name, c := range map[string]struct {
-		surveys              [3]wire.Survey
+		reachabilityReports  [3]wire.ReachabilityReport
 		unavailable, unknown int
 	}{
 		"all is well":        {},
-		"a request is stuck": {[3]wire.Survey{{Stuck: []cluster.UnitID{first, 1 << 60}}}, 1, 0},
+		"a request is stuck": {[3]wire.ReachabilityReport{{Stuck: []cluster.UnitID{first, 1 << 60}}}, 1, 0},
 	} {
 		for i, g := range w.gateways {
-			w.nodes[g].status.Survey = c.surveys[i]
+			w.nodes[g].status.Survey = c.reachabilityReports[i]
 		}
 		w.run(2 * time.Second)
 		if got := w.planner.Status().Service; got.Unavailable != c.unavailable || got.Unknown != c.unknown {

@@ -36,13 +36,13 @@ func (b *Planner) waitsForUnheard(groups waitGroups, n *placement.Node, out func
 	}
 }
 
-// addForNominee adds a unit whose copy on n waits for a server that may have been counted in a lost end of the log.
-func (b *Planner) addForNominee(groups waitGroups, u *placement.Unit, n, nominee *placement.Node) {
+// addForPendingReplica adds a unit whose copy on n waits for a server that may have been counted in a lost end of the log.
+func (b *Planner) addForPendingReplica(groups waitGroups, u *placement.Unit, n, pendingReplica *placement.Node) {
 	switch {
-	case nominee == nil || !nominee.MayBeAhead: // the report is out of date
-	case b.addForAbsent(groups, u, nominee):
+	case pendingReplica == nil || !pendingReplica.MayBeAhead: // the report is out of date
+	case b.addForAbsent(groups, u, pendingReplica):
 	default:
-		groups.addWhileHeard(u, n, nominee)
+		groups.addWhileHeard(u, n, pendingReplica)
 	}
 }
 

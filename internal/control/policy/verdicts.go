@@ -160,10 +160,10 @@ func (b *Planner) failedDisks() []placement.Reaction {
 	return reactions
 }
 
-// Witnessed returns the reaction to put in a command with the survivors'
+// ProbedDown returns the reaction to put in a command with the survivors'
 // Changes, once witnesses have failed to reach a node. It does nothing if the node is already down.
-func (b *Planner) Witnessed(down cluster.NodeID, askers, witnesses []cluster.NodeID) placement.Reaction {
-	return b.downOnRequest(down, askers, fmt.Sprintf("%s, asked on the spot, could not reach it either.", b.state.List(witnesses)))
+func (b *Planner) ProbedDown(down cluster.NodeID, askers, probers []cluster.NodeID) placement.Reaction {
+	return b.downOnRequest(down, askers, fmt.Sprintf("%s, asked on the spot, could not reach it either.", b.state.List(probers)))
 }
 
 // Ended is like Witnessed, for a node whose port has refused everybody.

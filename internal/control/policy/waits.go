@@ -129,8 +129,8 @@ func (b *Planner) waits() []Wait {
 		for _, w := range b.said(n).Waits {
 			switch u := b.state.Unit(w.Unit); {
 			case u == nil || !u.Current(n.ID) || u.Contested():
-			case w.Nominee:
-				b.addForNominee(groups, u, n, b.state.Node(w.For))
+			case w.PendingReplica:
+				b.addForPendingReplica(groups, u, n, b.state.Node(w.For))
 			case w.For == n.ID:
 				b.addForGateways(groups, u, n, b.said(n).Unanswered)
 				groups.addForManagers(u, n, b.said(n).AwaitedManagers)
@@ -146,7 +146,7 @@ func (b *Planner) waits() []Wait {
 				groups.add(u, Wait{Server: n.ID, Offer: stale(u), Or: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept %s's stale copy, or %[1]s's if its disk dates from after %[2]s fell behind.",
 					n.Name, name(stale(u)))
-			case w.For == 0 && u.AsideOn(stale(u)) != nil:
+			case w.For == 0 && u.QuarantinedOn(stale(u)) != nil:
 				groups.add(u, Wait{Server: n.ID, For: stale(u), Offer: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or %s, whose copy is set aside, or accept the loss.", n.Name, name(stale(u)))
 			case w.For == 0:
@@ -193,7 +193,7 @@ func (b *Planner) waits() []Wait {
 			if u.LostInRestore() {
 				lost = "A restore found no copy that is known to have every write: if a disk that it did not see has one, restore again with that disk"
 			}
-			switch newest, declared := u.NewestAside(), b.unweighed(u, stale(u)); {
+			switch newest, declared := u.NewestQuarantined(), b.unweighed(u, stale(u)); {
 			case !u.Lost:
 			case u.Side != nil:
 				groups.add(u, Wait{Server: u.Primary}, "An earlier release merged two restores that went on without each other's servers, so no copy is advised: "+
@@ -242,7 +242,7 @@ func (b *Planner) Stuck(server cluster.NodeID) []cluster.UnitID {
 			// copy, and so may a copy that is set aside. Any other server starts it afresh, so only if that copy is gone too.
 			u := b.state.Unit(id)
 			staleLeft := slices.ContainsFunc(u.StaleCopies(), func(id cluster.NodeID) bool { return !b.state.Node(id).DiskLost })
-			lastResort := u.Lost && (server == u.Primary || u.AsideOn(server) != nil || !staleLeft || u.Side != nil && u.Stale(server))
+			lastResort := u.Lost && (server == u.Primary || u.QuarantinedOn(server) != nil || !staleLeft || u.Side != nil && u.Stale(server))
 			// The stale copy that is offered may be half refilled, and the other whole.
 			otherStale := u.Stale(server) && (u.Stale(w.Offer) || u.Stale(w.Or))
 			switch {

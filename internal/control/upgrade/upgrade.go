@@ -20,8 +20,8 @@ type Member struct {
 	// Release is zero for a manager that does not answer. A server's or gateway's is that of its last start.
 	Release cluster.Release
 	Leads   bool
-	// SetAside means that a server is in maintenance, or that a gateway is drained.
-	SetAside bool
+	// OutOfService means that a server is in maintenance, or that a gateway is drained.
+	OutOfService bool
 }
 
 // Fleet is a cluster, as far as an upgrade goes.
@@ -68,14 +68,14 @@ func (f Fleet) Next() (step string, finish bool) {
 }
 
 func (f Fleet) nextRack(behind []Member) string {
-	rack := firstSetAside(behind).Rack
+	rack := firstOutOfService(behind).Rack
 	inRack := slices.DeleteFunc(slices.Clone(behind), func(m Member) bool { return m.Rack != rack })
-	elsewhere := f.where(func(m Member) bool { return m.Role == cluster.Server && m.SetAside && m.Rack != rack })
+	elsewhere := f.where(func(m Member) bool { return m.Role == cluster.Server && m.OutOfService && m.Rack != rack })
 	restart := fmt.Sprintf("install the new release on %s, restart the rack's servers, and run `causeway maintenance off --rack %s`", words.And(names(inRack)), rack)
 	switch {
 	case len(elsewhere) > 0:
 		return fmt.Sprintf("run `causeway maintenance off %s`", strings.Join(names(elsewhere), " "))
-	case !slices.ContainsFunc(inRack, func(m Member) bool { return !m.SetAside }):
+	case !slices.ContainsFunc(inRack, func(m Member) bool { return !m.OutOfService }):
 		return restart
 	case f.Degraded > 0:
 		return fmt.Sprintf("wait for %s with one current copy: see `causeway status`", words.Count(f.Degraded, "unit"))
@@ -84,12 +84,12 @@ func (f Fleet) nextRack(behind []Member) string {
 }
 
 func nextGateway(behind []Member) string {
-	return fmt.Sprintf("run `causeway node drain %s`, install the new release on it, restart it, and run `causeway node undrain %[1]s`", firstSetAside(behind).Name)
+	return fmt.Sprintf("run `causeway node drain %s`, install the new release on it, restart it, and run `causeway node undrain %[1]s`", firstOutOfService(behind).Name)
 }
 
-// firstSetAside prefers a member on which the operator has begun.
-func firstSetAside(members []Member) Member {
-	return members[max(slices.IndexFunc(members, func(m Member) bool { return m.SetAside }), 0)]
+// firstOutOfService prefers a member on which the operator has begun.
+func firstOutOfService(members []Member) Member {
+	return members[max(slices.IndexFunc(members, func(m Member) bool { return m.OutOfService }), 0)]
 }
 
 func (f Fleet) where(match func(Member) bool) []Member {

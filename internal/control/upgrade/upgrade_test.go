@@ -25,7 +25,7 @@ func TestTheStepsOfAnUpgrade(t *testing.T) {
 		}
 	}
 	runs := func(names string, r cluster.Release) func() { return change(names, func(m *Member) { m.Release = r }) }
-	setAside := func(names string, on bool) func() { return change(names, func(m *Member) { m.SetAside = on }) }
+	outOfService := func(names string, on bool) func() { return change(names, func(m *Member) { m.OutOfService = on }) }
 	for _, step := range []struct {
 		do   func()
 		next string
@@ -37,13 +37,13 @@ func TestTheStepsOfAnUpgrade(t *testing.T) {
 		{runs("m3", later), "on m2, and restart"},
 		{runs("m2", later), "on m1, and restart"},
 		{runs("m1", later), "`causeway maintenance on --rack r1`, install the new release on s1 and s3"},
-		{setAside("s1 s3", true), "install the new release on s1 and s3"},
+		{outOfService("s1 s3", true), "install the new release on s1 and s3"},
 		{runs("s1", later), "install the new release on s3,"},
 		{runs("s3", later), "`causeway maintenance off s1 s3`"},
-		{func() { setAside("s1 s3", false)(); f.Degraded = 2 }, "wait for 2 units"},
+		{func() { outOfService("s1 s3", false)(); f.Degraded = 2 }, "wait for 2 units"},
 		{func() { f.Degraded = 0 }, "`causeway maintenance on --rack r2`"},
 		{runs("s2", later), "`causeway node drain g1`"},
-		{setAside("g2", true), "`causeway node drain g2`"},
+		{outOfService("g2", true), "`causeway node drain g2`"},
 		{runs("g1 g2", later), "`causeway upgrade finish` raises the level to 7"},
 		{runs("m2", cluster.Release{}), "m2 does not answer"},
 		{func() { runs("m2", later)(); f.Level = 7 }, "nothing"},

@@ -59,13 +59,15 @@ func (f *fleet) byRack(nodes nodeSet) map[string]int {
 	return count
 }
 
-// Census is a number of servers, and of the machines that they are on.
-type Census struct{ Servers, Machines int }
+// ServerCount is a number of servers, and of the machines that they are on.
+type ServerCount struct{ Servers, Machines int }
 
 // OverBrake reports whether too many servers are dead or slow to have failed separately. Disks fail and so do
 // machines, so they must be too many by either count.
-func (failing Census) OverBrake(all Census, s cluster.Settings) bool {
+func (failing ServerCount) OverBrake(all ServerCount, s cluster.Settings) bool {
 	return failing.Servers > Brake(all.Servers, s) && failing.Machines > Brake(all.Machines, s)
 }
 
-func (f *fleet) census(some matrix.Bits) Census { return Census{some.Count(), f.machines.count(some)} }
+func (f *fleet) countServers(some matrix.Bits) ServerCount {
+	return ServerCount{some.Count(), f.machines.count(some)}
+}

@@ -49,7 +49,7 @@ func (r *round) judgeSpeeds(side matrix.Side) {
 		case side == gateways:
 			r.New = append(r.New, r.explainSlowGateway(n))
 		default:
-			r.New = append(r.New, r.explainSlow(n, r.census(slow)))
+			r.New = append(r.New, r.explainSlow(n, r.countServers(slow)))
 		}
 	}
 }
@@ -63,7 +63,7 @@ func (r *round) tooManySlow(side matrix.Side, slow matrix.Bits) bool {
 	if side == gateways {
 		return slow.Count() > r.brake[gateways]
 	}
-	return r.census(slow).OverBrake(r.census(r.live[servers]), r.settings)
+	return r.countServers(slow).OverBrake(r.countServers(r.live[servers]), r.settings)
 }
 
 func (r *round) explainSlowGateway(n *matrix.Node) Finding {
@@ -83,7 +83,7 @@ func (r *round) explainSlowGateway(n *matrix.Node) Finding {
 	}
 }
 
-func (r *round) explainSlow(n *matrix.Node, slow Census) Finding {
+func (r *round) explainSlow(n *matrix.Node, slow ServerCount) Finding {
 	few, brake := words.Count(slow.Servers, "server"), Brake(r.live[servers].Count(), r.settings)
 	if slow.Servers > brake {
 		few, brake = words.Count(slow.Machines, "machine"), r.brake[servers]

@@ -35,9 +35,9 @@ func (c *clients) fill(q *Request) {
 	if len(q.Data.B) > 0 {
 		d = storing
 	}
-	code, ask := c.primary.room(q, d)
+	code, ask := c.primary.checkSpace(q, d)
 	if ask {
-		c.askForRoom(q)
+		c.askForSpace(q)
 		return
 	}
 	if code == wire.OK {

@@ -32,15 +32,15 @@ func valueIn(data []byte) value { return value(data[0]) | value(data[1])<<8 }
 
 // content is what a disk holds durably.
 type content struct {
-	head, reached cluster.Head
-	writers       writers.Table
-	terms         cluster.Terms
-	nominees      cluster.Nominees
-	layers        cluster.LayerTable
-	versions      [chunks]store.Version
-	values        map[int]value // holes are absent
-	bad           [blocks]bool
-	changes       store.ChangeLog
+	head, reached   cluster.Head
+	writers         writers.Table
+	terms           cluster.Terms
+	pendingReplicas cluster.PendingReplicas
+	layers          cluster.LayerTable
+	versions        [chunks]store.Version
+	values          map[int]value // holes are absent
+	bad             [blocks]bool
+	changes         store.ChangeLog
 }
 
 func (c content) clone() content {
@@ -122,7 +122,7 @@ func (d *disk) sync() store.Op {
 			d.writers = *op.Writers
 		}
 		if op.Nominees != nil {
-			d.nominees = *op.Nominees
+			d.pendingReplicas = *op.Nominees
 		}
 		if op.Terms != nil {
 			d.terms = *op.Terms
@@ -137,7 +137,7 @@ func (d *disk) sync() store.Op {
 func (d *disk) Usage() store.Usage                                      { return d.usage }
 func (d *disk) State(cluster.UnitID) (cluster.Head, writers.Table)      { return d.head, d.writers.Clone() }
 func (d *disk) Terms(cluster.UnitID) cluster.Terms                      { return d.terms }
-func (d *disk) Nominees(cluster.UnitID) cluster.Nominees                { return d.nominees }
+func (d *disk) PendingReplicas(cluster.UnitID) cluster.PendingReplicas  { return d.pendingReplicas }
 func (d *disk) Layers(cluster.UnitID) cluster.LayerTable                { return d.layers }
 func (d *disk) LayerBytes(cluster.UnitID) map[cluster.LayerNumber]int64 { return nil }
 func (d *disk) Reached(cluster.UnitID) cluster.Head                     { return d.reached }

@@ -53,7 +53,7 @@
 // it. It stays one until the epoch has moved on, after which that request cannot
 // commit. A restart forgets this, so the log takes requests only from a server's
 // latest process. See learner.go. The log may forget too, if the managers' disks are
-// put back, so every current copy first stores the learner's name. See nominees.go.
+// put back, so every current copy first stores the learner's name. See pending_replicas.go.
 //
 // # Why an old disk serves nothing
 //

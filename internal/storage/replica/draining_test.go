@@ -36,7 +36,7 @@ func TestASealedLearnerOutlastsALullOnlyBehindAQueue(t *testing.T) {
 		e := &env{Config: Config{Host: plainHost{}}}
 		f := &follower{env: e, peer: lull{behindAQueue: c.behindAQueue}, required: true, state: streaming, stall: stallTimer{stuck: c.stuck}}
 		f.unacked.Push(unacked{index: 1})
-		l := &Learner{p: &primary{env: e}, f: f, sealIndex: 2}
+		l := &Learner{p: &primary{env: e}, f: f, catchUpIndex: 2}
 		l.silences.longestEnded = 70 * time.Millisecond
 		if l.failed() != c.fails {
 			t.Errorf("%+v: the learner has failed: %v", c, l.failed())
@@ -52,7 +52,7 @@ func TestWritesAfterASealGoBehindItsBacklog(t *testing.T) {
 	send()
 	f.required = true
 	send()
-	f.learner.sealIndex = f.sent
+	f.learner.catchUpIndex = f.sent
 	send()
 	f.unacked.Pop()
 	send()

@@ -28,8 +28,8 @@ type Host interface {
 	Level() cluster.Level
 	// End is how far a unit's volume reaches into it, or zero if that is not known.
 	End(cluster.UnitID) int64
-	// LacksNominees reports whether the disk comes from a release that stored none.
-	LacksNominees() bool
+	// LacksPendingReplicas reports whether the disk comes from a release that stored none.
+	LacksPendingReplicas() bool
 
 	// Peer returns nil when Node does.
 	Peer(cluster.NodeID) Peer
@@ -128,7 +128,7 @@ type Store interface {
 	Overtaken(cluster.UnitID) time.Duration
 	State(cluster.UnitID) (cluster.Head, writers.Table)
 	Terms(cluster.UnitID) cluster.Terms
-	Nominees(cluster.UnitID) cluster.Nominees
+	PendingReplicas(cluster.UnitID) cluster.PendingReplicas
 	Layers(cluster.UnitID) cluster.LayerTable
 	LayerBytes(cluster.UnitID) map[cluster.LayerNumber]int64
 	Written(id cluster.UnitID, since, until cluster.SnapshotID, chunk int64) (store.Mask, int64, error)
@@ -145,8 +145,8 @@ type Store interface {
 type env struct {
 	Config
 	rec *Record // the newest that has arrived
-	// sealedWith is the newest fence that a primary has passed on. See fence.go.
-	sealedWith cluster.Fence
+	// passedFence is the newest fence that a primary has passed on. See fence.go.
+	passedFence cluster.Fence
 	// dropped is set once the copy has no further part in the unit.
 	dropped bool
 	// now is the time of the last event that came with one.

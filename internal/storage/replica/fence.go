@@ -26,14 +26,14 @@ import (
 
 // fence returns the newest fence that the log has sent, to this server or to one that filled this copy.
 func (e *env) fence() *cluster.Fence {
-	if sent := e.Host.Fence(e.rec.ID.Volume()); sent.Horizon >= e.sealedWith.Horizon {
+	if sent := e.Host.Fence(e.rec.ID.Volume()); sent.Horizon >= e.passedFence.Horizon {
 		return sent
 	}
-	return &e.sealedWith
+	return &e.passedFence
 }
 
-// Sealing reports whether a learner has been given its seal, and may yet be counted. That seal may lack the newest fence.
-func (r *Replica) Sealing() bool {
+// CatchUpPointSent reports whether a learner has been given its seal, and may yet be counted. That seal may lack the newest fence.
+func (r *Replica) CatchUpPointSent() bool {
 	return slices.ContainsFunc(r.primary.followers, func(f *follower) bool { return f.required && f.learner != nil })
 }
 

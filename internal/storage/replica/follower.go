@@ -176,7 +176,7 @@ func (r *Replica) Acked(session wire.Session, index uint64) {
 		}
 	}
 	if f.learner != nil && f.learner.trails {
-		f.learner.sealIfKeepingUp()
+		f.learner.sendCatchUpPointIfKeepingUp()
 	}
 	if f.state == replaying && f.unacked.Len() == 0 { // the next session finds the heads equal
 		f.close()

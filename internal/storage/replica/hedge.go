@@ -64,7 +64,7 @@ func (r *Replica) Hedge(q *Request, agreed cluster.Head) {
 // a primary weighs a returned disk's head, and knows what to say of a chunk that was lost.
 func (r *Replica) standsIn() bool {
 	e := &r.env
-	returned := slices.ContainsFunc(e.rec.Aside, func(a cluster.Aside) bool { return a.Head != cluster.Head{} })
+	returned := slices.ContainsFunc(e.rec.Quarantined, func(a cluster.QuarantinedCopy) bool { return a.Head != cluster.Head{} })
 	doubted := e.rec.Contested() || e.rec.Incomplete || returned
 	return e.rec.Current(e.Self) && !e.isPrimary() && r.trust.trusted && !e.dropped && !doubted
 }
@@ -124,7 +124,7 @@ func (r *Replica) Question() Question {
 func (r *Replica) Stood(asked Question, stands bool) (confirmed int) {
 	c := &r.clients
 	// The managers say yes only to a server that has their marks from the last gap, so those are looked at afterwards.
-	stands = stands && !r.local.nomineeMayBeAhead()
+	stands = stands && !r.local.pendingReplicaMayBeAhead()
 	for _, q := range slices.Clone(r.local.hedges.all) {
 		if q.number != 0 && q.number <= asked.hedges {
 			q.number, q.spoilt = 0, q.spoilt || !stands || q.IO.Epoch != asked.Epoch
@@ -148,9 +148,9 @@ func (r *Replica) Stood(asked Question, stands bool) (confirmed int) {
 	return confirmed
 }
 
-// nomineeMayBeAhead is awaitedNominee for a read to which no learner consents.
-func (l *local) nomineeMayBeAhead() bool {
-	return slices.ContainsFunc(l.nominees.Servers, func(id cluster.NodeID) bool {
+// pendingReplicaMayBeAhead is awaitedPendingReplica for a read to which no learner consents.
+func (l *local) pendingReplicaMayBeAhead() bool {
+	return slices.ContainsFunc(l.pendingReplicas.Servers, func(id cluster.NodeID) bool {
 		node := l.Host.Node(id)
 		return node != nil && node.MayBeAhead && !l.rec.Current(id)
 	})

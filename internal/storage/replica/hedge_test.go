@@ -136,7 +136,7 @@ func TestAnEarlierQuestionConfirmsNoLaterRead(t *testing.T) {
 // A has asked to count C. If the log has lost its end, C may have been counted there, and have gone on alone.
 func TestTheManagersConfirmNoHedgeWhileANomineeMayBeAhead(t *testing.T) {
 	for word, want := range map[string]bool{"heard": true, "unheard": false} {
-		s := withSilentNominee(t)
+		s := withSilentPendingReplica(t)
 		p, served := s.servers[2].process, false
 		s.hedge(2, wire.IO{Epoch: s.log.record.Epoch}, func(q *request) { served = q.Code == wire.OK })
 		s.settle()
@@ -153,7 +153,7 @@ func TestTheManagersConfirmNoHedgeWhileANomineeMayBeAhead(t *testing.T) {
 func TestTheManagersConfirmNoReadThatNeedsALearner(t *testing.T) {
 	for _, op := range []wire.IOOp{wire.Read, wire.ReadParallel} {
 		for _, ahead := range []bool{false, true} {
-			if withSilentNominee(t).managersConfirm(op, ahead) {
+			if withSilentPendingReplica(t).managersConfirm(op, ahead) {
 				t.Errorf("op %v was served, with MayBeAhead %t", op, ahead)
 			}
 		}
@@ -163,7 +163,7 @@ func TestTheManagersConfirmNoReadThatNeedsALearner(t *testing.T) {
 // A has restarted, so C is a nominee but no learner. If the log has lost its end, C may have been counted there, and have gone on alone.
 func TestTheManagersConfirmNoReadWhileANomineeMayBeAhead(t *testing.T) {
 	for word, ahead := range map[string]bool{"heard": false, "unheard": true} {
-		s := withSilentNominee(t)
+		s := withSilentPendingReplica(t)
 		s.run("crash A", "log "+word+" C", "heal A log", "start A", "wait 100ms", "cut A log", "cut A B")
 		if served := s.managersConfirm(wire.Read, ahead); served == ahead {
 			t.Errorf("served is %t, with MayBeAhead %t", served, ahead)
@@ -186,8 +186,8 @@ func (s *script) managersConfirm(op wire.IOOp, ahead bool) (served bool) {
 	return served
 }
 
-// withSilentNominee leaves A waiting for the log to count C, which it no longer hears.
-func withSilentNominee(t *testing.T) *script {
+// withSilentPendingReplica leaves A waiting for the log to count C, which it no longer hears.
+func withSilentPendingReplica(t *testing.T) *script {
 	s := &script{t: t}
 	s.run("create 3", "cut A C", "write A 0 1", "wait 200ms", "cut A log", "heal A C", "wait 1100ms", "cut A C")
 	s.cut(2, theLog)

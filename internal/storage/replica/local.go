@@ -19,7 +19,7 @@ type local struct {
 	writers            writers.Table
 	terms              cluster.Terms
 	layers             cluster.LayerTable
-	nominees           cluster.Nominees
+	pendingReplicas    cluster.PendingReplicas
 	submitted, durable opNumber
 	pending            fifo.Queue[pendingOp]
 	tail               tail
@@ -98,7 +98,7 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 		l.layers = *op.Layers
 	}
 	if op.Nominees != nil {
-		l.nominees = *op.Nominees
+		l.pendingReplicas = *op.Nominees
 	}
 	if op.Log != 0 {
 		l.logsChanges = op.Log == store.BeginLog

@@ -37,11 +37,11 @@ func (l *local) loggedLoss() cluster.Epoch {
 		return 0
 	}
 	began, lostAt := min(l.terms[0].Since, l.head.Epoch), cmp.Or(l.rec.LostAt, l.rec.Accepted)
-	aside := l.rec.AsideOn(l.Self)
+	quarantined := l.rec.QuarantinedOn(l.Self)
 	switch {
-	case aside != nil && aside.Incomplete:
+	case quarantined != nil && quarantined.Incomplete:
 		return began
-	case aside == nil && l.rec.Incomplete && (l.rec.Current(l.Self) || began >= lostAt):
+	case quarantined == nil && l.rec.Incomplete && (l.rec.Current(l.Self) || began >= lostAt):
 		return min(lostAt, began)
 	}
 	return 0

@@ -16,9 +16,9 @@ func (s *script) run(commands ...string) string {
 	return s.out.String()
 }
 
-// putBackWithMemory returns servers as they were before a write, and the world that had it.
+// revertWithMemory returns servers as they were before a write, and the world that had it.
 // The same commands give the same memory and disks, so a second world that stops short is a snapshot of the first.
-func putBackWithMemory(t *testing.T) (snapshot, later *script) {
+func revertWithMemory(t *testing.T) (snapshot, later *script) {
 	snapshot, later = &script{t: t}, &script{t: t}
 	snapshot.run("create 2", "write A 0 1")
 	if out := later.run("create 2", "write A 0 1", "write A 0 2"); !strings.Contains(out, "write A 0 2: ok") {
@@ -28,7 +28,7 @@ func putBackWithMemory(t *testing.T) (snapshot, later *script) {
 }
 
 func TestCopiesThatArePutBackWithTheirMemoryAreStoppedByAReceipt(t *testing.T) {
-	s, later := putBackWithMemory(t)
+	s, later := revertWithMemory(t)
 	s.receipt = later.receipt
 	if out := s.run("read A 0", "wait 100ms"); strings.Contains(out, "read A 0: 1") || !strings.Contains(out, "lacking") {
 		t.Error(out)
@@ -37,6 +37,6 @@ func TestCopiesThatArePutBackWithTheirMemoryAreStoppedByAReceipt(t *testing.T) {
 
 // Once any peer remembers them, the links stop these processes. This is what is left if none does.
 func TestCopiesThatArePutBackWithTheirMemoryMeetNobodyWhoRemembers(t *testing.T) {
-	s, _ := putBackWithMemory(t)
+	s, _ := revertWithMemory(t)
 	known.Bug(t, known.Always, strings.Contains(s.run("read A 0"), "read A 0: 1"), "a gateway that has no receipt for the write reads the older data")
 }

@@ -39,8 +39,8 @@ func (r *Replica) mayNeedMerge(stale cluster.NodeID) bool {
 	return keepsSpoils && (gone || r.clients.crowdedOut[stale] == e.rec.Epoch)
 }
 
-// RefusedForRoom is Refused for a follower that had no room for a change.
-func (r *Replica) RefusedForRoom(now time.Time, session wire.Session) {
+// RefusedForSpace is Refused for a follower that had no room for a change.
+func (r *Replica) RefusedForSpace(now time.Time, session wire.Session) {
 	if f := r.primary.in(session); f != nil {
 		if r.clients.crowdedOut == nil {
 			r.clients.crowdedOut = map[cluster.NodeID]cluster.Epoch{}
@@ -61,8 +61,8 @@ func (r *Replica) MergeChunk(epoch cluster.Epoch, ops []store.Op, waiter any) wi
 	return code
 }
 
-// AskForRoom answers the waiter once HasRoomToCopy is up to date. The question is a write of nothing, since only the reply to a change says that.
-func (r *Replica) AskForRoom(waiter any) wire.Code {
+// AskForSpace answers the waiter once HasSpaceToCopy is up to date. The question is a write of nothing, since only the reply to a change says that.
+func (r *Replica) AskForSpace(waiter any) wire.Code {
 	unknown := r.primary.anyRequired(func(s Space) bool { return !s.AckedRecently })
 	switch {
 	case !r.primary.serving():
@@ -74,9 +74,9 @@ func (r *Replica) AskForRoom(waiter any) wire.Code {
 	return wire.OK
 }
 
-// HasRoomToCopy reports whether every required copy has room for so many bytes of a merge.
+// HasSpaceToCopy reports whether every required copy has room for so many bytes of a merge.
 // It asks for twice that, since another program may take some of the ballast that is cut for them.
-func (r *Replica) HasRoomToCopy(bytes int) bool {
+func (r *Replica) HasSpaceToCopy(bytes int) bool {
 	need, own := 2*int64(bytes), r.env.Store.Usage()
 	lacks := func(s Space) bool { return s.Full && s.Reserve < need }
 	return !lacks(Space{Full: own.Full, Reserve: own.Reserve}) && !r.primary.anyRequired(lacks)

@@ -40,7 +40,7 @@ func New(cfg Config, rec *Record) *Replica {
 	r.local.head, r.local.writers = cfg.Store.State(rec.ID)
 	r.local.durableHead, r.local.terms = r.local.head, cfg.Store.Terms(rec.ID)
 	r.local.logsChanges, r.local.layers = cfg.Store.LogsChanges(rec.ID), cfg.Store.Layers(rec.ID)
-	r.local.nominees = cfg.Store.Nominees(rec.ID)
+	r.local.pendingReplicas = cfg.Store.PendingReplicas(rec.ID)
 	r.local.agreed.startAt(r.local.head)
 	r.trust = trust{env: e, log: &r.log, local: &r.local, trusted: bornHere(e)}
 	r.compared = comparison{env: e, local: &r.local, trust: &r.trust}
@@ -86,7 +86,7 @@ func (r *Replica) Step(now time.Time) {
 	if e.now = now; e.dropped {
 		return
 	}
-	r.local.nominateOldLearners()
+	r.local.markOldLearnersPending()
 	r.local.markOldLoss()
 	r.showHead()
 	r.weighReturned()
@@ -119,12 +119,12 @@ func (r *Replica) lead() {
 		}
 	}
 	r.primary.reviewFollowers()
-	if r.primary.awaitedNominee() != 0 { // it orders nothing either, so that a restore finds its head as it was
+	if r.primary.awaitedPendingReplica() != 0 { // it orders nothing either, so that a restore finds its head as it was
 		r.primary.complete = false
 		return
 	}
 	r.primary.goAlone()
-	r.primary.reviewNominees()
+	r.primary.reviewPendingReplicas()
 	r.primary.startLearners()
 	r.reviewMissing()
 }

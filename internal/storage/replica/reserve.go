@@ -47,8 +47,8 @@ func (p *primary) tickReserve() {
 
 // onOneDisk reports whether no other copy is sure to have the writes that are committed.
 func (p *primary) onOneDisk() bool {
-	sealed := func(f *follower) bool { return f.learner != nil && f.learner.sealed }
-	return p.alone && !slices.ContainsFunc(p.followers, sealed)
+	caughtUp := func(f *follower) bool { return f.learner != nil && f.learner.caughtUp }
+	return p.alone && !slices.ContainsFunc(p.followers, caughtUp)
 }
 
 func (p *primary) awaitsReserve() bool {

@@ -21,7 +21,7 @@ import (
 // showHead has the log record how far this copy had come, if its unit went on without comparing it.
 func (r *Replica) showHead() {
 	e, l := &r.env, &r.local
-	if aside := e.rec.AsideOn(e.Self); aside == nil || !aside.Declared || e.rec.Lost || l.head == (cluster.Head{}) {
+	if quarantined := e.rec.QuarantinedOn(e.Self); quarantined == nil || !quarantined.Declared || e.rec.Lost || l.head == (cluster.Head{}) {
 		return
 	}
 	r.log.propose(Topic{Kind: wire.ShowHead}, wire.Claim{Head: l.head, Since: l.terms.Reached(l.head)})
@@ -36,7 +36,7 @@ func (r *Replica) mayBeAheadOf(primary *wire.Open) bool {
 	return e.Host.Node(e.Self).MayHaveBrought(l.head) && primary.Terms.MayLack(primary.Head, l.head, l.terms.Reached(l.head))
 }
 
-func (r *Replica) askToBeSetAside() {
+func (r *Replica) askToBeQuarantined() {
 	r.log.propose(Topic{Kind: wire.SetAside}, wire.Claim{Head: r.local.head, Lacks: r.env.rec.Incomplete})
 }
 
@@ -49,16 +49,16 @@ func (r *Replica) MayLack(head cluster.Head, since cluster.Epoch) bool {
 // weighReturned weighs the heads that such copies have shown.
 func (r *Replica) weighReturned() {
 	e := &r.env
-	for _, aside := range e.rec.Aside {
-		if aside.Head == (cluster.Head{}) || !e.rec.Counts(aside.Head) || !e.rec.Current(e.Self) {
+	for _, quarantined := range e.rec.Quarantined {
+		if quarantined.Head == (cluster.Head{}) || !e.rec.Counts(quarantined.Head) || !e.rec.Current(e.Self) {
 			continue
 		}
-		if r.local.terms.Continued(aside.Since) && !r.local.forgot(aside) {
+		if r.local.terms.Continued(quarantined.Since) && !r.local.forgot(quarantined) {
 			continue
 		}
-		receipt := wire.Receipt{Head: aside.Head, Since: aside.Since}
-		if r.local.forgot(aside) {
-			receipt.Head = cluster.Head{Epoch: aside.Shown, Seq: math.MaxUint64} // no copy has reached it
+		receipt := wire.Receipt{Head: quarantined.Head, Since: quarantined.Since}
+		if r.local.forgot(quarantined) {
+			receipt.Head = cluster.Head{Epoch: quarantined.Shown, Seq: math.MaxUint64} // no copy has reached it
 		}
 		r.clients.weighReceipt(receipt)
 	}
@@ -66,8 +66,8 @@ func (r *Replica) weighReturned() {
 
 // forgot reports whether the term that followed a returned copy's may have left the list before that copy's head could
 // be weighed. Nothing then shows that no write is lacking. A term that began after it was shown has weighed it first.
-func (l *local) forgot(aside cluster.Aside) bool {
+func (l *local) forgot(quarantined cluster.QuarantinedCopy) bool {
 	// A unit's first term inherits nothing. An earlier release dropped terms from a list of RecentTerms.
 	shortened := len(l.terms) >= cluster.RecentTerms && l.terms[0].Inherited != cluster.Head{}
-	return shortened && l.terms[0].Since > aside.Since && l.terms[len(l.terms)-1].Since < aside.Shown
+	return shortened && l.terms[0].Since > quarantined.Since && l.terms[len(l.terms)-1].Since < quarantined.Shown
 }

@@ -87,7 +87,7 @@ type spaceNews struct {
 }
 
 func (p *process) End(cluster.UnitID) int64             { return 0 }
-func (p *process) LacksNominees() bool                  { return false }
+func (p *process) LacksPendingReplicas() bool           { return false }
 func (p *process) Level() cluster.Level                 { return cluster.NewestLevel }
 func (p *process) Settings() *cluster.Settings          { return &p.w.settings }
 func (p *process) Node(id cluster.NodeID) *cluster.Node { return p.w.log.nodes[id] }
@@ -237,7 +237,7 @@ func (p *process) ifFollows(to cluster.NodeID, session wire.Session, text string
 }
 
 func (p *process) send(out replica.Send) {
-	op := []string{wire.ApplyWrite: "write", wire.ApplyZero: "zero", wire.ApplyChunk: "chunk", wire.ApplySeal: "seal", wire.ApplyFence: "fence", wire.ApplyTerm: "term", wire.ApplyNominees: "nominees"}[out.Msg.Op]
+	op := []string{wire.ApplyWrite: "write", wire.ApplyZero: "zero", wire.ApplyChunk: "chunk", wire.ApplyCatchUpPoint: "seal", wire.ApplyFence: "fence", wire.ApplyTerm: "term", wire.ApplyPendingReplicas: "nominees"}[out.Msg.Op]
 	p.call(out.To, out.Msg.Session, fmt.Sprintf("%s #%d", op, out.Msg.Index), func(callee *process, c *call) bool {
 		change := replica.Change{Apply: out.Msg, From: names[p.id], Data: out.Data, Call: c}
 		if out.Msg.Op == wire.ApplyChunk {
@@ -407,7 +407,7 @@ func (f *filler) next(r *replica.Replica, l *replica.Learner) {
 	chunk, found := l.Next(0)
 	if !found {
 		f.later(f.step(func(r *replica.Replica, l *replica.Learner) {
-			if !l.Seal() {
+			if !l.EndFill() {
 				f.next(r, l)
 			}
 		}))

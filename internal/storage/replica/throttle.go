@@ -96,7 +96,7 @@ func (l *Learner) watchBacklog() {
 
 // owesBacklog reports whether a sealed learner has yet to answer writes from before its seal, which went on the other connection.
 func (l *Learner) owesBacklog() bool {
-	return l.f.unacked.Len() > 0 && l.f.unacked.Peek().index < l.sealIndex
+	return l.f.unacked.Len() > 0 && l.f.unacked.Peek().index < l.catchUpIndex
 }
 
 func (l *Learner) owesData() bool { return l.owesBacklog() || l.f.required && l.f.backlog > 0 }
@@ -172,8 +172,8 @@ func (c *clients) tellAwaited() {
 	}
 	throttledLong := c.throttled.Len() > 0 && c.now.Sub(c.throttled.Peek().throttledAt) >= lateAfter
 	for _, f := range p.followers {
-		sealedAndLate := f.required && f.stall.awaitedFor >= lateAfter
-		if f.learner != nil && (sealedAndLate || throttledLong && f.farBehind()) {
+		caughtUpAndLate := f.required && f.stall.awaitedFor >= lateAfter
+		if f.learner != nil && (caughtUpAndLate || throttledLong && f.farBehind()) {
 			p.out.push(Awaited{f.id})
 		}
 	}

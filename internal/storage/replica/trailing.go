@@ -93,11 +93,11 @@ func (l *Learner) keepsUp() bool {
 	return !l.falters() && max(l.lag(), l.silence) <= leeway
 }
 
-// sealIfKeepingUp runs at each step and each answer while the learner trails.
-func (l *Learner) sealIfKeepingUp() {
+// sendCatchUpPointIfKeepingUp runs at each step and each answer while the learner trails.
+func (l *Learner) sendCatchUpPointIfKeepingUp() {
 	if l.need.IsEmpty() && l.keepsUp() {
 		l.trails = false
-		l.seal()
+		l.sendCatchUpPoint()
 	}
 	l.p.wantTick()
 }

@@ -46,8 +46,8 @@ type Source interface {
 	NextIn(columns []uint32) (chunks []uint32, err error)
 	Retired(chunk uint32) bool
 	Realigned() error
-	// Seal ends the copy, unless some chunk is needed.
-	Seal() (sealed bool, err error)
+	// EndFill ends the copy, unless some chunk is needed.
+	EndFill() (caughtUp bool, err error)
 	// Urgent reports whether the copy must not give way to clients: the unit has one current copy, or writers have outrun its move.
 	Urgent() bool
 	// InTrash reports whether the unit's volume is in the trash.
@@ -74,10 +74,10 @@ type Job struct {
 	// Open is the message that starts the session.
 	Open wire.Open
 	// Peer is the bulk connection to the learner's server. All jobs to that server share its Window and Room.
-	Peer   *link.Peer
-	Window *Window
-	Room   *Room
-	Pacer  *Pacer
+	Peer      *link.Peer
+	Window    *Window
+	Allowance *Allowance
+	Pacer     *Pacer
 
 	rounds  uint64              // chunks that have been started
 	reading *semaphore.Weighted // chunks that have been started, and are not yet on the wire
@@ -120,7 +120,7 @@ func (j *Job) Run(ctx context.Context) error {
 		if err := j.pass(ctx, j.Source.Next); err != nil {
 			return err
 		}
-		if sealed, err := j.Source.Seal(); sealed || err != nil {
+		if caughtUp, err := j.Source.EndFill(); caughtUp || err != nil {
 			return err
 		}
 	}
@@ -193,7 +193,7 @@ func work(ctx context.Context, t *transfer, more <-chan *transfer) error {
 // inTurn is the Pacer's. The trash learns whether it is outranked one chunk at a time, since a chunk that is not
 // may wait long for room if the learner's link or disk sets the pace.
 func (j *Job) inTurn(ctx context.Context, send func(givesWay bool) error) error {
-	return inLine(ctx, j.Source, j.Room.trash, func() error { return j.Pacer.inTurn(ctx, j.rank(), 0, send) })
+	return inLine(ctx, j.Source, j.Allowance.trash, func() error { return j.Pacer.inTurn(ctx, j.rank(), 0, send) })
 }
 
 func (j *Job) rank() rank {

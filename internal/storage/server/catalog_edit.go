@@ -81,17 +81,17 @@ func (c *catalog) editCopy(saved *savedCopies, s *Server, id cluster.UnitID, nod
 		saved.Behind[id] = origin.covered
 	}
 	standing := &wire.Standing{Epoch: rec.Epoch, Accepted: rec.Accepted, Floor: rec.Floor,
-		Current: rec.Current(s.id) && !rec.Lacking, Aside: slices.Contains(rec.Retained(), s.id), Incomplete: origin.incomplete}
+		Current: rec.Current(s.id) && !rec.Lacking, Quarantined: slices.Contains(rec.Retained(), s.id), Incomplete: origin.incomplete}
 	saved.Standings[id] = standing
-	if standing.Aside {
+	if standing.Quarantined {
 		saved.Kept[id] = wire.KeptOn(&rec.Unit, s.id)
 	}
-	if doubts := wire.DoubtsOf(&rec.Unit, c.nameOf, u.nomineesAhead(node)...); doubts != nil {
+	if doubts := wire.DoubtsOf(&rec.Unit, c.nameOf, u.pendingReplicasAhead(node)...); doubts != nil {
 		saved.Doubts[id] = doubts
 	}
-	if aside := rec.AsideOn(s.id); aside != nil {
-		saved.LostAt[id] = aside.LostAt
-	} else if rec.LostAt != 0 && !standing.Aside {
+	if quarantined := rec.QuarantinedOn(s.id); quarantined != nil {
+		saved.LostAt[id] = quarantined.LostAt
+	} else if rec.LostAt != 0 && !standing.Quarantined {
 		saved.LostAt[id] = rec.LostAt
 	}
 	if rec.InUse != 0 {
@@ -107,10 +107,10 @@ func (c *catalog) nameOf(id cluster.NodeID) string {
 	return ""
 }
 
-func (u *unit) nomineesAhead(node func(cluster.NodeID) *cluster.Node) []cluster.NodeID {
+func (u *unit) pendingReplicasAhead(node func(cluster.NodeID) *cluster.Node) []cluster.NodeID {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.replica.NomineesAhead(node)
+	return u.replica.PendingReplicasAhead(node)
 }
 
 // noteHeld records whether the file is to have a standing for a unit.

@@ -2,12 +2,12 @@ package server
 
 import "causeway/internal/storage/replica"
 
-// predatesNominees reports whether the last release to save a catalog here stored none (replica/nominees_old.go).
-func (c *catalog) predatesNominees() bool { return c.found != nil && c.found.Version < 4 }
+// predatesPendingReplicas reports whether the last release to save a catalog here stored none (replica/pending_replicas_old.go).
+func (c *catalog) predatesPendingReplicas() bool { return c.found != nil && c.found.Version < 4 }
 
-// awaitOldNominees reports whether that catalog may be replaced: the copies have stored the nominees that it calls for.
-func (s *Server) awaitOldNominees() bool {
-	if !s.catalog.predatesNominees() {
+// awaitOldPendingReplicas reports whether that catalog may be replaced: the copies have stored the nominees that it calls for.
+func (s *Server) awaitOldPendingReplicas() bool {
+	if !s.catalog.predatesPendingReplicas() {
 		return true
 	}
 	for _, u := range s.allUnits() {

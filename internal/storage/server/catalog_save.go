@@ -57,7 +57,7 @@ func (c *catalog) takeWaiting() []chan<- error {
 
 // saveCatalog sleeps while the log says nothing new.
 func (s *Server) saveCatalog(fsys disk.FS) {
-	if !s.awaitOldNominees() { // the store has failed, or the server is stopping
+	if !s.awaitOldPendingReplicas() { // the store has failed, or the server is stopping
 		return
 	}
 	for pause, failing := catalogPause, false; ; {

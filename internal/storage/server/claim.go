@@ -11,16 +11,16 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// claimRoom has each required copy whose disk is full take the room for some blocks of a merge, before those are ordered.
+// claimSpace has each required copy whose disk is full take the room for some blocks of a merge, before those are ordered.
 // It first goes by what they have said of their room, so that none takes any in vain.
-func (u *unit) claimRoom(chunk int64, blocks store.Mask) error {
+func (u *unit) claimSpace(chunk int64, blocks store.Mask) error {
 	if blocks.Empty() {
 		return nil
 	}
 	var fits bool
 	var full []*stream
 	u.do(func(r *replica.Replica) {
-		fits = r.HasRoomToCopy(blocks.Count() * cluster.BlockSize)
+		fits = r.HasSpaceToCopy(blocks.Count() * cluster.BlockSize)
 		for _, session := range r.MustClaim() {
 			full = append(full, u.stream(session))
 		}

@@ -64,7 +64,7 @@ func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
 	if !badSector && !errors.Is(err, store.ErrDamaged) {
 		return st, err
 	}
-	if failure := setAside(cfg.FS, cfg.Self.Name); failure != nil {
+	if failure := quarantine(cfg.FS, cfg.Self.Name); failure != nil {
 		return nil, fmt.Errorf("%w; and it cannot be set aside: %w", err, failure)
 	}
 	cfg.Log.Error("the store's files were renamed to "+damagedPrefix+"*, and its units will be refilled from their other copies", "error", err)
@@ -76,9 +76,9 @@ func failsAlone(fsys disk.FS, err error) bool {
 	return errors.Is(err, store.ErrUnreadable) && store.DiskReads(fsys)
 }
 
-// setAside renames the store's files, and replaces none from an earlier time.
+// quarantine renames the store's files, and replaces none from an earlier time.
 // What a crash leaves of the store is still damaged, so the next start carries on.
-func setAside(fsys disk.FS, server string) error {
+func quarantine(fsys disk.FS, server string) error {
 	lock, err := fsys.Lock()
 	if err != nil {
 		return err
@@ -99,12 +99,12 @@ func setAside(fsys disk.FS, server string) error {
 		}
 	}
 	n := 1
-	aside := func(name string) string { return fmt.Sprintf("%s%d.%s", damagedPrefix, n, name) }
-	for slices.ContainsFunc(ours, func(name string) bool { return slices.Contains(names, aside(name)) }) {
+	quarantined := func(name string) string { return fmt.Sprintf("%s%d.%s", damagedPrefix, n, name) }
+	for slices.ContainsFunc(ours, func(name string) bool { return slices.Contains(names, quarantined(name)) }) {
 		n++
 	}
 	for _, name := range ours {
-		if err := fsys.Rename(name, aside(name)); err != nil {
+		if err := fsys.Rename(name, quarantined(name)); err != nil {
 			return err
 		}
 		if err := fsys.SyncDir(); err != nil {
@@ -168,12 +168,12 @@ func (s *Server) clearDamaged(cfg Config) {
 // mayNeedDamaged reports whether the files may have something that is not safe elsewhere. A refill that has only begun does
 // not make it so, since its source may yet be lost. But one that needs their room gets it: the product cannot read them.
 func (s *Server) mayNeedDamaged() bool {
-	needsRoom := s.store.Usage().Full
+	needsSpace := s.store.Usage().Full
 	return slices.ContainsFunc(s.allUnits(), func(u *unit) bool {
 		return look(u, func(r *replica.Replica) bool {
 			rec := r.Record()
 			return r.InDoubt() || rec.Incomplete || slices.Contains(rec.Retained(), s.id) || s.store.Shortfall(u.id).Blocks > 0 ||
-				!needsRoom && (!rec.AllCurrent() || !rec.Current(s.id))
+				!needsSpace && (!rec.AllCurrent() || !rec.Current(s.id))
 		})
 	})
 }

@@ -21,7 +21,7 @@ func (h host) Node(id cluster.NodeID) *cluster.Node { return h.s.member.View().N
 func (h host) Named(name string) *cluster.Node      { return h.s.member.View().Named(name) }
 func (h host) Level() cluster.Level                 { return h.s.member.View().Level }
 func (h host) End(id cluster.UnitID) int64          { return h.s.catalog.ends.of(id) }
-func (h host) LacksNominees() bool                  { return h.s.catalog.predatesNominees() }
+func (h host) LacksPendingReplicas() bool           { return h.s.catalog.predatesPendingReplicas() }
 func (h host) DiskStalled() bool                    { return h.s.watchdog.diskStalled.Load() }
 func (h host) ProbeHangs() bool {
 	return h.s.hangs.probing.Load() && h.s.hangs.writesHungFor.Load() > 0
@@ -60,7 +60,7 @@ func (h host) Fence(id cluster.VolumeID) *cluster.Fence {
 func (s *Server) answerFence(_ context.Context, _ cluster.Identity, id cluster.VolumeID) (cluster.Generation, wire.Code) {
 	horizon := host{s}.Fence(id).Horizon
 	for _, u := range s.census.unitsOf(id) {
-		if look(u, (*replica.Replica).Sealing) {
+		if look(u, (*replica.Replica).CatchUpPointSent) {
 			return 0, wire.Busy
 		}
 	}

@@ -138,7 +138,7 @@ func (u *unit) expectNoDonor(chunk int64) error {
 
 // mergeInTurn waits for its turn before it holds the chunks, so that no client waits for that.
 func (u *unit) mergeInTurn(chunks []int64, checked bool) (read int, _ error) {
-	endTurn, err := u.awaitRoomToMerge(chunks[0])
+	endTurn, err := u.awaitSpaceToMerge(chunks[0])
 	if err != nil {
 		return 0, err
 	}
@@ -155,33 +155,33 @@ func (u *unit) mergeInTurn(chunks []int64, checked bool) (read int, _ error) {
 	return u.mergeHeld(chunks, checked)
 }
 
-// awaitRoomToMerge fails if a chunk's merge copies blocks for which some copy has no room. Where a disk is full,
+// awaitSpaceToMerge fails if a chunk's merge copies blocks for which some copy has no room. Where a disk is full,
 // this server's units take turns, so each chunk has freed its room, or shown that none comes back, before the next takes any.
-func (u *unit) awaitRoomToMerge(chunk int64) (endTurn func(), _ error) {
+func (u *unit) awaitSpaceToMerge(chunk int64) (endTurn func(), _ error) {
 	endTurn = func() {}
 	m, err := u.s.store.PlanMerge(u.id, chunk, 0)
 	if err != nil || m.Copy.Empty() {
 		return endTurn, err
 	}
 	bytes := m.Copy.Count() * cluster.BlockSize
-	if err := u.askForRoomToMerge(bytes); err != nil || !look(u, (*replica.Replica).SomeDiskIsFull) {
+	if err := u.askForSpaceToMerge(bytes); err != nil || !look(u, (*replica.Replica).SomeDiskIsFull) {
 		return endTurn, err
 	}
 	if err := u.s.tight.Acquire(u.s.ctx, 1); err != nil {
 		return nil, err
 	}
-	if err := u.askForRoomToMerge(bytes); err != nil {
+	if err := u.askForSpaceToMerge(bytes); err != nil {
 		u.s.tight.Release(1)
 		return nil, err
 	}
 	return func() { u.s.tight.Release(1) }, nil
 }
 
-func (u *unit) askForRoomToMerge(bytes int) error {
-	if err := u.commit((*replica.Replica).AskForRoom); err != nil {
+func (u *unit) askForSpaceToMerge(bytes int) error {
+	if err := u.commit((*replica.Replica).AskForSpace); err != nil {
 		return err
 	}
-	if !look(u, func(r *replica.Replica) bool { return r.HasRoomToCopy(bytes) }) {
+	if !look(u, func(r *replica.Replica) bool { return r.HasSpaceToCopy(bytes) }) {
 		return wire.NoSpace
 	}
 	return nil
@@ -271,7 +271,7 @@ func (u *unit) mergeAsPlanned(epoch cluster.Epoch, m *store.Merge, givesUp bool)
 	if !bad.Blocks.And(m.Copy).Without(lost).Empty() {
 		return 0, &bad.CorruptError
 	}
-	if err := u.claimRoom(m.Into(), m.Copy.Without(lost)); err != nil {
+	if err := u.claimSpace(m.Into(), m.Copy.Without(lost)); err != nil {
 		return 0, err
 	}
 	ops := m.Ops(data, lost)

@@ -53,7 +53,7 @@ func (s *Server) foundBehind(written map[cluster.UnitID]cluster.Epoch) map[clust
 	if found := s.catalog.found; found != nil {
 		maps.Copy(behind, found.Behind)
 		for id, standing := range found.Standings {
-			if standing.Aside {
+			if standing.Quarantined {
 				behind[id] = written[id]
 			}
 		}
@@ -64,16 +64,16 @@ func (s *Server) foundBehind(written map[cluster.UnitID]cluster.Epoch) map[clust
 // mayHaveReplica reports whether a record that names this server is about the copy that it has, or cannot
 // harm that: nothing overwrites a current copy or one that is set aside, nor the primary's of a unit that is lost.
 func (s *Server) mayHaveReplica(rec *replica.Record, o origin) bool {
-	return rec.Covers(o.covered) || rec.Primary == s.id || rec.Current(s.id) || rec.AsideOn(s.id) != nil || s.blank(rec.ID)
+	return rec.Covers(o.covered) || rec.Primary == s.id || rec.Current(s.id) || rec.QuarantinedOn(s.id) != nil || s.blank(rec.ID)
 }
 
 // follow brings the copy's origin up to its replica's record, or makes it a stray. The unit is locked.
 func (u *unit) follow() {
 	s, rec := u.s, u.replica.Record()
-	switch aside := rec.AsideOn(s.id); {
+	switch quarantined := rec.QuarantinedOn(s.id); {
 	case !rec.Holds(s.id):
-	case aside != nil:
-		u.origin = origin{rec.Epoch, aside.Incomplete}
+	case quarantined != nil:
+		u.origin = origin{rec.Epoch, quarantined.Incomplete}
 	case !s.mayHaveReplica(rec, u.origin):
 		u.replica.Remove()
 	case !rec.Lost: // the primary of a lost unit may be on any disk

@@ -130,24 +130,24 @@ func compareTable(q *wire.Prune, table cluster.LayerTable, accepted cluster.Epoc
 	}
 }
 
-type snapshotRooms = map[cluster.SnapshotID]wire.SnapshotRoom
+type snapshotSpaces = map[cluster.SnapshotID]wire.SnapshotSpace
 
-func (s *Server) answerSnapshotRoom(ctx context.Context, from cluster.Identity, ids []cluster.UnitID) (snapshotRooms, wire.Code) {
+func (s *Server) answerSnapshotRoom(ctx context.Context, from cluster.Identity, ids []cluster.UnitID) (snapshotSpaces, wire.Code) {
 	sums, code := s.answerSnapshotUnits(ctx, from, ids)
 	if code != wire.OK {
 		return nil, code
 	}
 	for _, id := range ids {
-		for snapshot, room := range s.store.SnapshotRoom(id) {
-			sums[snapshot] = sums[snapshot].Plus(wire.SnapshotRoom{Held: room.Held, Own: room.Own})
+		for snapshot, room := range s.store.SnapshotSpace(id) {
+			sums[snapshot] = sums[snapshot].Plus(wire.SnapshotSpace{Held: room.Held, Own: room.Own})
 		}
 	}
 	return sums, wire.OK
 }
 
 // answerSnapshotUnits leaves the bytes out, since counting those takes a look at every chunk of every layer.
-func (s *Server) answerSnapshotUnits(_ context.Context, _ cluster.Identity, ids []cluster.UnitID) (snapshotRooms, wire.Code) {
-	sums := snapshotRooms{}
+func (s *Server) answerSnapshotUnits(_ context.Context, _ cluster.Identity, ids []cluster.UnitID) (snapshotSpaces, wire.Code) {
+	sums := snapshotSpaces{}
 	for _, id := range ids {
 		u := s.unit(id)
 		if u == nil {
@@ -156,7 +156,7 @@ func (s *Server) answerSnapshotUnits(_ context.Context, _ cluster.Identity, ids 
 		rec := u.record()
 		whole := look(u, (*replica.Replica).ServesWhole)
 		for _, l := range s.store.Layers(id).Layers {
-			var room wire.SnapshotRoom
+			var room wire.SnapshotSpace
 			if !l.Merging && !rec.LostSnapshot(l.Snapshot) {
 				room.Units = 1
 			}

@@ -125,7 +125,7 @@ func (st *stream) send(change *replica.Send) {
 		switch {
 		case st.closed:
 		case code == wire.NoSpace:
-			u.replica.RefusedForRoom(time.Now(), st.session)
+			u.replica.RefusedForSpace(time.Now(), st.session)
 		case code != wire.OK:
 			u.replica.Refused(time.Now(), st.session)
 		default:

@@ -21,7 +21,7 @@ type filling struct {
 func (c *committer) fillAhead() {
 	j := c.journal
 	f := j.other()
-	if c.crowded || j.next.off < minJournalSize || f.filled >= min(2*j.next.off, c.turnSize()) || !c.space.roomy() {
+	if c.crowded || j.next.off < minJournalSize || f.filled >= min(2*j.next.off, c.turnSize()) || !c.space.ample() {
 		return
 	}
 	from, done := f.filled, make(chan error, 1)

@@ -17,7 +17,7 @@ func (s *Store) CheckIndex() {
 	if err != nil { // a checkpoint may have replaced the files meanwhile
 		err = checkIndex(s.fs)
 	}
-	if err != nil && !disk.Passing(err) && s.failure() == nil && s.space.roomy() {
+	if err != nil && !disk.Passing(err) && s.failure() == nil && s.space.ample() {
 		s.doubtIndex(err)
 	}
 }

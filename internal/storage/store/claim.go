@@ -80,7 +80,7 @@ func (b *blockFiles) allocate(s slot, blocks Mask) error {
 
 // withoutWaiting is withRoom for a step that may be given up. It leaves the ballast that overwrites and checkpoints need.
 func (sp *space) withoutWaiting(step func() error) error {
-	const kept = 2 * lastRoom
+	const kept = 2 * lastSpace
 	defer sp.expire()
 	for {
 		if err := step(); !errors.Is(err, disk.ErrFull) {

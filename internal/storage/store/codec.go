@@ -135,7 +135,7 @@ func appendTerms(b []byte, terms cluster.Terms) []byte {
 	return b
 }
 
-func appendNominees(b []byte, n cluster.Nominees) []byte {
+func appendPendingReplicas(b []byte, n cluster.PendingReplicas) []byte {
 	b = appendNumbers(b, uint64(n.Epoch), uint64(len(n.Servers)))
 	for _, id := range n.Servers {
 		b = appendNumbers(b, uint64(id))
@@ -217,8 +217,8 @@ func (d *decoder) terms() (terms cluster.Terms) {
 	return terms
 }
 
-func (d *decoder) nominees() cluster.Nominees {
-	n := cluster.Nominees{Epoch: cluster.Epoch(d.number())}
+func (d *decoder) pendingReplicas() cluster.PendingReplicas {
+	n := cluster.PendingReplicas{Epoch: cluster.Epoch(d.number())}
 	for range d.atMost(cluster.MaxCopies) {
 		n.Servers = append(n.Servers, cluster.NodeID(d.number()))
 	}

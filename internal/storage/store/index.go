@@ -32,8 +32,8 @@ type unit struct {
 	missing missingChunks
 	changes loggedChanges
 	recent  recentWrites
-	// nominees is zero if there are none.
-	nominees cluster.Nominees
+	// pendingReplicas is zero if there are none.
+	pendingReplicas cluster.PendingReplicas
 	// reached is the highest that head has been. A resync sets head to zero, but not this.
 	reached cluster.Head
 
@@ -116,9 +116,9 @@ func (x *index) apply(r *record, free func(slot)) effect {
 			u.writers = *r.Writers
 		}
 		if r.Nominees != nil {
-			u.nominees = cluster.Nominees{}
+			u.pendingReplicas = cluster.PendingReplicas{}
 			if len(r.Nominees.Servers) > 0 {
-				u.nominees = *r.Nominees
+				u.pendingReplicas = *r.Nominees
 			}
 		}
 		switch r.Log {

@@ -145,7 +145,7 @@ func (s *Store) planJoin(key chunkKey) *task {
 	switch {
 	case first.Empty():
 		stays, copied, patience = c.split.place, first, 0
-	case first.Count() < second.Count() && s.space.roomy(): // only the first slot is sure to have its room already
+	case first.Count() < second.Count() && s.space.ample(): // only the first slot is sure to have its room already
 		stays, copied = c.split.place, first
 		if len(j.written) > maxSplit/2 {
 			patience = joinLook

@@ -327,9 +327,9 @@ func TestASnapshotsRoomIsWhatOnlyItsImageHas(t *testing.T) {
 		l.snapshot()
 	}
 	l.change(0, ChunkBlocks, holeTag)
-	rooms := l.s.SnapshotRoom(1)
+	usages := l.s.SnapshotSpace(1)
 	for id := cluster.SnapshotID(1); id <= l.newest; id++ {
-		var want Room
+		var want SnapshotUsage
 		for i, tag := range l.images[id] {
 			if tag == holeTag || tag == l.images[(id+1)%(l.newest+1)][i] {
 				continue
@@ -339,11 +339,11 @@ func TestASnapshotsRoomIsWhatOnlyItsImageHas(t *testing.T) {
 				want.Own += blockSize
 			}
 		}
-		if rooms[id] != want {
-			t.Errorf("snapshot %d has the room %+v, and its image gives %+v", id, rooms[id], want)
+		if usages[id] != want {
+			t.Errorf("snapshot %d has the room %+v, and its image gives %+v", id, usages[id], want)
 		}
 	}
-	if last := rooms[l.newest]; last.Held == last.Own {
-		t.Errorf("the last snapshot shares nothing, which tests too little: %+v", rooms)
+	if last := usages[l.newest]; last.Held == last.Own {
+		t.Errorf("the last snapshot shares nothing, which tests too little: %+v", usages)
 	}
 }

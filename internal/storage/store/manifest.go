@@ -118,7 +118,7 @@ func (m manifest) appendIndex(f disk.File, s snapshot) (manifest, error) {
 		le.PutUint32(frame, uint32(len(frame)-frameHeader))
 		le.PutUint32(frame[4:], m.indexSum)
 		if end := m.indexSize + int64(len(frame)); end > room {
-			room = indexRoomFor(end)
+			room = indexSpaceFor(end)
 			if err := f.Allocate(m.indexSize, room-m.indexSize); err != nil {
 				return err
 			}

@@ -51,8 +51,8 @@ type modelUnit struct {
 	layers  cluster.LayerTable
 	// blank has the chunks that observe found to be so. No read tells them from others that are all zeroed.
 	blank map[int64]bool
-	// roomless counts the bad blocks that observe found to be known as such. Format 4 forgets some at a restart.
-	roomless int64
+	// noSpace counts the bad blocks that observe found to be known as such. Format 4 forgets some at a restart.
+	noSpace int64
 }
 
 func fillBlock(p []byte, tag uint64) {
@@ -201,7 +201,7 @@ func observe(s *Store, id cluster.UnitID) (*modelUnit, error) {
 		if !bad.Without(corrupt.Blocks).Empty() || !s.Missing(id, number).Blocks.Without(bad).Empty() {
 			return nil, fmt.Errorf("the wrong blocks of chunk %d count as having room", number)
 		}
-		u.roomless += int64(bad.Count())
+		u.noSpace += int64(bad.Count())
 		if version != 0 {
 			u.chunks[number] = c
 			u.blank[number] = zeroed == fullMask && s.index.lookup(id, number).slot == noSlot
@@ -261,7 +261,7 @@ func (u *modelUnit) equal(o *modelUnit) bool {
 
 func (u *modelUnit) used() (bytes int64) {
 	if u != nil {
-		bytes = -u.roomless * blockSize
+		bytes = -u.noSpace * blockSize
 		for number, c := range u.chunks {
 			continuesRun := number%RegionChunks != 0 && u.blank[number-1] && u.chunks[number-1].version == c.version
 			switch {

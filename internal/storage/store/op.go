@@ -178,7 +178,7 @@ type Op struct {
 	// Layers, unless nil, replaces the unit's table in a Write, Zero or SetState. That removes no chunk.
 	Layers *cluster.LayerTable
 	// Nominees, unless nil, replaces the unit's in a SetState.
-	Nominees *cluster.Nominees
+	Nominees *cluster.PendingReplicas
 	// Unagreed, in a Write, Zero or SetState, counts the writes before it that some current copy may still lack.
 	Unagreed uint32
 	// Log is for a SetState.

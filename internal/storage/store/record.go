@@ -198,7 +198,7 @@ func (r *record) omit(blocks Mask) {
 
 // size is at least the record's bytes in the journal.
 func (r *record) size() int {
-	const perTerm, perProof, perLayer, allNominees = 32, 48, 16, 32
+	const perTerm, perProof, perLayer, allPendingReplicas = 32, 48, 16, 32
 	fields := 256 + int(bit(!r.Zeroed.Empty()))*ChunkBlocks/8 + r.Bad.Count()*sumSize + len(r.Proofs)*perProof
 	if r.Terms != nil {
 		fields += perTerm * len(*r.Terms)
@@ -207,7 +207,7 @@ func (r *record) size() int {
 		fields += perLayer * (len(r.Layers.Layers) + 1)
 	}
 	if r.Nominees != nil {
-		fields += allNominees
+		fields += allPendingReplicas
 	}
 	switch {
 	case r.staged():
@@ -232,7 +232,7 @@ const (
 	layersFlag
 	leavesFlag
 	zeroedFlag // a SetChunk's
-	nomineesFlag
+	pendingReplicasFlag
 	redirectedFlag
 	slotlessFlag
 	tableFencedFlag
@@ -250,7 +250,7 @@ func (r *record) appendTo(b []byte) []byte {
 		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag|
 			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag|bit(len(r.Proofs) > 0)*proofsFlag|bit(r.Writer.Mark != 0)*markFlag|bit(tableMarks)*tableMarksFlag|
 			bit(tableWritten)*tableWrittenFlag|bit(r.Layers != nil)*layersFlag|bit(r.Leaves != Holes)*leavesFlag|bit(zeroed)*zeroedFlag|
-			bit(r.Nominees != nil)*nomineesFlag|bit(r.redirected)*redirectedFlag|bit(r.slotless)*slotlessFlag|bit(tableFenced)*tableFencedFlag)
+			bit(r.Nominees != nil)*pendingReplicasFlag|bit(r.redirected)*redirectedFlag|bit(r.slotless)*slotlessFlag|bit(tableFenced)*tableFencedFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
 	}
@@ -276,7 +276,7 @@ func (r *record) appendTo(b []byte) []byte {
 		b = appendMask(b, r.Zeroed)
 	}
 	if r.Nominees != nil {
-		b = appendNominees(b, *r.Nominees)
+		b = appendPendingReplicas(b, *r.Nominees)
 	}
 	switch r.Kind {
 	case Relink:
@@ -352,8 +352,8 @@ func (d *decoder) record() *record {
 	if flags&zeroedFlag != 0 {
 		r.Zeroed = d.mask()
 	}
-	if flags&nomineesFlag != 0 {
-		r.Nominees = new(d.nominees())
+	if flags&pendingReplicasFlag != 0 {
+		r.Nominees = new(d.pendingReplicas())
 	}
 	switch r.Kind {
 	case Relink:

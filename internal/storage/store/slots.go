@@ -147,7 +147,7 @@ func (s *Store) reclaim() {
 		case <-s.quit:
 			keep = 0
 		}
-		if !s.space.roomy() {
+		if !s.space.ample() {
 			keep = 0
 		}
 	}

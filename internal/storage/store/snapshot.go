@@ -33,7 +33,7 @@ type unitSnapshot struct {
 	changes changesSnapshot
 	recent  recentWrites
 
-	nominees cluster.Nominees
+	pendingReplicas cluster.PendingReplicas
 }
 
 // fate says how an item of the index file relates to the items before it.
@@ -80,7 +80,7 @@ func (x *index) preview(whole bool) snapshot {
 		us := unitSnapshot{id: id, head: u.head, writers: u.writers.Clone(), terms: u.terms, regions: map[int64]*region{}}
 		us.reached, us.missing = u.reached, u.missing.snapshot(whole || u.fresh)
 		us.changes = u.changes.snapshot(whole || u.fresh)
-		us.recent, us.nominees = u.recent.clone(), u.nominees
+		us.recent, us.pendingReplicas = u.recent.clone(), u.pendingReplicas
 		if u.stack != nil {
 			us.layers = new(u.stack.table)
 		}
@@ -120,8 +120,8 @@ const (
 	writtenItem
 	// layersItem replaces the layer table.
 	layersItem
-	// nomineesItem has the nominees, if there are any.
-	nomineesItem
+	// pendingReplicasItem has the nominees, if there are any.
+	pendingReplicasItem
 	// fencedItem has the numbers of fenced writers, if they are kept.
 	fencedItem
 )
@@ -159,8 +159,8 @@ func (s snapshot) items() iter.Seq[[]byte] {
 			if len(u.terms) > 0 {
 				b = appendTerms(appendNumbers(b, termsItem, uint64(u.id)), u.terms)
 			}
-			if len(u.nominees.Servers) > 0 {
-				b = appendNominees(appendNumbers(b, nomineesItem, uint64(u.id)), u.nominees)
+			if len(u.pendingReplicas.Servers) > 0 {
+				b = appendPendingReplicas(appendNumbers(b, pendingReplicasItem, uint64(u.id)), u.pendingReplicas)
 			}
 			if u.layers != nil {
 				b = appendLayers(appendNumbers(b, layersItem, uint64(u.id)), *u.layers)
@@ -314,7 +314,7 @@ func (x *index) load(items []byte) error {
 			if f != removed {
 				u := x.touch(id)
 				u.setHead(head)
-				u.writers, u.terms, u.nominees = table, nil, cluster.Nominees{}
+				u.writers, u.terms, u.pendingReplicas = table, nil, cluster.PendingReplicas{}
 			}
 		case regionItem:
 			u, n := x.touch(id), int64(d.atMost(allChunks/RegionChunks-1))
@@ -348,8 +348,8 @@ func (x *index) load(items []byte) error {
 			x.touch(id).terms = d.terms()
 		case layersItem:
 			x.touch(id).setLayers(d.layers())
-		case nomineesItem:
-			x.touch(id).nominees = d.nominees()
+		case pendingReplicasItem:
+			x.touch(id).pendingReplicas = d.pendingReplicas()
 		case recentItem:
 			x.touch(id).recent = d.recent()
 		case logItem:

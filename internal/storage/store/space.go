@@ -20,8 +20,8 @@ const (
 	ballastStep = 128 << 10
 	// maxHeadroom bounds the free room that is kept back: new data is refused before it would use that.
 	maxHeadroom = 64 << 20
-	// lastRoom is kept for the checkpoints of the ops that were accepted.
-	lastRoom = 256 << 10
+	// lastSpace is kept for the checkpoints of the ops that were accepted.
+	lastSpace = 256 << 10
 	// maxMargin is how long before the first refusal Usage says Full.
 	maxMargin = 256 << 20
 	// Trims leave the margin divided by mergeShare to the merges that free room.
@@ -41,7 +41,7 @@ const (
 //
 // Overwrites and trims go on meanwhile. They use room that the store has already,
 // in the slots, the journal and the manifest. The index takes some ballast,
-// until it has two files that take turns. What it may yet need beyond the ballast is not available: see indexroom.go.
+// until it has two files that take turns. What it may yet need beyond the ballast is not available: see index_space.go.
 type space struct {
 	fs       disk.FS
 	capacity int64 // zero: no limit
@@ -94,11 +94,11 @@ func (sp *space) available() int64 {
 	return room - min(maxHeadroom, sp.total.Load()/16) - max(sp.indexReserve()-sp.ballastSize.Load(), 0)
 }
 
-// utmost returns all the room that could be had, by using the headroom and the ballast too, less lastRoom.
-func (sp *space) utmost() int64 { return sp.unpromised() + sp.ballastSize.Load() - lastRoom }
+// utmost returns all the room that could be had, by using the headroom and the ballast too, less lastSpace.
+func (sp *space) utmost() int64 { return sp.unpromised() + sp.ballastSize.Load() - lastSpace }
 
-// roomy reports whether the file system has so much room that some may be spent on speed.
-func (sp *space) roomy() bool { return sp.aboveMargin() > 0 }
+// ample reports whether the file system has so much room that some may be spent on speed.
+func (sp *space) ample() bool { return sp.aboveMargin() > 0 }
 
 func (sp *space) aboveMargin() int64 { return sp.available() - min(maxMargin, sp.total.Load()/8) }
 
@@ -118,12 +118,12 @@ func (sp *space) admits(used, growth, claimed int64, ordered bool) bool {
 		return false
 	}
 	need := growth - claimed
-	return need == 0 || need <= sp.available() || ordered && need <= sp.utmost()-lastRoom
+	return need == 0 || need <= sp.available() || ordered && need <= sp.utmost()-lastSpace
 }
 
 // reserve returns the most growth that admits allows an ordered op.
 func (sp *space) reserve(used int64) int64 {
-	room := max(sp.available(), sp.utmost()-lastRoom)
+	room := max(sp.available(), sp.utmost()-lastSpace)
 	if sp.capacity > 0 {
 		room = min(room, sp.capacity-used-sp.promised.Load())
 	}

@@ -215,10 +215,10 @@ func (s *Store) Terms(id cluster.UnitID) (terms cluster.Terms) {
 	return terms
 }
 
-// Nominees returns the nominees that a unit was last given.
-func (s *Store) Nominees(id cluster.UnitID) (nominees cluster.Nominees) {
-	s.index.inspect(id, func(u *unit) { nominees = u.nominees })
-	return nominees
+// PendingReplicas returns the nominees that a unit was last given.
+func (s *Store) PendingReplicas(id cluster.UnitID) (pendingReplicas cluster.PendingReplicas) {
+	s.index.inspect(id, func(u *unit) { pendingReplicas = u.pendingReplicas })
+	return pendingReplicas
 }
 
 // Units lists the units, in order.

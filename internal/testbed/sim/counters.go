@@ -55,8 +55,8 @@ func counter(of prometheus.Collector, name string) (n int64, found bool) {
 	return 0, false
 }
 
-// WitnessRounds returns how often the leader has asked witnesses about a server.
-func (c *Cluster) WitnessRounds() (sum int64) {
+// ProbeRounds returns how often the leader has asked witnesses about a server.
+func (c *Cluster) ProbeRounds() (sum int64) {
 	for _, p := range c.RunningManagers() {
 		n, _ := counter(p.Manager.Collector(), "causeway_manager_witness_rounds_total")
 		sum += n

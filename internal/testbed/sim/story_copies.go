@@ -52,8 +52,8 @@ func (s *Story) LeaveARejoinInAHungLog() {
 	time.Sleep(30 * time.Second)
 }
 
-// DrainKeeper leaves b with no copy.
-func (s *Story) DrainKeeper() {
+// DrainHolder leaves b with no copy.
+func (s *Story) DrainHolder() {
 	_, err := s.Admin().Drain(s.Context(), s.B, true)
 	s.Must(err)
 	s.AwaitWithin(time.Minute, "the move", func() bool {
@@ -219,7 +219,7 @@ func (s *Story) DiskLost(server string) {
 }
 
 // Snapshot copies some servers' disks. putBack restarts the servers on those copies.
-func (s *Story) Snapshot(servers ...string) (putBack func()) {
+func (s *Story) Snapshot(servers ...string) (revert func()) {
 	var restores []func() error
 	for _, name := range servers {
 		restore, err := s.CopyDisk(name)
@@ -274,12 +274,12 @@ func (s *Story) GoOnWithAnOldDisk(old, away string) {
 	c := s.Connect("w1", "g1")
 	s.Write(c, '1')
 	time.Sleep(3 * time.Second)
-	putBack, err := s.CopyDisk(old)
+	revert, err := s.CopyDisk(old)
 	s.Must(err)
 	s.Isolate(true, s.Named("m")...)
 	s.Write(c, '2')
 	s.PowerCut(away, func() {
-		s.Must(putBack())
+		s.Must(revert())
 		s.Isolate(false, s.Named("m")...)
 	})
 	s.DiskLost(away)

@@ -10,7 +10,7 @@ import (
 // a fork of its links lives the history that will be forgotten, as a story scripts it.
 
 // SnapshotMemory returns the fork of a node or an attach, and the way to put that back. Its connections to the idle nodes outlast that.
-func (s *Story) SnapshotMemory(name string, idle ...string) (fork *link.Node, putBack func()) {
+func (s *Story) SnapshotMemory(name string, idle ...string) (fork *link.Node, revert func()) {
 	s.mu.Lock()
 	links, n := s.links[name], s.nodes[name]
 	s.mu.Unlock()

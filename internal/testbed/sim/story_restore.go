@@ -196,8 +196,8 @@ func (s *Story) WriteAloneOnA() {
 	s.WriteTo("v", map[int64]byte{0: '2'})
 }
 
-// ExpectAsideOn checks that status offers the server's copy, and that it has this byte.
-func (s *Story) ExpectAsideOn(server string, b byte) {
+// ExpectQuarantinedOn checks that status offers the server's copy, and that it has this byte.
+func (s *Story) ExpectQuarantinedOn(server string, b byte) {
 	s.Helper()
 	if !s.Noted("use-aside " + server) {
 		s.Fatalf("the unit is %+v, and status says only %q", s.Unit(), s.Status().Notes)

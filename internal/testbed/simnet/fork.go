@@ -10,7 +10,7 @@ import (
 // Those to the idle machines are left as they are, as if that history had not used them.
 //
 // putBack cuts the fork's power, and resumes the host in its place.
-func (h *Host) Fork(idle ...string) (fork *Host, putBack func()) {
+func (h *Host) Fork(idle ...string) (fork *Host, revert func()) {
 	n := h.net
 	n.mu.Lock()
 	defer n.mu.Unlock()

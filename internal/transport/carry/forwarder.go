@@ -38,7 +38,7 @@ type Host interface {
 	Behind(origin string, lane uint8) bool
 	// Queried answers a Query, and Surveyed takes that answer. Any node on the path could have made up either.
 	Queried(from string, body []byte) (answer []byte)
-	Surveyed(from string, relays []string, answer []byte)
+	PathSearched(from string, relays []string, answer []byte)
 	// Accept takes a stream that another node has opened, and must close it in the end.
 	Accept(*Stream)
 }
@@ -219,7 +219,7 @@ func (r *Forwarder) reachOrigin(a *arrival, names [][]byte) {
 		for _, name := range names[1 : len(names)-1] {
 			relays = append(relays, string(name))
 		}
-		r.host.Surveyed(string(target), relays, a.Body.B)
+		r.host.PathSearched(string(target), relays, a.Body.B)
 	case Back:
 		r.deliver(a)
 	}

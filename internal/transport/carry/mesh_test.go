@@ -85,7 +85,7 @@ func (n *node) Queried(from string, body []byte) []byte {
 	return fmt.Appendf(nil, "%s to %s: %s", n.name, from, body)
 }
 
-func (n *node) Surveyed(from string, relays []string, answer []byte) {
+func (n *node) PathSearched(from string, relays []string, answer []byte) {
 	n.events = append(n.events, fmt.Sprintf("answer %s %v %s", from, relays, answer))
 }
 

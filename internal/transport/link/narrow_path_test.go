@@ -22,7 +22,7 @@ func onSilentNarrowPath(t *testing.T, silence time.Duration) *steering {
 	p.carrier = &conn{relayed: true, relays: path}
 	p.carrier.health.Pinged, p.carrier.health.PingedAt = true, p.clock-silence
 	p.steering.soundRoute = soundRoute{
-		faults: manyFailures, firstAt: p.clock - timing.Survey, lastAt: p.clock,
+		faults: manyFailures, firstAt: p.clock - timing.PathSearch, lastAt: p.clock,
 		path: path, lastFound: path, narrowUntil: p.clock + timing.Memory,
 	}
 	return &p.steering
@@ -48,12 +48,12 @@ func TestALossyPathThatPassesForANarrowOneIsGivenUp(t *testing.T) {
 }
 
 func TestANarrowPathYieldsOnlyToOneThatIsFoundTwice(t *testing.T) {
-	for silence, surveys := range map[time.Duration]int{time.Second: 2, timing.MaxKeep: 1} {
+	for silence, pathSearches := range map[time.Duration]int{time.Second: 2, timing.MaxKeep: 1} {
 		s, other := onSilentNarrowPath(t, silence), route.Path{"s3"}
-		for survey := 1; survey <= surveys; survey++ {
+		for pathSearch := 1; pathSearch <= pathSearches; pathSearch++ {
 			s.foundSound(other, true)
-			if taken := slices.Equal(s.soundRoute.path, other); taken != (survey == surveys) {
-				t.Errorf("after %v and %d surveys, the other path is taken: %v", silence, survey, taken)
+			if taken := slices.Equal(s.soundRoute.path, other); taken != (pathSearch == pathSearches) {
+				t.Errorf("after %v and %d surveys, the other path is taken: %v", silence, pathSearch, taken)
 			}
 		}
 	}

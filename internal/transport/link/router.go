@@ -17,8 +17,8 @@ type router struct {
 	mu   sync.Mutex
 	core *route.Router
 
-	survey chan struct{}               // wakes runSurvey
-	fleet  atomic.Pointer[route.Fleet] // nil once the directory has changed
+	pathSearch chan struct{}               // wakes runPathSearch
+	fleet      atomic.Pointer[route.Fleet] // nil once the directory has changed
 }
 
 func (n *Node) newRouter() *route.Router {

@@ -21,8 +21,8 @@ type soundRoute struct {
 	left            int // how many were failures of the sound path
 	firstAt, lastAt time.Duration
 
-	survey    *route.Search // may be nil
-	lastFound route.Path
+	pathSearch *route.Search // may be nil
+	lastFound  route.Path
 	// path is the last such finding that was believed, if any. It is given until tryUntil to take the calls, and searches begin with it until preferUntil.
 	path                  route.Path
 	tryUntil, preferUntil time.Duration
@@ -58,7 +58,7 @@ func (m *soundRoute) leave(now time.Duration, bulky bool) {
 
 // soughtInVain reports whether faults go on, though the survey has had its time.
 func (m *soundRoute) soughtInVain(now time.Duration) bool {
-	return m.recent(now) >= manyFailures && !m.settled && m.lastAt-m.firstAt >= timing.Survey
+	return m.recent(now) >= manyFailures && !m.settled && m.lastAt-m.firstAt >= timing.PathSearch
 }
 
 func (m *soundRoute) uses(c *conn) bool {
@@ -78,20 +78,20 @@ func (s *steering) seekSound() time.Duration {
 	}
 	switch {
 	case m.recent(p.clock) < manyFailures, m.settled, !s.onFallback(), m.lastAt-m.firstAt < timing.Retry+2*p.node.fleet().Spread():
-		s.endSoundSurvey()
+		s.endSoundPathSearch()
 		return never
 	case p.clock < m.tryUntil:
 		return m.tryUntil - p.clock
-	case m.survey == nil && p.health.QueueExplains(): // it would have every node test its links for a loss that is not there
+	case m.pathSearch == nil && p.health.QueueExplains(): // it would have every node test its links for a loss that is not there
 		return timing.Retry
-	case m.survey == nil:
-		p.node.routing(func(r *route.Router, now time.Duration) { m.survey = r.SeekSound(now, p.name) })
-		wait.Signal(p.node.router.survey)
+	case m.pathSearch == nil:
+		p.node.routing(func(r *route.Router, now time.Duration) { m.pathSearch = r.SeekSound(now, p.name) })
+		wait.Signal(p.node.router.pathSearch)
 	}
 	var found route.Path
-	p.node.routing(func(*route.Router, time.Duration) { found = m.survey.Found() })
+	p.node.routing(func(*route.Router, time.Duration) { found = m.pathSearch.Found() })
 	if found != nil {
-		s.endSoundSurvey()
+		s.endSoundPathSearch()
 		s.foundSound(found, silent)
 	}
 	return timing.Retry
@@ -140,10 +140,10 @@ func (s *steering) silentDespitePackets() bool {
 	return passes && p.unacked(c) >= health.SuspectAfter
 }
 
-func (s *steering) endSoundSurvey() {
-	if m := &s.soundRoute; m.survey != nil {
-		s.peer.node.routing(func(*route.Router, time.Duration) { m.survey.End() })
-		m.survey = nil
+func (s *steering) endSoundPathSearch() {
+	if m := &s.soundRoute; m.pathSearch != nil {
+		s.peer.node.routing(func(*route.Router, time.Duration) { m.pathSearch.End() })
+		m.pathSearch = nil
 	}
 }
 

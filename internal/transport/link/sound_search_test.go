@@ -29,8 +29,8 @@ func TestASoundPathJoinsAYoungSearchAndEndsAnOldOne(t *testing.T) {
 				m := &p.steering.soundRoute
 				m.faults, m.firstAt, m.lastAt = manyFailures, p.clock-2*timing.Retry, p.clock
 				n.routing(func(r *route.Router, now time.Duration) {
-					m.survey = r.SeekSound(now, p.name)
-					m.survey.Offer(route.Path{"s2"})
+					m.pathSearch = r.SeekSound(now, p.name)
+					m.pathSearch.Offer(route.Path{"s2"})
 				})
 			})
 

@@ -79,7 +79,7 @@ func (s *Search) broadcastStep(now time.Duration) (probes []Probe, wait time.Dur
 	}
 	// A node that misses a whole rack runs out of this budget, which is enough for one target on both lanes.
 	size, yield := float64(r.fleet.Size()), r.yield(now)
-	for len(probes) < firstBroadcast+3*c.sent && len(c.paths) > 0 && r.broadcast.Take(now, size/timing.Survey.Seconds(), yield, 2*size) {
+	for len(probes) < firstBroadcast+3*c.sent && len(c.paths) > 0 && r.broadcast.Take(now, size/timing.PathSearch.Seconds(), yield, 2*size) {
 		probes = append(probes, Probe{ID: r.probes.add(sentProbe{search: s, path: c.paths[0], at: now, bare: true}), Path: c.paths[0], Kind: Bare})
 		c.paths = c.paths[1:]
 	}

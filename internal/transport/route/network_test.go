@@ -129,7 +129,7 @@ func (n *network) search(target string, need route.Need, limit time.Duration) (p
 		if bare > 0 {
 			n.log("broadcast %d", bare)
 		}
-		n.survey()
+		n.pathSearch()
 		n.after(tick, step)
 	}
 	for step(); !found && n.events[0].at <= end; {
@@ -142,7 +142,7 @@ func (n *network) search(target string, need route.Need, limit time.Duration) (p
 	return path, found
 }
 
-func (n *network) survey() {
+func (n *network) pathSearch() {
 	queries, _ := n.router.Queries(n.now)
 	for _, q := range queries {
 		n.queries++
@@ -152,7 +152,7 @@ func (n *network) survey() {
 		links := n.answer(q)
 		n.after(time.Duration(len(q.Path)+1)*hopTrip, func() {
 			n.router.Answered(q.To, q.Path, q.Sound, links)
-			n.survey()
+			n.pathSearch()
 		})
 	}
 }

@@ -63,8 +63,8 @@ func TestASlowSearchStartsAgainWhenCallsStall(t *testing.T) {
 		probes, _ := s.Step(now, route.Stalled)
 		sent += len(probes)
 	}
-	if sent != 14 || n.router.Surveying() {
-		t.Errorf("%d probes in 10 ms, want the first three waves; surveying: %v", sent, n.router.Surveying())
+	if sent != 14 || n.router.SearchingPaths() {
+		t.Errorf("%d probes in 10 ms, want the first three waves; surveying: %v", sent, n.router.SearchingPaths())
 	}
 }
 
@@ -99,7 +99,7 @@ func TestNoRoutineSurveyWhileALeaderAnswers(t *testing.T) {
 			n.router.NoteLeader(now)
 		}
 		s.Step(now, route.Routine)
-		if want := now >= 13*time.Second; n.router.Surveying() != want {
+		if want := now >= 13*time.Second; n.router.SearchingPaths() != want {
 			t.Errorf("at %v, surveying is %v", now, !want)
 		}
 	}

@@ -47,8 +47,8 @@ type Router struct {
 	late                       Bucket // of guesses for a Late need
 
 	// One survey walks all the links that work at all, and the other only those that are sound.
-	survey, soundSurvey survey
-	soundFirst          bool // they take turns
+	pathSearch, soundPathSearch pathSearch
+	soundFirst                  bool // they take turns
 
 	ledAt    time.Duration // see NoteLeader
 	lateness time.Duration
@@ -57,7 +57,7 @@ type Router struct {
 
 // New returns a Router for a fleet of one. It calls link for the present state of a link.
 func New(self cluster.Identity, link func(name string) Link, random *rand.Rand) *Router {
-	return &Router{self: self, link: link, random: random, fleet: NewFleet(nil), relays: relayLog{}, soundSurvey: survey{sound: true}}
+	return &Router{self: self, link: link, random: random, fleet: NewFleet(nil), relays: relayLog{}, soundPathSearch: pathSearch{sound: true}}
 }
 
 // SetFleet replaces the list of nodes.
@@ -80,7 +80,7 @@ func (r *Router) TripsSince(from time.Duration) Trips { return r.trips.since(fro
 func (r *Router) NoteLeader(now time.Duration) { r.ledAt = now }
 
 // Led reports whether one has lately.
-func (r *Router) Led(now time.Duration) bool { return r.ledAt > 0 && now-r.ledAt < timing.Survey }
+func (r *Router) Led(now time.Duration) bool { return r.ledAt > 0 && now-r.ledAt < timing.PathSearch }
 
 // Failed records that a detour has stalled or ended.
 func (r *Router) Failed(now time.Duration, path Path) { r.relays.failed(now, path[0]) }

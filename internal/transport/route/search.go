@@ -131,8 +131,8 @@ func (s *Search) Won() {
 
 // End stops the survey's work for this search.
 func (s *Search) End() {
-	s.router.survey.leave(s)
-	s.router.soundSurvey.leave(s)
+	s.router.pathSearch.leave(s)
+	s.router.soundPathSearch.leave(s)
 }
 
 // Prefer has a path probed first, and holds the guesses back. A lossy path is shorter than a sound one, and may echo sooner.
@@ -146,7 +146,7 @@ func (s *Search) Prefer(path Path) {
 // SeekSound returns a search for a path of sound links. It takes no steps, and only waits until a survey has Found one.
 func (r *Router) SeekSound(now time.Duration, target string) *Search {
 	s := r.Search(now, target, Sought)
-	r.soundSurvey.join(now, s)
+	r.soundPathSearch.join(now, s)
 	return s
 }
 
@@ -186,16 +186,16 @@ func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.D
 	}
 	// A survey is dear in a large fleet, and needless for a peer that turns out to be dead.
 	// In a crowded fleet the echoes may merely be late, and a survey would crowd it more.
-	surveyAt := s.began + 10*r.Trips(now).Patience(2) + 2*r.fleet.Spread()
+	pathSearchAt := s.began + 10*r.Trips(now).Patience(2) + 2*r.fleet.Spread()
 	// While a leader answers, nothing is lost if another manager, or a node that is down, is not found.
 	led := s.began < r.ledAt && r.Led(now)
 	switch {
 	case need == Late || need == Optional || need == Routine && led:
-		r.survey.leave(s)
-	case now >= surveyAt:
-		r.survey.join(now, s)
+		r.pathSearch.leave(s)
+	case now >= pathSearchAt:
+		r.pathSearch.join(now, s)
 	default:
-		wait = min(wait, surveyAt-now)
+		wait = min(wait, pathSearchAt-now)
 	}
 	return probes, wait
 }

@@ -11,7 +11,7 @@ import (
 // It never shrinks below the node's share of fleetQueries: a small cluster is not slowed, and every search still ends.
 
 const (
-	// With its whole allowance a node asks minQueries nodes a second, and the whole fleet in timing.Survey.
+	// With its whole allowance a node asks minQueries nodes a second, and the whole fleet in timing.PathSearch.
 	minQueries = 40
 	// fleetQueries is what all nodes together may ask in a second however slow they are, or while nobody waits.
 	fleetQueries = 1500
@@ -23,7 +23,7 @@ func (r *Router) SetLateness(late time.Duration) { r.lateness = late }
 // queryRates returns the most and the least queries a second.
 func (r *Router) queryRates() (most, least float64) {
 	size := float64(r.fleet.Size())
-	most = minQueries + size/timing.Survey.Seconds()
+	most = minQueries + size/timing.PathSearch.Seconds()
 	return most, min(most, fleetQueries/size)
 }
 

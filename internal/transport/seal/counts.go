@@ -128,7 +128,7 @@ func (k *Keyring) counterFor(peer string) *counter {
 	return k.counters[peer]
 }
 
-// makeRoom forgets the process that has been silent for longest.
+// makeSpace forgets the process that has been silent for longest.
 func (c *counter) makeRoom() {
 	if len(c.contacts) < maxProcesses {
 		return
@@ -205,7 +205,7 @@ func (c *Contact) Check(ours Count) (ok bool) {
 	if !c.forgot(ours) {
 		return true
 	}
-	c.keyring.putBack(c.peer)
+	c.keyring.reverted(c.peer)
 	return false
 }
 

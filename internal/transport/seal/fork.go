@@ -3,8 +3,8 @@ package seal
 import "slices"
 
 // Fork returns a copy of the keyring, as a snapshot of the process's memory has it. Only tests have a use for one.
-func (k *Keyring) Fork(putBack func(peer string)) *Keyring {
-	fork := NewKeyring(k.self, putBack)
+func (k *Keyring) Fork(revert func(peer string)) *Keyring {
+	fork := NewKeyring(k.self, revert)
 	fork.process, fork.master = k.process, k.master
 	fork.serial.Store(k.serial.Load())
 	k.mu.RLock()

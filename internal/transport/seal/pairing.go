@@ -32,7 +32,7 @@ type Keyring struct {
 	master  [32]byte
 	serial  atomic.Uint64 // of the last stream that this process opened, to anybody
 
-	putBack func(peer string)
+	reverted func(peer string)
 
 	mu       sync.RWMutex
 	pairings map[string]*Pairing
@@ -41,8 +41,8 @@ type Keyring struct {
 
 // NewKeyring returns the keyring of a process that has just started.
 // It calls putBack, with no lock held, when a peer shows a count that this process has forgotten.
-func NewKeyring(self string, putBack func(peer string)) *Keyring {
-	k := &Keyring{self: self, putBack: putBack, pairings: map[string]*Pairing{}, counters: map[string]*counter{}}
+func NewKeyring(self string, revert func(peer string)) *Keyring {
+	k := &Keyring{self: self, reverted: revert, pairings: map[string]*Pairing{}, counters: map[string]*counter{}}
 	rand.Read(k.process[:])
 	rand.Read(k.master[:])
 	return k

@@ -75,7 +75,7 @@ func (t *trial) growBy(ctx context.Context, first, count int) error {
 
 func (t *trial) atThisSize(ctx context.Context, run *load.Run) error {
 	timeDeath := func(ctx context.Context) error { return t.timeDeath(ctx, run) }
-	steps := []func(context.Context) error{t.census, t.timeCommands, t.timeGateway, timeDeath, t.timeLeader}
+	steps := []func(context.Context) error{t.countPlacement, t.timeCommands, t.timeGateway, timeDeath, t.timeLeader}
 	for _, measure := range steps {
 		if _, err := t.calm(ctx); err != nil {
 			return err
@@ -87,8 +87,8 @@ func (t *trial) atThisSize(ctx context.Context, run *load.Run) error {
 	return nil
 }
 
-// census records how much there is, how evenly it is promised, and the memory that it takes.
-func (t *trial) census(ctx context.Context) error {
+// countPlacement records how much there is, how evenly it is promised, and the memory that it takes.
+func (t *trial) countPlacement(ctx context.Context) error {
 	for _, role := range []string{"managers", "gateways", "servers"} {
 		nodes, err := t.scrape(ctx, role)
 		if err != nil {

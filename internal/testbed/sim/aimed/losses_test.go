@@ -63,8 +63,8 @@ func (r *run) discardAside() (all bool) {
 	return all
 }
 
-// clearAside gives up the clones if they keep a copy aside, so that no round begins with an old one.
-func (r *round) clearAside() {
+// clearQuarantine gives up the clones if they keep a copy aside, so that no round begins with an old one.
+func (r *round) clearQuarantine() {
 	if !r.discardAside() {
 		r.thinOut(1)
 		if !r.discardAside() {

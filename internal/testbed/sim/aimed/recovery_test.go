@@ -90,8 +90,8 @@ func (r *round) awaitRest(comparisons int) {
 			comparisons--
 			return false
 		}
-		keptAside := !r.discardAside()
-		whole := status.Units.Degraded == 0 || keptAside && impatient // such a copy can be in a rebuild's way
+		keptInQuarantine := !r.discardAside()
+		whole := status.Units.Degraded == 0 || keptInQuarantine && impatient // such a copy can be in a rebuild's way
 		return whole && status.Units.Moving+len(status.Verdicts)+len(status.Waits)+len(status.FencedGateways) == 0
 	})
 	if !rested {

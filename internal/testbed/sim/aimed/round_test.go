@@ -43,7 +43,7 @@ func (r *run) play(p plan) {
 	r.note("ROUND: %s, %s, %s", p.condition.name, p.operation.name, p.fault.name)
 	round := r.newRound(r.prepare(p.operation))
 	round.suffer(p)
-	for _, stage := range []func(){round.recover, round.audit, round.clearAside} {
+	for _, stage := range []func(){round.recover, round.audit, round.clearQuarantine} {
 		if !r.Failed() {
 			stage()
 		}

@@ -55,7 +55,7 @@ func TestAKeptFileOfATrashedVolumeStaysAndIsToldFromItsNamesakes(t *testing.T) {
 			sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
 				keepFirstBlock(s, c)
 				if drained {
-					s.DrainKeeper()
+					s.DrainHolder()
 				}
 				id := s.Volume().ID
 				s.TrashVolume()
@@ -88,7 +88,7 @@ func TestAHalfWrittenKeptFileIsDeleted(t *testing.T) {
 func TestALeaderThatNeverHeardADeadServerKnowsOfItsKeptFiles(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
 		keepFirstBlock(s, c)
-		s.DrainKeeper()
+		s.DrainHolder()
 		time.Sleep(10 * time.Second)
 		s.WithoutManagers(func() { s.Must(s.Kill(s.B)) })
 		time.Sleep(20 * time.Second)

@@ -29,7 +29,7 @@ func TestAKeptCopyIsStillWholeAfterARestart(t *testing.T) {
 		}
 		s.AcceptLoss(s.Unit().Copies[0])
 		s.Restart(s.A)
-		s.ExpectAsideOn(s.A, '1')
+		s.ExpectQuarantinedOn(s.A, '1')
 		s.ExpectIn("v", map[int64]byte{sim.MiB: 0})
 	})
 }
@@ -72,7 +72,7 @@ func TestAnIncompleteCopyOnAnotherDiskIsAcceptedAsIncomplete(t *testing.T) {
 		s.WriteTo("v", map[int64]byte{sim.MiB: '2'})
 		s.Await("two copies", func() bool { return !s.Unit().Degraded })
 		partial := s.ChangeDisk(s.A, whole)
-		s.ExpectAsideOn(s.A, '1')
+		s.ExpectQuarantinedOn(s.A, '1')
 		s.ExpectIn("v", map[int64]byte{sim.MiB: 0})
 		for _, name := range s.Besides("s", s.A) {
 			s.Must(s.Kill(name))

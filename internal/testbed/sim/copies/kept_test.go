@@ -134,15 +134,15 @@ func failToKeepABlock(s *sim.Story, c *nbdclient.Client) {
 	s.Disk(s.B).FailOpens(nil)
 	s.Await("the second copy", func() bool { return !s.Unit().Degraded })
 	rebuilt := s.Decided("sideline") > 0 && !slices.Contains(s.Unit().Copies, s.B)
-	keeper := s.B
+	holder := s.B
 	if rebuilt {
 		s.Log("the unit was rebuilt elsewhere")
 		time.Sleep(time.Minute)
 		giveUpSource(s, s.B)
-		keeper = s.Unit().Copies[0]
+		holder = s.Unit().Copies[0]
 	}
-	s.Await("the kept file", func() bool { return len(s.KeptFiles(keeper)) == 1 })
-	data, err := disk.ReadFile(s.Disk(keeper), s.KeptFiles(keeper)[0])
+	s.Await("the kept file", func() bool { return len(s.KeptFiles(holder)) == 1 })
+	data, err := disk.ReadFile(s.Disk(holder), s.KeptFiles(holder)[0])
 	s.Must(err)
 	if !bytes.Equal(data, sim.ChunkOf(0)[:4096]) {
 		s.Errorf("the file has %d bytes that are not the old block", len(data))

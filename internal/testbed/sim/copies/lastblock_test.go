@@ -84,10 +84,10 @@ func TestGoingBackKeepsBothCopiesThatServed(t *testing.T) {
 		t.Run([]string{"primary", "secondary"}[lost], func(t *testing.T) {
 			sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 				live := returnLate(s)
-				s.ExpectAsideOn(s.A, '1')
+				s.ExpectQuarantinedOn(s.A, '1')
 				s.Whole()
 				s.ChangeDisk(live[lost], nil)
-				s.ExpectAsideOn(live[1-lost], '2')
+				s.ExpectQuarantinedOn(live[1-lost], '2')
 			})
 		})
 	}
@@ -107,7 +107,7 @@ func TestGoingBackAndForthKeepsTheSourceOfMissingBlocks(t *testing.T) {
 		s.AwaitRebuild(live[1])
 		s.AwaitMissing(2 * cluster.BlockSize)
 
-		s.ExpectAsideOn(s.A, '1')
+		s.ExpectQuarantinedOn(s.A, '1')
 		s.Await("two copies", func() bool { return !s.Unit().Degraded })
 		time.Sleep(time.Minute)
 		s.Must(s.UseAside(live[0]))

@@ -16,13 +16,13 @@ func cutWorkstation(s *sim.Story, on bool, workstation string) {
 	}
 }
 
-// putBackUnseen puts some servers back while w1 is cut off and every gateway restarts. Then only w1's attach knows better.
-func putBackUnseen(s *sim.Story, putBack func(), servers ...string) {
+// revertUnseen puts some servers back while w1 is cut off and every gateway restarts. Then only w1's attach knows better.
+func revertUnseen(s *sim.Story, revert func(), servers ...string) {
 	cutWorkstation(s, true, "w1")
 	for _, name := range slices.Concat(servers, s.Named("g")) {
 		s.Must(s.Kill(name))
 	}
-	putBack()
+	revert()
 	for _, name := range s.Named("g") {
 		s.Must(s.Start(name))
 	}
@@ -46,10 +46,10 @@ func TestAReceiptOutlastsLaterTerms(t *testing.T) {
 				c, detach := s.ConnectByAttach("w1")
 				defer detach()
 				s.Write(c, '1')
-				putBack := s.Snapshot(s.A, s.B)
+				revert := s.Snapshot(s.A, s.B)
 				s.WithoutManagers(func() {
 					s.Write(c, '2')
-					putBackUnseen(s, putBack, s.A, s.B)
+					revertUnseen(s, revert, s.A, s.B)
 				})
 				time.Sleep(10 * time.Second)
 				other := s.Connect("w2", "g2")
@@ -75,14 +75,14 @@ func TestTheRightDisksFollowATermThatWroteNothing(t *testing.T) {
 		c, detach := s.ConnectByAttach("w1")
 		defer detach()
 		s.Write(c, '1')
-		putBack := s.Snapshot(s.A, s.B)
+		revert := s.Snapshot(s.A, s.B)
 		var rightDisks func()
 		s.WithoutManagers(func() {
 			for range 3 {
 				s.Write(c, '2')
 			}
 			rightDisks = s.Snapshot(s.A, s.B)
-			putBackUnseen(s, putBack, s.A, s.B)
+			revertUnseen(s, revert, s.A, s.B)
 		})
 		time.Sleep(10 * time.Second)
 		other := s.Connect("w2", "g2")
@@ -105,7 +105,7 @@ func TestAnIdleAttachExposesCopiesThatWerePutBack(t *testing.T) {
 				defer detach()
 				s.Write(c, '1')
 				servers := s.CurrentCopies(c, alone)
-				putBack := s.Snapshot(servers...)
+				revert := s.Snapshot(servers...)
 				s.WithoutManagers(func() {
 					s.Write(c, '2')
 					time.Sleep(time.Second)
@@ -125,7 +125,7 @@ func TestAnIdleAttachExposesCopiesThatWerePutBack(t *testing.T) {
 					conn, err := s.Dial("w2", "g2")(s.Context())
 					return err == nil && conn.Close() == nil
 				})
-				putBack()
+				revert()
 				if late {
 					time.Sleep(10 * time.Second)
 					s.Must(s.Cut(cut, false))

@@ -135,10 +135,10 @@ func TestTheCopyThatWasPassedOverIsKept(t *testing.T) {
 					}
 				}
 
-				for _, aside := range s.Unit().Aside {
-					risks, err := s.Admin().Aside(s.Context(), aside)
+				for _, quarantined := range s.Unit().Aside {
+					risks, err := s.Admin().Aside(s.Context(), quarantined)
 					s.Must(err)
-					_, err = s.Admin().DiscardAside(s.Context(), aside, risks)
+					_, err = s.Admin().DiscardAside(s.Context(), quarantined, risks)
 					s.Must(err)
 				}
 				s.Whole()

@@ -33,15 +33,15 @@ func TestCopiesThatArePutBackWithTheirMemoryServeNoOldData(t *testing.T) {
 				s.Write(writer, '1')
 				s.Expect(reader, '1')
 
-				primary, putBackPrimary := s.SnapshotMemory(s.A)
-				secondary, putBackSecondary := s.SnapshotMemory(s.B)
+				primary, revertPrimary := s.SnapshotMemory(s.A)
+				secondary, revertSecondary := s.SnapshotMemory(s.B)
 				acknowledgeWrites(primary)
 				s.Write(writer, '2')
 				sim.BeSeenBy(primary, witnesses...)
 				sim.BeSeenBy(secondary, witnesses...)
 				s.Must(s.Pause("g1", true)) // so that its receipt is not what stops them
-				putBackPrimary()
-				putBackSecondary()
+				revertPrimary()
+				revertSecondary()
 				time.AfterFunc(3*time.Second, func() { _ = s.Pause("g1", false) })
 
 				s.ExpectUnavailable(reader)
@@ -55,10 +55,10 @@ func TestAServerThatIsPutBackWithItsMemoryRestartsAndCatchesUp(t *testing.T) {
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		old := s.Server(s.A)
-		fork, putBack := s.SnapshotMemory(s.A)
+		fork, revert := s.SnapshotMemory(s.A)
 		sim.BeSeenBy(fork, s.B)
 		s.Write(c, '2')
-		putBack()
+		revert()
 
 		s.Expect(c, '2')
 		s.Await("a restart", func() bool { return s.Server(s.A) != nil && s.Server(s.A) != old })

@@ -40,14 +40,14 @@ func TestAnOnlyCopyThatIsPutBackNeedsNoWordFromTheWritersGateway(t *testing.T) {
 		} {
 			t.Run(name+", "+leader, func(t *testing.T) {
 				onlyCopy(t, func(s *sim.Story, c *nbdclient.Client, gateway, other string) {
-					putBack := s.Snapshot(s.A)
+					revert := s.Snapshot(s.A)
 					var rightDisk func()
 					around(s, func() {
 						s.Write(c, '2')
 						s.Must(s.Kill(s.A))
 						rightDisk = s.Snapshot(s.A)
 						silence(s, gateway)
-						putBack()
+						revert()
 					})
 					time.Sleep(10 * time.Second)
 					reader := s.Connect("w2", other)
@@ -66,7 +66,7 @@ func TestAnOnlyCopyThatIsPutBackNeedsNoWordFromTheWritersGateway(t *testing.T) {
 func TestAKeeperThatStopsIsReplaced(t *testing.T) {
 	t.Parallel()
 	onlyCopy(t, func(s *sim.Story, c *nbdclient.Client, gateway, other string) {
-		putBack := s.Snapshot(s.A)
+		revert := s.Snapshot(s.A)
 		s.WithoutManagers(func() {
 			s.Write(c, '2')
 			for _, name := range s.Named("g") {
@@ -75,7 +75,7 @@ func TestAKeeperThatStopsIsReplaced(t *testing.T) {
 				}
 			}
 			time.Sleep(2 * time.Second)
-			putBack()
+			revert()
 			for _, name := range s.Named("g") {
 				s.Must(s.Start(name))
 			}

@@ -30,7 +30,7 @@ func TestCopyFromBeforeAnAcceptedLossIsNotOverwritten(t *testing.T) {
 				time.Sleep(11 * time.Minute) // the cooldown
 				away(s, false)
 				time.Sleep(time.Minute)
-				s.ExpectAsideOn(s.A, '1')
+				s.ExpectQuarantinedOn(s.A, '1')
 			})
 		})
 	}
@@ -52,7 +52,7 @@ func TestMendedDiskIsSetAsideAtItsSecondStart(t *testing.T) {
 		s.Restart(others...)
 		s.Whole()
 		s.ChangeDisk(s.A, repaired)
-		s.ExpectAsideOn(s.A, '1')
+		s.ExpectQuarantinedOn(s.A, '1')
 	})
 }
 

@@ -61,12 +61,12 @@ func TestWayOutOfAPowerCutDestroysNothing(t *testing.T) {
 				c := s.Connect("w1", "g1")
 				s.Write(c, '1')
 				time.Sleep(3 * time.Second)
-				putBack, err := s.CopyDisk(s.B)
+				revert, err := s.CopyDisk(s.B)
 				s.Must(err)
 				if s.Write(c, '2'); logged {
 					time.Sleep(3 * time.Second)
 				}
-				s.PowerCut(s.A, func() { s.Must(putBack()) })
+				s.PowerCut(s.A, func() { s.Must(revert()) })
 				s.ExpectOneWayOut(s.A)
 				s.DiskLost(s.A)
 				if c = s.Connect("w1", "g1"); logged {

@@ -36,7 +36,7 @@ func TestManyLateServersCostFewWitnesses(t *testing.T) {
 			pause.Wait()
 			time.Sleep(30 * time.Millisecond)
 		}
-		if rounds := s.WitnessRounds(); rounds == 0 || rounds > 12 {
+		if rounds := s.ProbeRounds(); rounds == 0 || rounds > 12 {
 			s.Errorf("%d late servers cost %d rounds of witnesses", len(servers), rounds)
 		}
 		if n := s.Decided("degrade"); n > 0 {

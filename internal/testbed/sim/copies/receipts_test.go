@@ -30,10 +30,10 @@ func TestAGatewayExposesCopiesThatWerePutBack(t *testing.T) {
 	sim.PairOrAlone(t, func(s *sim.Story, alone bool) {
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
-		putBack := s.Snapshot(s.CurrentCopies(c, alone)...)
+		revert := s.Snapshot(s.CurrentCopies(c, alone)...)
 		s.WithoutManagers(func() {
 			s.Write(c, '2')
-			putBack()
+			revert()
 		})
 		time.Sleep(5 * time.Second)
 		s.ExpectUnavailable(s.Connect("w2", "g2"))
@@ -61,11 +61,11 @@ func TestARequestExposesCopiesThatWerePutBack(t *testing.T) {
 				if reader == nil {
 					reader = s.Connect("w2", "g2")
 				}
-				putBack := s.Snapshot(s.CurrentCopies(writer, alone)...)
+				revert := s.Snapshot(s.CurrentCopies(writer, alone)...)
 				s.WithoutManagers(func() {
 					s.Write(writer, '2')
 					s.Expect(reader, '2')
-					putBack()
+					revert()
 					for _, name := range s.Named("g") {
 						if name != "g2" || sender == "attach" {
 							s.Restart(name)
@@ -93,12 +93,12 @@ func TestALateAttachExposesCopiesThatWerePutBack(t *testing.T) {
 				defer detachOther()
 				s.Expect(other, '1') // a connection's first request may write its fence
 				servers := s.CurrentCopies(c, alone)
-				putBack := s.Snapshot(servers...)
+				revert := s.Snapshot(servers...)
 				var rightDisks func()
 				s.WithoutManagers(func() {
 					s.Write(c, '2')
 					rightDisks = s.Snapshot(servers...)
-					putBackUnseen(s, putBack, servers...)
+					revertUnseen(s, revert, servers...)
 				})
 				time.Sleep(10 * time.Second)
 				s.Expect(other, '1') // nothing in reach can tell

@@ -10,7 +10,7 @@ import (
 
 func TestTheRightDiskOfARemovedServerStopsItsUnit(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		right := putBackUnnoticed(s)[s.A]
+		right := revertUnnoticed(s)[s.A]
 		s.DrainAway(s.A)
 		s.Must(s.Kill(s.A))
 		s.Command(placement.Command{Remove: s.A})
@@ -19,7 +19,7 @@ func TestTheRightDiskOfARemovedServerStopsItsUnit(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		s.ExpectStoppedFor(s.A)
 		time.Sleep(time.Second)
-		s.ExpectAsideOn(s.A, '2')
+		s.ExpectQuarantinedOn(s.A, '2')
 	})
 }
 
@@ -50,7 +50,7 @@ func TestARemovedServersLastDiskStopsNothingWithAnUnansweredWrite(t *testing.T) 
 
 func TestARightDiskThatReturnsForARestoreStopsItsUnit(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		right := putBackUnnoticed(s)[s.A]
+		right := revertUnnoticed(s)[s.A]
 		s.WriteTo("v", map[int64]byte{sim.MiB: '3', 2 * sim.MiB: '3', 3 * sim.MiB: '3'})
 		backup := s.BackUpManagers()
 		s.Must(s.Kill(s.A))
@@ -58,6 +58,6 @@ func TestARightDiskThatReturnsForARestoreStopsItsUnit(t *testing.T) {
 		s.CrashAndRestore(backup)
 		s.ExpectStoppedFor(s.A)
 		time.Sleep(time.Second)
-		s.ExpectAsideOn(s.A, '2')
+		s.ExpectQuarantinedOn(s.A, '2')
 	})
 }

@@ -54,7 +54,7 @@ func TestUnitStopsWhenADiskThatWasDeclaredLostTurnsUpAhead(t *testing.T) {
 					s.Must(s.Start(s.A))
 					_, err := s.Admin().ReleaseVolume(s.Context(), s.Volume(), admin.Releasing{NoBar: true})
 					s.Must(err)
-					s.ExpectAsideOn(s.A, '2')
+					s.ExpectQuarantinedOn(s.A, '2')
 				})
 			})
 		}
@@ -101,9 +101,9 @@ func TestStrayCopyOfAnIncompleteUnitServesNoZeros(t *testing.T) {
 		stray := s.Unit().Copies[1]
 		s.Isolate(true, stray)
 		s.AwaitRebuild(stray)
-		s.ExpectAsideOn(s.A, '1')
+		s.ExpectQuarantinedOn(s.A, '1')
 		s.Isolate(false, stray)
 		time.Sleep(time.Minute)
-		s.ExpectAsideOn(stray, sim.Failing)
+		s.ExpectQuarantinedOn(stray, sim.Failing)
 	})
 }

@@ -10,8 +10,8 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// putBackUnnoticed has '1' served again, with no restore. It returns the right disks, which have '2'.
-func putBackUnnoticed(s *sim.Story) (right map[string]*disk.Mem) {
+// revertUnnoticed has '1' served again, with no restore. It returns the right disks, which have '2'.
+func revertUnnoticed(s *sim.Story) (right map[string]*disk.Mem) {
 	c := s.Connect("w1", "g1")
 	s.Write(c, '1')
 	old := map[string]*disk.Mem{s.A: s.Disk(s.A).Crash(), s.B: s.Disk(s.B).Crash()}
@@ -80,11 +80,11 @@ func TestARightDiskThatReturnsAfterEveryCopyWasPutBackStopsItsUnit(t *testing.T)
 					if role == "secondary" {
 						server, partner = partner, server
 					}
-					comeBack(s, server, partner, putBackUnnoticed(s)[server])
+					comeBack(s, server, partner, revertUnnoticed(s)[server])
 					time.Sleep(15 * time.Second)
 					s.ExpectStoppedFor(server)
 					time.Sleep(time.Second)
-					s.ExpectAsideOn(server, '2')
+					s.ExpectQuarantinedOn(server, '2')
 				})
 			})
 		}
@@ -93,7 +93,7 @@ func TestARightDiskThatReturnsAfterEveryCopyWasPutBackStopsItsUnit(t *testing.T)
 
 func TestARightDiskIsRefilledOnceAnOperatorHasGivenItUp(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		s.ChangeDisk(s.A, putBackUnnoticed(s)[s.A])
+		s.ChangeDisk(s.A, revertUnnoticed(s)[s.A])
 		s.ExpectStoppedFor(s.A)
 		s.AcceptLoss(s.B)
 		copies, err := s.Admin().Aside(s.Context(), s.A)

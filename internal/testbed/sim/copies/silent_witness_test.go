@@ -33,7 +33,7 @@ func TestCopiesThatWerePutBackOutwaitASilentGateway(t *testing.T) {
 		s.Write(c, '1')
 		s.Expect(other, '1')
 		servers := s.CurrentCopies(c, alone)
-		putBack := s.Snapshot(servers...)
+		revert := s.Snapshot(servers...)
 		var rightDisks func()
 		s.WithoutManagers(func() {
 			s.Isolate(true, "g2") // an only copy would tell it
@@ -41,7 +41,7 @@ func TestCopiesThatWerePutBackOutwaitASilentGateway(t *testing.T) {
 			s.Must(s.Stop("g3", true)) // an only copy has had to tell this one
 			rightDisks = s.Snapshot(servers...)
 			s.Isolate(true, "g1")
-			putBack()
+			revert()
 			s.Isolate(false, "g2")
 			s.Isolate(true, "g1")
 			s.Must(s.Start("g3"))

@@ -27,7 +27,7 @@ func TestAnAttachIsAWitnessForAVolumeInTheTrash(t *testing.T) {
 				defer detach()
 				s.Write(c, '1')
 				servers := s.CurrentCopies(c, alone)
-				putBack := s.Snapshot(servers...)
+				revert := s.Snapshot(servers...)
 				s.WithoutManagers(func() {
 					s.Write(c, '2')
 					for _, name := range servers {
@@ -39,7 +39,7 @@ func TestAnAttachIsAWitnessForAVolumeInTheTrash(t *testing.T) {
 				time.Sleep(time.Second)
 				s.Isolate(late, "w1")
 				s.Restart(s.Named("g")...)
-				putBack()
+				revert()
 				time.Sleep(10 * time.Second)
 				s.Isolate(false, "w1")
 				time.Sleep(10 * time.Second)
@@ -55,7 +55,7 @@ func TestAnOnlyCopyLodgesItsReceiptsForAVolumeInTheTrash(t *testing.T) {
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		s.CurrentCopies(c, true)
-		putBack := s.Snapshot(s.A)
+		revert := s.Snapshot(s.A)
 		s.WithoutManagers(func() {
 			s.Write(c, '2')
 			s.Isolate(true, s.A)
@@ -69,7 +69,7 @@ func TestAnOnlyCopyLodgesItsReceiptsForAVolumeInTheTrash(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			s.Must(s.Kill(s.A))
 		})
-		putBack()
+		revert()
 		time.Sleep(10 * time.Second)
 		undeleteAndExpectNoOldData(s)
 	})

@@ -15,7 +15,7 @@ func TestReceiptsOutlastAStayInTheTrash(t *testing.T) {
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		servers := s.CurrentCopies(c, alone)
-		putBack := s.Snapshot(servers...)
+		revert := s.Snapshot(servers...)
 		s.WithoutManagers(func() {
 			s.Write(c, '2')
 			for _, name := range servers {
@@ -28,7 +28,7 @@ func TestReceiptsOutlastAStayInTheTrash(t *testing.T) {
 		time.Sleep(time.Second)
 		_, err = s.Admin().UndeleteVolume(s.Context(), admin.Undeletion{Name: "v"})
 		s.Must(err)
-		putBack()
+		revert()
 		time.Sleep(10 * time.Second)
 		s.ExpectUnavailable(s.Connect("w2", "g2"))
 	})

@@ -34,13 +34,13 @@ func TestEveryCopyIsPutBackAndEveryWitnessForgets(t *testing.T) {
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		servers := s.CurrentCopies(c, alone)
-		putBack := s.Snapshot(servers...)
+		revert := s.Snapshot(servers...)
 		s.WithoutManagers(func() {
 			s.Write(c, '2')
 			for _, name := range append(servers, s.Named("g")...) {
 				s.Must(s.Stop(name, true))
 			}
-			putBack()
+			revert()
 			for _, name := range s.Named("g") {
 				s.Must(s.Start(name))
 			}
@@ -56,10 +56,10 @@ func TestTheWholeClusterIsPutBack(t *testing.T) {
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		time.Sleep(3 * time.Second)
-		putBack := s.CopyDisks(s.Names...)
+		revert := s.CopyDisks(s.Names...)
 		s.Write(c, '2')
 		time.Sleep(3 * time.Second)
-		putBack()
+		revert()
 		time.Sleep(10 * time.Second)
 		known.Bug(s, known.Always, readsAs(s, s.Connect("w2", "g2"), '1', '2'), "a read misses a write that came after a snapshot of every node")
 	})

@@ -27,11 +27,11 @@ func TestStatusNamesTheOneCopyThatUndoesAnAcceptance(t *testing.T) {
 		expectWayBack(s.A)
 
 		served := s.Unit().Copies[0]
-		s.ExpectAsideOn(s.A, '2')
+		s.ExpectQuarantinedOn(s.A, '2')
 		s.Restart(s.Named("m")...)
 		s.Whole()
-		if aside := s.Unit().Aside; len(aside) != 2 {
-			s.Fatalf("set aside: %v", aside)
+		if quarantined := s.Unit().Aside; len(quarantined) != 2 {
+			s.Fatalf("set aside: %v", quarantined)
 		}
 		expectWayBack(served)
 	})
@@ -58,8 +58,8 @@ func TestStatusNamesTheCopyOfEachLossOfAUnit(t *testing.T) {
 				s.Fatalf("status has no way back to %s: %q", server, s.Status().Notes)
 			}
 		}
-		s.ExpectAsideOn(second, '3')
-		s.ExpectAsideOn(first, '2')
+		s.ExpectQuarantinedOn(second, '3')
+		s.ExpectQuarantinedOn(first, '2')
 	})
 }
 
@@ -73,7 +73,7 @@ func TestARestoreKeepsWhichCopiesWereSetAsideSecond(t *testing.T) {
 		s.Must(s.Start(s.A))
 		s.Whole()
 		second := s.Unit().Copies[1]
-		s.ExpectAsideOn(s.A, '2')
+		s.ExpectQuarantinedOn(s.A, '2')
 		s.Whole()
 
 		s.CrashAndRestore(s.BackUpManagers())
@@ -102,6 +102,6 @@ func TestStatusNamesTheWayBackToADiskThatWasDeclaredLost(t *testing.T) {
 		if !s.Noted(wayBack) {
 			s.Fatalf("status has no way back: %q", s.Status().Notes)
 		}
-		s.ExpectAsideOn(s.A, '2')
+		s.ExpectQuarantinedOn(s.A, '2')
 	})
 }

@@ -13,7 +13,7 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-func setAside(s *sim.Story, server string) []string {
+func quarantine(s *sim.Story, server string) []string {
 	s.Helper()
 	names, err := s.Disk(server).List()
 	s.Must(err)
@@ -32,7 +32,7 @@ func TestStoreThatWillNotOpenIsRefilled(t *testing.T) {
 				s.Must(s.Start(s.A))
 				time.Sleep(5 * time.Second)
 				s.Whole()
-				if kept := setAside(s, s.A); len(kept) > 0 || s.Decided("old-disk") != 1 {
+				if kept := quarantine(s, s.A); len(kept) > 0 || s.Decided("old-disk") != 1 {
 					s.Errorf("%d decisions about an old disk, and %v are left", s.Decided("old-disk"), kept)
 				}
 				s.Must(s.Kill(s.B))
@@ -59,7 +59,7 @@ func TestDamagedOnlyCopyIsKept(t *testing.T) {
 
 		// The fault was in the cable, say. The operator puts the files back.
 		s.Must(s.Kill(s.A))
-		for _, name := range setAside(s, s.A) {
+		for _, name := range quarantine(s, s.A) {
 			s.Must(s.Disk(s.A).Rename(name, strings.TrimPrefix(name, "damaged-1.")))
 		}
 		s.Must(disk.WriteFile(s.Disk(s.A), "manifest", sound))

@@ -33,7 +33,7 @@ func damage(s *sim.Story, server string) {
 
 func expectDamagedFiles(s *sim.Story, server string, kept bool) {
 	s.Helper()
-	if files, noted := setAside(s, server), s.Noted(server+" keeps the files"); len(files) > 0 != kept || noted != kept {
+	if files, noted := quarantine(s, server), s.Noted(server+" keeps the files"); len(files) > 0 != kept || noted != kept {
 		s.Fatalf("%s keeps %v, and status says %q", server, files, s.Status().Notes)
 	}
 }
@@ -78,7 +78,7 @@ func TestDamagedFilesOutlastAnAcceptedLoss(t *testing.T) {
 		expectDamagedFiles(s, s.A, true)
 		expectDamagedFiles(s, s.B, true)
 
-		for _, name := range setAside(s, s.A) {
+		for _, name := range quarantine(s, s.A) {
 			s.Must(s.Disk(s.A).Remove(name))
 		}
 		time.Sleep(5 * time.Second)

@@ -282,8 +282,8 @@ func TestReadErrorsAtAStartSetNothingAside(t *testing.T) {
 		})
 		s.Must(s.Start(s.A))
 		s.ExpectFilled(c)
-		if aside := setAside(s, s.A); len(aside) > 0 {
-			s.Errorf("%v were set aside", aside)
+		if quarantined := quarantine(s, s.A); len(quarantined) > 0 {
+			s.Errorf("%v were set aside", quarantined)
 		}
 	})
 }

@@ -61,11 +61,11 @@ func forgetAnAnswer(s *sim.Story, server string, kind wire.Kind, answer func(que
 	s.Expect(viewer, '1')
 	time.Sleep(3 * time.Second)
 	s.CutBetween(true, []string{server}, unaware)
-	fork, putBack := s.SnapshotMemory(server)
+	fork, revert := s.SnapshotMemory(server)
 	fork.Handle(kind, func(r *link.Request) { r.Reply(wire.OK, answer(r.Header), buf.Buf{}) })
 	s.Write(editor, '2')
 	sim.BeSeenBy(fork, managers...)
-	putBack()
+	revert()
 	s.CutBetween(false, []string{server}, unaware)
 	return viewer
 }
@@ -105,12 +105,12 @@ func TestCopiesWhoseDisksArePutBackByAMomentServeNoOldData(t *testing.T) {
 		s.Write(c, '1')
 		servers := s.CurrentCopies(c, alone)
 		time.Sleep(3 * time.Second)
-		putBack := s.Snapshot(servers...)
+		revert := s.Snapshot(servers...)
 		s.Write(c, '2')
 		for _, name := range slices.Concat(servers, s.Named("g")) {
 			s.Must(s.Stop(name, true))
 		}
-		putBack()
+		revert()
 		for _, name := range s.Named("g") {
 			s.Must(s.Start(name))
 		}

@@ -15,7 +15,7 @@ func TestCapacitySaysThatItLacksSilentServers(t *testing.T) {
 		s.Must(err)
 		s.Must(s.Kill(s.A))
 		s.Must(s.Kill(s.B))
-		if got := roomOf(s).Reclaimable; !got.Partial {
+		if got := spaceOf(s).Reclaimable; !got.Partial {
 			s.Errorf("with the snapshot's servers dead: %+v", got)
 		}
 		s.Must(s.Start(s.A))
@@ -24,7 +24,7 @@ func TestCapacitySaysThatItLacksSilentServers(t *testing.T) {
 		_, err = s.Admin().DeleteVolume(s.Context(), s.Volume(), admin.DeleteOptions{Force: true})
 		s.Must(err)
 		s.Must(s.Kill(s.B))
-		if got := roomOf(s).Reclaimable; !got.Partial {
+		if got := spaceOf(s).Reclaimable; !got.Partial {
 			s.Errorf("with one of the trash's servers dead: %+v", got)
 		}
 	})

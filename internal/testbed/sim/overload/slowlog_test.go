@@ -67,7 +67,7 @@ func TestANewLeaderExposesCopiesThatWerePutBackWhileTheLogHung(t *testing.T) {
 		}
 		s.Write(c, '1') // its floor is the entry that hangs
 		time.Sleep(1500 * time.Millisecond)
-		putBack := s.Snapshot(servers...)
+		revert := s.Snapshot(servers...)
 		s.Write(c, '2')
 		time.Sleep(2 * time.Second)
 		for _, name := range slices.Concat(servers, s.Named("g")) {
@@ -77,7 +77,7 @@ func TestANewLeaderExposesCopiesThatWerePutBackWhileTheLogHung(t *testing.T) {
 		for _, m := range s.Managers {
 			s.Disk(m.Name).HangSyncs(false)
 		}
-		putBack()
+		revert()
 		for _, name := range s.Named("g") {
 			s.Must(s.Start(name))
 		}

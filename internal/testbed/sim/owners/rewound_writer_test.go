@@ -103,11 +103,11 @@ func TestAWriterThatIsPutBackWithItsMemoryIsRefusedByItsOtherUnits(t *testing.T)
 				s.Write(c, '1')
 				time.Sleep(time.Second)
 
-				fork, putBack := s.SnapshotMemory("w1")
+				fork, revert := s.SnapshotMemory("w1")
 				sim.BeSeenBy(fork, "g1", "g2")
 				impersonateWriter(s).Send(s.A, '2', 2, 2, wire.OK)
 				meanwhile(s)
-				putBack()
+				revert()
 
 				s.ExpectError("a write from the old cache", c.Write(sim.BlockOf('x'), unit), nbd.EIO)
 				s.ExpectUnavailable(c)

@@ -11,7 +11,7 @@ import (
 )
 
 // leaveAWriteWithOneManager ends with m1 stopped, and alone in knowing of a write. The others have a leader.
-func leaveAWriteWithOneManager(s *sim.Story) (putBack func()) {
+func leaveAWriteWithOneManager(s *sim.Story) (revert func()) {
 	c := s.Connect("w1", "g1")
 	s.Write(c, '1')
 	time.Sleep(3 * time.Second)
@@ -40,11 +40,11 @@ func TestAServerThatJoinsJustAfterAManagerReturnsIsHeldToItsFloors(t *testing.T)
 	for phase := time.Duration(0); phase < 1500*time.Millisecond; phase += 300 * time.Millisecond {
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-				putBack := leaveAWriteWithOneManager(s)
+				revert := leaveAWriteWithOneManager(s)
 				time.Sleep(phase)
 				s.Must(s.Start("m1"))
 				time.Sleep(100 * time.Millisecond)
-				putBack()
+				revert()
 				s.ExpectUnavailable(s.Connect("w2", "g2"))
 			})
 		})

@@ -14,7 +14,7 @@ func TestALeaderAsksAManagerThatReturnsForItsFloors(t *testing.T) {
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		time.Sleep(3 * time.Second)
-		putBack := s.Snapshot(s.A, s.B)
+		revert := s.Snapshot(s.A, s.B)
 		others, rest := s.Besides("m", "m1"), slices.Concat([]string{"m1"}, s.Named("s"), s.Named("g"))
 		s.CutBetween(true, others, rest)
 		time.Sleep(5 * time.Second)
@@ -25,7 +25,7 @@ func TestALeaderAsksAManagerThatReturnsForItsFloors(t *testing.T) {
 		}
 		s.CutBetween(false, others, rest)
 		time.Sleep(10 * time.Second)
-		putBack()
+		revert()
 		for _, name := range s.Named("g") {
 			s.Must(s.Start(name))
 		}

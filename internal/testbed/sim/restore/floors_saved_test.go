@@ -20,14 +20,14 @@ func TestAManagerWithNoLeaderRemembersFloorsAcrossARestart(t *testing.T) {
 				for _, name := range s.Besides("m", witness) {
 					s.Must(s.Stop(name, true))
 				}
-				putBack := s.Snapshot(s.A, s.B)
+				revert := s.Snapshot(s.A, s.B)
 				s.Write(c, '2')
 				time.Sleep(4 * time.Second)
 				for _, name := range slices.Concat([]string{witness, s.A, s.B}, s.Named("g")) {
 					s.Must(s.Stop(name, true))
 				}
 				s.EachManager(s.Start)
-				putBack()
+				revert()
 				for _, name := range s.Named("g") {
 					s.Must(s.Start(name))
 				}

@@ -32,7 +32,7 @@ func TestAKeptFileOutlastsALookAtTheOtherHistory(t *testing.T) {
 		time.Sleep(time.Minute / 3) // for a checkpoint
 		s.Rot(partner, sim.BlockOf('x'))
 		s.ResyncSecondary()
-		s.DrainKeeper()
+		s.DrainHolder()
 		_, err := s.Admin().Drain(s.Context(), s.B, false)
 		s.Must(err)
 		c.Disconnect(s.Context())

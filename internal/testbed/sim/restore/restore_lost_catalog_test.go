@@ -70,7 +70,7 @@ func TestARestoreKeepsACopyThatOnlyALostCatalogKnewToBeAside(t *testing.T) {
 		restoreWithoutCatalog(s, backup, s.B)
 		s.ExpectIn("v", map[int64]byte{0: '1', sim.MiB: '3', 2 * sim.MiB: 0})
 		time.Sleep(time.Second)
-		s.ExpectAsideOn(s.A, '2')
+		s.ExpectQuarantinedOn(s.A, '2')
 	})
 }
 

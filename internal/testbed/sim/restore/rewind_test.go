@@ -68,11 +68,11 @@ func TestRewoundLogIsFoundOutHoweverLate(t *testing.T) {
 				s.Restart(s.Named("g")...)
 				c = s.Connect("w1", "g1")
 				s.Expect(c, '1') // the operator's choice stands, and the other copy is still set aside
-				aside, err := s.Admin().Aside(s.Context(), s.A)
+				quarantined, err := s.Admin().Aside(s.Context(), s.A)
 				s.Must(err)
 				s.Release(true)
 				c.Disconnect(s.Context())
-				_, err = s.Admin().UseAside(s.Context(), s.A, aside)
+				_, err = s.Admin().UseAside(s.Context(), s.A, quarantined)
 				s.Must(err)
 				s.Expect(s.Connect("w1", "g1"), '2')
 			})

@@ -52,7 +52,7 @@ func TestUnitStopsWhenADiskThatARestoreMissedTurnsUpAhead(t *testing.T) {
 				s.Restart(s.Unit().Copies[0])
 				s.ExpectStoppedFor(s.A)
 				time.Sleep(time.Second)
-				s.ExpectAsideOn(s.A, '2')
+				s.ExpectQuarantinedOn(s.A, '2')
 			})
 		})
 	}

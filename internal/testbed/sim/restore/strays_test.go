@@ -139,7 +139,7 @@ func TestEmptyStartLeavesACopySetAside(t *testing.T) {
 			s.Errorf("the unit is %+v, and has forgotten where its data may be", s.Unit())
 		}
 		s.ChangeDisk(s.A, own)
-		s.ExpectAsideOn(s.A, '1')
+		s.ExpectQuarantinedOn(s.A, '1')
 	})
 }
 
@@ -153,7 +153,7 @@ func TestDiskThatWasDeclaredLostIsSetAsideAfterItsReplacement(t *testing.T) {
 		s.Whole()
 		s.WriteTo("v", map[int64]byte{0: '2'})
 		s.ChangeDisk(s.A, own)
-		s.ExpectAsideOn(s.A, '1')
+		s.ExpectQuarantinedOn(s.A, '1')
 	})
 }
 
@@ -166,7 +166,7 @@ func TestServerIsNotRemovedWithACopyThatMayBeTheOnlyOne(t *testing.T) {
 			}
 			s.Restart(s.A)
 		}
-		s.ExpectAsideOn(s.A, '1')
+		s.ExpectQuarantinedOn(s.A, '1')
 	})
 }
 
@@ -194,7 +194,7 @@ func TestMendedDiskIsNotRefilledFromItsReplacement(t *testing.T) {
 		s.AcceptLoss(s.A)
 		s.Whole()
 		s.ChangeDisk(s.A, repaired)
-		s.ExpectAsideOn(s.A, '1')
+		s.ExpectQuarantinedOn(s.A, '1')
 		s.ExpectIn("v", map[int64]byte{sim.MiB: 0})
 	})
 }
@@ -232,7 +232,7 @@ func TestCopyThatWasReplacedGoesOnlyWhileItsSuccessorsStand(t *testing.T) {
 					away(s, false)
 					time.Sleep(time.Minute)
 					if lost {
-						s.ExpectAsideOn(s.A, '1')
+						s.ExpectQuarantinedOn(s.A, '1')
 					} else if s.HasData(s.A) || len(s.Unit().Aside) > 0 {
 						s.Errorf("the copy was kept, and the unit is %+v", s.Unit())
 					}

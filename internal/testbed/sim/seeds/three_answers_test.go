@@ -83,7 +83,7 @@ func (h *hoard) stepWithoutLoss() {
 		h.cutPower(server)
 	default:
 		note("put back a copy")
-		h.putBackAllButOne()
+		h.revertAllButOne()
 	}
 }
 
@@ -100,9 +100,9 @@ func (h *hoard) restoreWithAll() {
 	h.Must(err)
 }
 
-// putBackAllButOne writes, and cuts the power. Some disks return from before that write, but no unit has all its current copies
+// revertAllButOne writes, and cuts the power. Some disks return from before that write, but no unit has all its current copies
 // on those. Another server is late.
-func (h *hoard) putBackAllButOne() {
+func (h *hoard) revertAllButOne() {
 	servers := slices.Compact([]string{h.victim(), h.victim()})
 	var restores []func() error
 	for _, name := range servers {

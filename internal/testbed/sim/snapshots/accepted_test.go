@@ -139,11 +139,11 @@ func TestASecondLossKeepsTheSnapshotsOnADiskThatWasPutBack(t *testing.T) {
 		copies := s.Unit().Copies
 		s.Must(s.Kill(copies[1]))
 		e.edit(change{0, block, 'c'})
-		putBack := s.Snapshot(copies[0])
+		revert := s.Snapshot(copies[0])
 		s.Restart(copies[0])
 		e.edit(change{0, block, 'd'})
 		e.c.Close()
-		putBack()
+		revert()
 		s.Await("the loss", func() bool { return s.Record().Lost })
 		time.Sleep(10 * time.Second)
 		s.AcceptLoss(copies[0])

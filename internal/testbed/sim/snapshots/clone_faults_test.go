@@ -20,7 +20,7 @@ func (f *family) firstCopies(volume string) []string {
 }
 
 // acceptOldCopy has a volume's first unit go back to a copy that missed something, and returns the server of the newer.
-func (f *family) acceptOldCopy(volume string, missed func()) (aside string) {
+func (f *family) acceptOldCopy(volume string, missed func()) (quarantined string) {
 	copies := f.firstCopies(volume)
 	f.Must(f.Kill(copies[1]))
 	missed()
@@ -63,9 +63,9 @@ func TestACloneKeepsItsParentForACopyThatIsSetAside(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
 		f, _, clone := withClone(s)
 		f.edit(clone, change{0, block, 'c'})
-		aside := f.acceptOldCopy(clone, func() { f.edit(clone, change{0, block, 'd'}) })
+		quarantined := f.acceptOldCopy(clone, func() { f.edit(clone, change{0, block, 'd'}) })
 		s.ExpectRefusal(f.tryFlatten(clone), "set aside")
-		s.Must(s.UseAside(aside))
+		s.Must(s.UseAside(quarantined))
 		f.check(clone)
 	})
 }
@@ -73,9 +73,9 @@ func TestACloneKeepsItsParentForACopyThatIsSetAside(t *testing.T) {
 func TestARollbackDestroysNothingInACopyThatIsSetAside(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
 		f, snapshot := overwritten(s)
-		aside := f.acceptOldCopy("v", func() { f.edit("v", change{0, block, 'c'}) })
+		quarantined := f.acceptOldCopy("v", func() { f.edit("v", change{0, block, 'c'}) })
 		s.ExpectRefusal(f.tryRollBack(snapshot), "set aside")
-		s.Must(s.UseAside(aside))
+		s.Must(s.UseAside(quarantined))
 		f.check("v")
 	})
 }
@@ -84,24 +84,24 @@ func TestNoCommandGivesUpTheLastCopyOfAParent(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
 		f, clone := newFamily(s), ""
 		f.edit("v", change{0, block, 'a'})
-		aside := f.acceptOldCopy("v", func() {
+		quarantined := f.acceptOldCopy("v", func() {
 			f.edit("v", change{0, block, 'b'})
 			time.Sleep(10 * time.Second)
 			clone = f.clone(f.snapshot("v"))
 		})
-		risks, err := s.Admin().Aside(s.Context(), aside)
+		risks, err := s.Admin().Aside(s.Context(), quarantined)
 		s.Must(err)
 		if !strings.Contains(risks[0].Loss, clone) {
 			s.Errorf("the operator is told only: %s", risks[0].Loss)
 		}
-		s.ExpectRefusal(discardAside(s, aside), clone)
-		s.Must(s.UseAside(aside))
+		s.ExpectRefusal(discardAside(s, quarantined), clone)
+		s.Must(s.UseAside(quarantined))
 		s.Whole()
 		risks, err = s.Admin().Aside(s.Context(), s.B)
 		s.ExpectRisk(risks, err, "cloned snapshots would give I/O errors")
 		s.Must(s.UseAside(s.B))
-		s.ExpectRefusal(discardAside(s, aside), clone)
-		s.Must(s.UseAside(aside))
+		s.ExpectRefusal(discardAside(s, quarantined), clone)
+		s.Must(s.UseAside(quarantined))
 		s.Must(discardAside(s, s.B))
 		f.check(clone)
 	})

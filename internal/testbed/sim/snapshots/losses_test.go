@@ -24,11 +24,11 @@ func TestAnAcceptedOlderCopyHasExactlyItsOwnSnapshots(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
 		o, e := &operator{Story: s}, newEditor(s)
 		images := history(o, e)
-		putBack, err := s.CopyDisk(s.B)
+		revert, err := s.CopyDisk(s.B)
 		s.Must(err)
 		o.delete("s2")
 		s.Must(s.Kill(s.B))
-		s.Must(putBack())
+		s.Must(revert())
 		newest := e.edit(change{0, block, 'x'})
 		s.Must(o.create("locked", 3600))
 		e.c.Close()

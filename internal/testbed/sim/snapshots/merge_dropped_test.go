@@ -30,7 +30,7 @@ func TestAStaleCopyDoesNotUndoADroppedWriteWhoseChecksumIsErased(t *testing.T) {
 				}
 				stopAndEraseChecksums(o)
 				s.ReplaceBlocks(s.A, c.written, c.earlier)
-				startBothWithRoom(o)
+				startBothWithSpace(o)
 				s.ExpectAt(s.Connect("w2", "g1"), map[int64]byte{at: sim.Failing})
 			})
 		})
@@ -45,7 +45,7 @@ func TestAStaleCopyRepairsBlocksWhoseChecksumsAreErasedAfterARelink(t *testing.T
 		s.Must(c.Write(bytes.Repeat([]byte{'z'}, 200*block), 15*sim.MiB+2*block)) // so the merge goes upwards
 		o.delete(snapshot)
 		stopAndEraseChecksums(o)
-		startBothWithRoom(o)
+		startBothWithSpace(o)
 		s.ExpectAt(s.Connect("w2", "g1"), map[int64]byte{15 * sim.MiB: 'x', 15*sim.MiB + block: 'y', 15*sim.MiB + 2*block: sim.Failing})
 	})
 }
@@ -61,7 +61,7 @@ func TestAStaleCopyRepairsMergedBlocksThoughOthersOfTheirChunkWereWrittenSince(t
 			time.Sleep(time.Second)
 		}
 		stopAndEraseChecksums(o)
-		startBothWithRoom(o)
+		startBothWithSpace(o)
 		got := s.ByteAt(s.Connect("w2", "g1"), 15*sim.MiB+block)
 		if got == sim.Failing {
 			expectKept(s, sim.BlockOf('y'))

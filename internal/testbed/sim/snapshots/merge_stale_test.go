@@ -93,7 +93,7 @@ func stopAndEraseChecksums(o *operator) {
 	o.Must(sums.Sync())
 }
 
-func startBothWithRoom(o *operator) {
+func startBothWithSpace(o *operator) {
 	o.Must(o.Start(o.A))
 	o.Disk(o.B).SetCapacity(1 << 40)
 	o.Must(o.Start(o.B))
@@ -105,7 +105,7 @@ func readAfterErasedChecksums(o *operator, meanwhile func(snapshot string)) (fai
 	snapshot, want := crowdOut(o)
 	meanwhile(snapshot)
 	stopAndEraseChecksums(o)
-	startBothWithRoom(o)
+	startBothWithSpace(o)
 	c := o.Connect("w2", "g1")
 	for _, offset := range []int64{15 * sim.MiB, 15*sim.MiB + block} {
 		if got := o.ByteAt(c, offset); got == sim.Failing {

@@ -37,9 +37,9 @@ func TestADiskFromBeforeASnapshotIsFoundOut(t *testing.T) {
 		f := newFamily(s)
 		f.edit("v", change{0, block, 'a'})
 		time.Sleep(3 * time.Second)
-		putBack := s.Snapshot(current...)
+		revert := s.Snapshot(current...)
 		f.snapshot("v")
-		putBack()
+		revert()
 		expectFoundOut(s)
 	})
 }
@@ -48,10 +48,10 @@ func TestADiskFromBeforeARollbackIsFoundOut(t *testing.T) {
 	pairOrAlone(t, func(s *sim.Story, current []string) {
 		f, snapshot := overwritten(s)
 		time.Sleep(3 * time.Second)
-		putBack := s.Snapshot(current...)
+		revert := s.Snapshot(current...)
 		s.Must(f.tryRollBack(snapshot))
 		time.Sleep(3 * time.Second)
-		putBack()
+		revert()
 		expectFoundOut(s)
 	})
 }
@@ -61,10 +61,10 @@ func TestADiskFromBeforeTwoRollbacksIsFoundOut(t *testing.T) {
 	pairOrAlone(t, func(s *sim.Story, current []string) {
 		f, snapshot := overwritten(s)
 		time.Sleep(3 * time.Second)
-		putBack := s.Snapshot(current...)
+		revert := s.Snapshot(current...)
 		s.Must(f.tryRollBack(snapshot))
 		s.Must(f.tryRollBack(f.snapshot("v")))
-		putBack()
+		revert()
 		expectFoundOut(s)
 	})
 }

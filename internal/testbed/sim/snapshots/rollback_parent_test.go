@@ -13,7 +13,7 @@ func TestACloneIsNotRolledBackOntoALostParent(t *testing.T) {
 		f := newFamily(s)
 		var parent, snapshot string
 		f.edit("v", change{0, block, 'a'})
-		aside := f.acceptOldCopy("v", func() {
+		quarantined := f.acceptOldCopy("v", func() {
 			f.edit("v", change{0, block, 'b'})
 			time.Sleep(10 * time.Second)
 			parent = f.snapshot("v")
@@ -22,7 +22,7 @@ func TestACloneIsNotRolledBackOntoALostParent(t *testing.T) {
 			f.edit(clone, change{0, block, 'c'})
 		})
 		s.ExpectRefusal(f.tryRollBack(snapshot), parent)
-		s.Must(s.UseAside(aside))
+		s.Must(s.UseAside(quarantined))
 		s.Must(f.tryRollBack(snapshot))
 	})
 }

@@ -64,7 +64,7 @@ func TestASmallTailCostsNoProbe(t *testing.T) {
 		s.Write(c, 2)
 		time.Sleep(950 * time.Millisecond)
 		s.PauseFor(primary, 140*time.Millisecond) // over the sweep
-		if rounds := s.WitnessRounds(); rounds > 0 {
+		if rounds := s.ProbeRounds(); rounds > 0 {
 			s.Errorf("an idle unit's secondaries probed their primary, and caused %d rounds of witnesses", rounds)
 		}
 	})

@@ -15,7 +15,7 @@ import (
 // leaveAsAnOldRelease gives stopped servers no nominees, and catalogs of the last version from before those.
 func leaveAsAnOldRelease(s *sim.Story, id cluster.UnitID, servers ...string) {
 	for _, server := range servers {
-		s.EditState(server, id, func(_ *store.Store, op *store.Op) { op.Nominees = &cluster.Nominees{} })
+		s.EditState(server, id, func(_ *store.Store, op *store.Op) { op.Nominees = &cluster.PendingReplicas{} })
 		s.Must(disk.WriteFile(s.Disk(server), "catalog", wire.MarshalFile(struct{ Version int }{3})))
 	}
 }
@@ -25,12 +25,12 @@ func TestManagersThatForgetARejoinOfAnOldReleaseLoseNoWrite(t *testing.T) {
 		id := s.Record().ID
 		s.Must(s.Stop(s.B, true))
 		startSlowMove(s, func(s *sim.Story) { s.Must(s.Start(s.B)) })
-		putBack := copyDisks(s, s.Named("m")...)
+		revert := copyDisks(s, s.Named("m")...)
 		awaitCounted(s, s.B)
 		s.Must(s.Stop(s.A, true))
 		leaveAsAnOldRelease(s, id, s.A)
 		s.WriteTo("v", map[int64]byte{0: '2'})
-		s.PowerCut(s.B, putBack)
+		s.PowerCut(s.B, revert)
 		s.Restart(s.A)
 		s.ExpectIn("v", map[int64]byte{0: sim.Failing})
 		s.ExpectOneWayOut(s.B)
@@ -45,7 +45,7 @@ func TestManagersThatForgetAMoveOfAnOldReleaseLoseNoWrite(t *testing.T) {
 		id := s.Record().ID
 		s.RebuildsSoon()
 		target := startSlowMove(s, drain)
-		putBack := copyDisks(s, s.Named("m")...)
+		revert := copyDisks(s, s.Named("m")...)
 		awaitCounted(s, target)
 		s.Must(s.Stop(s.A, true))
 		s.Must(s.Stop(s.B, true))
@@ -54,7 +54,7 @@ func TestManagersThatForgetAMoveOfAnOldReleaseLoseNoWrite(t *testing.T) {
 		for _, name := range s.Names {
 			s.Must(s.Stop(name, true))
 		}
-		putBack()
+		revert()
 		s.EachManager(s.Start)
 		s.Restart(s.Named("g")...)
 		time.Sleep(time.Minute)

@@ -143,7 +143,7 @@ func TestTheNewestStaleCopyAtHandIsOfferedAndTheOthersAreKept(t *testing.T) {
 				awaitCopies(s, 3, copies[2])
 				s.Must(s.Start(copies[2]))
 				time.Sleep(15 * time.Second)
-				s.ExpectAsideOn(copies[2], '3')
+				s.ExpectQuarantinedOn(copies[2], '3')
 			})
 		})
 	}

@@ -91,19 +91,19 @@ func TestAfterAPowerCutAnyCopyCanGoOnAlone(t *testing.T) {
 // some nodes return on disks from before the other copies were dropped. It returns that server.
 func forgetAnApproval(s *sim.Story, place int, forgetful []string) (away string) {
 	s.WriteTo("v", map[int64]byte{0: '1'})
-	copies, putBack := s.Unit().Copies, copyDisks(s, forgetful...)
+	copies, revert := s.Unit().Copies, copyDisks(s, forgetful...)
 	for i, name := range copies {
 		if i != place {
 			s.Must(s.Stop(name, true))
 		}
 	}
 	s.WriteTo("v", map[int64]byte{0: '2'})
-	s.PowerCut(copies[place], putBack)
+	s.PowerCut(copies[place], revert)
 	return copies[place]
 }
 
 // copyDisks returns a function that puts the nodes' disks back. They must have stopped by then.
-func copyDisks(s *sim.Story, names ...string) (putBack func()) {
+func copyDisks(s *sim.Story, names ...string) (revert func()) {
 	var restores []func() error
 	for _, name := range names {
 		restore, err := s.CopyDisk(name)
@@ -168,7 +168,7 @@ func TestTwoCopiesThatKeptRunningWaitForAnUnheardThird(t *testing.T) {
 		t.Run(role, func(t *testing.T) {
 			sim.TellOfThree(t, sim.Shapes[1], sim.OneUnit, func(s *sim.Story) {
 				s.WriteTo("v", map[int64]byte{0: '1'})
-				away, putBack := s.Unit().Copies[place], copyDisks(s, s.Named("m")...)
+				away, revert := s.Unit().Copies[place], copyDisks(s, s.Named("m")...)
 				dropped, restarted := s.Besides("s", away), slices.Concat(s.Named("m"), s.Named("g"))
 				s.Isolate(true, dropped...)
 				s.WriteTo("v", map[int64]byte{4096: 'x'}) // what is sent before the drops may yet arrive
@@ -176,7 +176,7 @@ func TestTwoCopiesThatKeptRunningWaitForAnUnheardThird(t *testing.T) {
 				for _, name := range append(restarted, away) {
 					s.Must(s.Stop(name, true))
 				}
-				putBack()
+				revert()
 				s.Isolate(false, dropped...)
 				for _, name := range restarted {
 					s.Must(s.Start(name))
@@ -197,11 +197,11 @@ func putTwoBack(s *sim.Story, place int) (away string) {
 	s.Write(c, '1')
 	time.Sleep(3 * time.Second)
 	away = copies[place]
-	putBack := copyDisks(s, slices.Delete(copies, place, place+1)...)
+	revert := copyDisks(s, slices.Delete(copies, place, place+1)...)
 	s.Isolate(true, s.Named("m")...) // or they would know of the write
 	s.Write(c, '2')
 	cutPowerBelowManagers(s, away, func() {
-		putBack()
+		revert()
 		s.Isolate(false, s.Named("m")...)
 	})
 	return away

@@ -98,9 +98,9 @@ func TestManagersThatForgetTheEndOfAMoveLoseNoWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			sim.TellOn(t, sim.Shapes[1], sim.OneUnit, func(s *sim.Story) {
 				target := startSlowMove(s, start)
-				putBack := copyDisks(s, s.Named("m")...)
+				revert := copyDisks(s, s.Named("m")...)
 				leaveTargetAlone(s, target)
-				s.PowerCut(target, putBack)
+				s.PowerCut(target, revert)
 				s.ExpectIn("v", map[int64]byte{0: sim.Failing})
 				s.ExpectOneWayOut(target)
 				restoreWith(s, target)
@@ -136,11 +136,11 @@ func TestManagersThatForgetARejoinLoseNoWrite(t *testing.T) {
 	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
 		s.Must(s.Stop(s.B, true))
 		startSlowMove(s, func(s *sim.Story) { s.Must(s.Start(s.B)) })
-		putBack := copyDisks(s, s.Named("m")...)
+		revert := copyDisks(s, s.Named("m")...)
 		awaitCounted(s, s.B)
 		s.Must(s.Stop(s.A, true))
 		s.WriteTo("v", map[int64]byte{0: '2'})
-		s.PowerCut(s.B, putBack)
+		s.PowerCut(s.B, revert)
 		s.ExpectIn("v", map[int64]byte{0: sim.Failing})
 		s.ExpectOneWayOut(s.B)
 		restoreWith(s, s.B)

@@ -6,15 +6,15 @@ import (
 	"causeway/internal/cluster"
 )
 
-// Room is what a unit keeps for one snapshot, in bytes.
-type Room struct {
+// SnapshotUsage is what a unit keeps for one snapshot, in bytes.
+type SnapshotUsage struct {
 	// Held is what the snapshot has, and its layer hides from all that came later. Own is the part that no earlier one has.
 	Held, Own int64
 }
 
-// SnapshotRoom returns the room of each of a unit's snapshots. It locks the index for one region of one
+// SnapshotSpace returns the room of each of a unit's snapshots. It locks the index for one region of one
 // layer at a time, so that no write waits long. While the unit changes, its figures are therefore estimates.
-func (s *Store) SnapshotRoom(id cluster.UnitID) map[cluster.SnapshotID]Room {
+func (s *Store) SnapshotSpace(id cluster.UnitID) map[cluster.SnapshotID]SnapshotUsage {
 	var layers cluster.Layers
 	overwritten := map[int64]bool{} // the first chunk of each such region, in layer 0
 	s.index.inspect(id, func(u *unit) {
@@ -25,22 +25,22 @@ func (s *Store) SnapshotRoom(id cluster.UnitID) map[cluster.SnapshotID]Room {
 			}
 		}
 	})
-	rooms := map[cluster.SnapshotID]Room{}
+	usages := map[cluster.SnapshotID]SnapshotUsage{}
 	for first := range overwritten {
 		var showing, below [RegionChunks]Mask // the stored blocks of all the layers so far, and of the last
 		for _, l := range layers {
 			var stored [RegionChunks]Mask
-			room := rooms[l.Snapshot]
+			room := usages[l.Snapshot]
 			s.eachInRegion(id, InLayer(l.Number, first), func(i uint16, c chunk) {
 				room.Held += int64(showing[i].And(c.covered()).Count()) * blockSize
 				room.Own += int64(below[i].And(c.covered()).Count()) * blockSize
 				showing[i], stored[i] = showing[i].Without(c.covered()).Or(c.blocks), c.blocks
 			})
-			rooms[l.Snapshot], below = room, stored
+			usages[l.Snapshot], below = room, stored
 		}
 	}
-	delete(rooms, 0)
-	return rooms
+	delete(usages, 0)
+	return usages
 }
 
 func (s *Store) eachInRegion(id cluster.UnitID, first int64, visit func(index uint16, c chunk)) {

@@ -23,25 +23,25 @@ import (
 // No write waits for a keeper. A receipt is given only for what is on disk, so no power cut makes one false.
 
 const (
-	// keeperWait is how long a keeper has to answer before the next gateway takes its place.
+	// holderWait is how long a keeper has to answer before the next gateway takes its place.
 	// Each change costs a handshake, so where gateways are late for want of CPU, changes would keep them late.
-	// The wait therefore doubles with each, up to longestKeeperWait, until there has been none for keeperCalm.
-	keeperWait, longestKeeperWait, keeperCalm = 200 * time.Millisecond, 6400 * time.Millisecond, 10 * time.Second
-	// lodgeAgain is how often the receipts that the log lacks are repeated, since a keeper may have stopped.
-	lodgeAgain = time.Second
-	// reviewKeepers is how often a server with nothing to lodge chooses them afresh. They are dialled then,
+	// The wait therefore doubles with each, up to longestHolderWait, until there has been none for holderCalm.
+	holderWait, longestHolderWait, holderCalm = 200 * time.Millisecond, 6400 * time.Millisecond, 10 * time.Second
+	// storeAgain is how often the receipts that the log lacks are repeated, since a keeper may have stopped.
+	storeAgain = time.Second
+	// reviewHolders is how often a server with nothing to lodge chooses them afresh. They are dialled then,
 	// or a rack's death would have all its partners shake hands while their clients wait.
-	reviewKeepers = 5 * time.Second
+	reviewHolders = 5 * time.Second
 )
 
 // keepers are the gateways with which a server lodges receipts.
 type keepers struct {
 	order maphash.Seed
 	mu    sync.Mutex
-	each  [2]keeper
+	each  [2]receiptHolder
 }
 
-type keeper struct {
+type receiptHolder struct {
 	gateway cluster.NodeID // zero if there is none
 	owed    wire.Receipts  // not yet sent
 	wake    chan struct{}
@@ -50,7 +50,7 @@ type keeper struct {
 func (ks *keepers) init() {
 	ks.order = maphash.MakeSeed()
 	for i := range ks.each {
-		ks.each[i] = keeper{owed: wire.Receipts{}, wake: make(chan struct{}, 1)}
+		ks.each[i] = receiptHolder{owed: wire.Receipts{}, wake: make(chan struct{}, 1)}
 	}
 }
 
@@ -65,7 +65,7 @@ func (ks *keepers) owe(id cluster.UnitID, receipt wire.Receipt) {
 }
 
 // take returns what a keeper is owed.
-func (ks *keepers) take(k *keeper) (owed wire.Receipts) {
+func (ks *keepers) take(k *receiptHolder) (owed wire.Receipts) {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
 	owed, k.owed = k.owed, wire.Receipts{}
@@ -74,7 +74,7 @@ func (ks *keepers) take(k *keeper) (owed wire.Receipts) {
 
 // appoint gives a keeper's place to the gateway that comes next after another, or first after nil, and that
 // keeps nothing for this server. It returns that gateway or nil. Each server has an order of its own, to spread the work.
-func (ks *keepers) appoint(k *keeper, after *cluster.Node, gateways []*cluster.Node) *cluster.Node {
+func (ks *keepers) appoint(k *receiptHolder, after *cluster.Node, gateways []*cluster.Node) *cluster.Node {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
 	k.gateway = 0
@@ -92,8 +92,8 @@ func (ks *keepers) appoint(k *keeper, after *cluster.Node, gateways []*cluster.N
 	return next
 }
 
-// changeKeeper appoints a gateway, and has it dialled, so that the next receipt does not wait for a handshake.
-func (s *Server) changeKeeper(k *keeper, was, after *cluster.Node, among []*cluster.Node) *cluster.Node {
+// changeHolder appoints a gateway, and has it dialled, so that the next receipt does not wait for a handshake.
+func (s *Server) changeHolder(k *receiptHolder, was, after *cluster.Node, among []*cluster.Node) *cluster.Node {
 	next := s.keepers.appoint(k, after, among)
 	if next != nil && (was == nil || next.ID != was.ID || next.Joined != was.Joined) {
 		s.link.Peer(next.Name, link.Main).Probe()
@@ -102,11 +102,11 @@ func (s *Server) changeKeeper(k *keeper, was, after *cluster.Node, among []*clus
 }
 
 // lodge keeps one keeper up to date, with one message in flight for all the units.
-func (s *Server) lodge(k *keeper) {
+func (s *Server) lodge(k *receiptHolder) {
 	var gateway *cluster.Node
 	var again <-chan time.Time
-	var patience keeperPatience
-	review := time.NewTicker(reviewKeepers)
+	var patience holderPatience
+	review := time.NewTicker(reviewHolders)
 	defer review.Stop()
 	for {
 		repeat := false
@@ -118,7 +118,7 @@ func (s *Server) lodge(k *keeper) {
 			again, repeat = nil, true
 		case <-review.C:
 			if again == nil {
-				gateway = s.changeKeeper(k, gateway, nil, s.gatewaysUp())
+				gateway = s.changeHolder(k, gateway, nil, s.gatewaysUp())
 			}
 		}
 		receipts := s.keepers.take(k)
@@ -127,16 +127,16 @@ func (s *Server) lodge(k *keeper) {
 		}
 		for len(receipts) > 0 && s.ctx.Err() == nil {
 			if again == nil {
-				again = time.After(lodgeAgain)
+				again = time.After(storeAgain)
 			}
 			if gateway != nil {
-				if s.lodgeWith(gateway, receipts, patience.wait(time.Now())) {
+				if s.storeWith(gateway, receipts, patience.wait(time.Now())) {
 					break
 				}
 				patience.failed(time.Now())
 			}
-			if gateway = s.changeKeeper(k, gateway, gateway, s.answeringGateways()); gateway == nil {
-				wait.Sleep(s.ctx, keeperWait)
+			if gateway = s.changeHolder(k, gateway, gateway, s.answeringGateways()); gateway == nil {
+				wait.Sleep(s.ctx, holderWait)
 			}
 			receipts = s.keepers.take(k)
 			s.addUnlogged(receipts)
@@ -144,21 +144,21 @@ func (s *Server) lodge(k *keeper) {
 	}
 }
 
-// keeperPatience is how long one keeper's place waits for an answer.
-type keeperPatience struct {
+// holderPatience is how long one keeper's place waits for an answer.
+type holderPatience struct {
 	last     time.Duration
 	failedAt time.Time
 }
 
-func (p *keeperPatience) wait(now time.Time) time.Duration {
-	if now.Sub(p.failedAt) > keeperCalm {
-		p.last = keeperWait
+func (p *holderPatience) wait(now time.Time) time.Duration {
+	if now.Sub(p.failedAt) > holderCalm {
+		p.last = holderWait
 	}
 	return p.last
 }
 
-func (p *keeperPatience) failed(now time.Time) {
-	p.last, p.failedAt = min(2*p.last, longestKeeperWait), now
+func (p *holderPatience) failed(now time.Time) {
+	p.last, p.failedAt = min(2*p.last, longestHolderWait), now
 }
 
 func (s *Server) gatewaysUp() []*cluster.Node {
@@ -174,11 +174,11 @@ func (s *Server) answeringGateways() []*cluster.Node {
 	return linked
 }
 
-// lodgeWith reports whether the gateway took the receipts. A failure always takes the whole wait, which paces the tries.
-func (s *Server) lodgeWith(gateway *cluster.Node, receipts wire.Receipts, wait time.Duration) bool {
+// storeWith reports whether the gateway took the receipts. A failure always takes the whole wait, which paces the tries.
+func (s *Server) storeWith(gateway *cluster.Node, receipts wire.Receipts, wait time.Duration) bool {
 	ctx, cancel := context.WithTimeout(s.ctx, wait)
 	defer cancel()
-	_, err := link.Ask[wire.Receipts, struct{}](ctx, s.link.Peer(gateway.Name, link.Main), wire.KindLodge, receipts)
+	_, err := link.Ask[wire.Receipts, struct{}](ctx, s.link.Peer(gateway.Name, link.Main), wire.KindStoreReceipts, receipts)
 	if err != nil {
 		<-ctx.Done()
 	}

@@ -22,14 +22,14 @@ type nameList struct {
 	Asker uint64        `cbor:",omitempty"`
 }
 
-// runSurvey sends the router's queries.
-func (n *Node) runSurvey() {
+// runPathSearch sends the router's queries.
+func (n *Node) runPathSearch() {
 	timer := time.NewTimer(never)
 	defer timer.Stop()
 	for {
 		select {
 		case <-timer.C:
-		case <-n.router.survey:
+		case <-n.router.pathSearch:
 		case <-n.ctx.Done():
 			return
 		}
@@ -37,7 +37,7 @@ func (n *Node) runSurvey() {
 		n.routing(func(r *route.Router, now time.Duration) {
 			var next time.Duration
 			queries, next = r.Queries(now)
-			if r.Surveying() {
+			if r.SearchingPaths() {
 				timer.Reset(next)
 			}
 		})
@@ -93,8 +93,8 @@ func (n *Node) queried(_ string, body []byte) (answer []byte) {
 	return encodeNames(n.listLinks(decodeNames(body)))
 }
 
-// surveyed takes an answer to our own.
-func (n *Node) surveyed(from string, relays []string, answer []byte) {
+// pathSearched takes an answer to our own.
+func (n *Node) pathSearched(from string, relays []string, answer []byte) {
 	links, now := decodeNames(answer), n.now()
 	if links.Asker == n.clockID { // and not an earlier process of this name
 		n.allowance.extend(now, links.At-now)
@@ -112,7 +112,7 @@ func (n *Node) learnLinks(from string, path route.Path, links nameList) {
 			}
 		}
 	}
-	wait.Signal(n.router.survey)
+	wait.Signal(n.router.pathSearch)
 }
 
 func (n *Node) testLinks(asked nameList) {

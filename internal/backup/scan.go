@@ -15,8 +15,8 @@ import (
 	"causeway/internal/base/words"
 )
 
-// survey is what a sweep finds before it changes anything. It sorts the backups that have left a trace, but no record and no mark of deletion.
-type survey struct {
+// scan is what a sweep finds before it changes anything. It sorts the backups that have left a trace, but no record and no mark of deletion.
+type scan struct {
 	// strays may need data that no record leads to. No finished deletion leaves such data, so their records may only be away.
 	// What else they share is unknown, so nothing is freed while there is one.
 	strays []string
@@ -26,8 +26,8 @@ type survey struct {
 	leftovers map[string]bool
 }
 
-func (s *sweep) survey(ctx context.Context) (survey, error) {
-	found := survey{leftovers: map[string]bool{}}
+func (s *sweep) scan(ctx context.Context) (scan, error) {
+	found := scan{leftovers: map[string]bool{}}
 	finished, err := list(ctx, s.place, s.finishedDir())
 	if err != nil {
 		return found, err

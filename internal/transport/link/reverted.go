@@ -23,17 +23,17 @@ import (
 //   - A call that it sends on an old connection is not started. If the forgotten history wrote there too, then
 //     this write does not follow the last that arrived. If it moved to another connection, this one's turn is over.
 
-// ErrPutBack is why a Node stops by itself.
-var ErrPutBack = errors.New("this process was put back to a snapshot of its memory, or cloned with it, and has forgotten what it did since")
+// ErrReverted is why a Node stops by itself.
+var ErrReverted = errors.New("this process was put back to a snapshot of its memory, or cloned with it, and has forgotten what it did since")
 
-// PutBack is closed once a peer has proved ErrPutBack. The node has then ended all its links, and makes no more.
-func (n *Node) PutBack() <-chan struct{} { return n.putBack }
+// PutBack is closed once a peer has proved ErrReverted. The node has then ended all its links, and makes no more.
+func (n *Node) PutBack() <-chan struct{} { return n.reverted }
 
-func (n *Node) stopAsPutBack(witness string) {
+func (n *Node) stopAsReverted(witness string) {
 	n.proven.Do(func() {
 		n.stop()
 		n.log.Error("a peer remembers messages from this process that it has no memory of", "peer", witness)
-		close(n.putBack)
+		close(n.reverted)
 	})
 }
 
@@ -73,7 +73,7 @@ func (c *conn) readCounts(f prefix) error {
 	}
 	theirs, ours := seal.Count(counts), seal.Count(counts[seal.CountSize:])
 	if !c.contact.Check(ours) {
-		return ErrPutBack
+		return ErrReverted
 	}
 	c.contact.Keep(theirs, c.lastKept)
 	c.lastKept = theirs.Brief()
@@ -148,7 +148,7 @@ func (n *Node) remembers(ctx context.Context, a cluster.Address) bool {
 // of this one's memory would be. It has no connections or handlers. Only tests have a use for one.
 func (n *Node) Fork(network Network) *Node {
 	fork := newNode(Config{Self: n.self, Network: network, Security: n.security, Release: n.release})
-	fork.keyring = n.keyring.Fork(fork.stopAsPutBack)
+	fork.keyring = n.keyring.Fork(fork.stopAsReverted)
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	fork.directory = maps.Clone(n.directory)

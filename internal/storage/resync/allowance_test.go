@@ -18,8 +18,8 @@ func TestSlowServersLeaveRoomForAnother(t *testing.T) {
 		held := 0
 		for range 3 {
 			soon, cancel := context.WithTimeout(ctx, time.Second)
-			for slow := NewRoom(); ; held++ {
-				if _, err := slow.take(soon, p.room, cluster.ChunkSize); err != nil {
+			for slow := NewAllowance(); ; held++ {
+				if _, err := slow.take(soon, p.allowance, cluster.ChunkSize); err != nil {
 					break
 				}
 			}
@@ -28,8 +28,8 @@ func TestSlowServersLeaveRoomForAnother(t *testing.T) {
 		if want := maxInFlight/cluster.ChunkSize + 3; held != want {
 			t.Errorf("three slow servers hold %d chunks, want %d", held, want)
 		}
-		for quick, i := NewRoom(), 0; i < 100; i++ {
-			release, err := quick.take(ctx, p.room, cluster.ChunkSize)
+		for quick, i := NewAllowance(), 0; i < 100; i++ {
+			release, err := quick.take(ctx, p.allowance, cluster.ChunkSize)
 			if err != nil {
 				t.Fatalf("chunk %d found no room", i)
 			}

@@ -23,8 +23,8 @@ func UserOf(v cluster.VolumeID, identity string) User {
 	return User{Volume: v, Client: crc32.ChecksumIEEE([]byte(identity))}
 }
 
-// Survey is what a gateway cannot serve, and whom it would strand. Only `status` reads it.
-type Survey struct {
+// ReachabilityReport is what a gateway cannot serve, and whom it would strand. Only `status` reads it.
+type ReachabilityReport struct {
 	// Users are its clients, apart from the connections that the log lists as its writers.
 	Users []User `cbor:",omitempty"`
 	// Silent are the connections that may write, and whose hosts have stopped answering, and the idle attaches among Users.

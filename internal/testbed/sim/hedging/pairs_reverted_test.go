@@ -21,15 +21,15 @@ func forgetAWriteOnBoth(s *sim.Story) (viewer *nbdclient.Client) {
 	s.Write(editor, '1')
 	s.Must(viewer.Read(make([]byte, 512<<10), 0))
 	time.Sleep(3 * time.Second)
-	primary, putBackPrimary := s.SnapshotMemory(s.A, idle...)
-	secondary, putBackSecondary := s.SnapshotMemory(s.B, idle...)
+	primary, revertPrimary := s.SnapshotMemory(s.A, idle...)
+	secondary, revertSecondary := s.SnapshotMemory(s.B, idle...)
 	primary.Handle(wire.KindIO, func(r *link.Request) { r.Reply(wire.OK, acknowledgeWrite(r.Header), buf.Buf{}) })
 	s.Write(editor, '2')
 	sim.BeSeenBy(primary, managers...)
 	sim.BeSeenBy(secondary, managers...)
 	s.Must(s.Stop("g1", true))
-	putBackPrimary()
-	putBackSecondary()
+	revertPrimary()
+	revertSecondary()
 	return viewer
 }
 

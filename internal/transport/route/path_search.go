@@ -26,7 +26,7 @@ type Query struct {
 	Sound bool
 }
 
-// survey is a breadth-first search of the working links, which all of a node's long searches share.
+// pathSearch is a breadth-first search of the working links, which all of a node's long searches share.
 //
 // Each pass starts at this node, and asks each node that an answer names, once, by
 // way of the node that named it. Whoever does not answer is missing in the next pass.
@@ -38,7 +38,7 @@ type Query struct {
 // When an isolated node returns it misses everybody, and each of the first that it reached would otherwise dial the whole fleet.
 //
 // Every pass has to ask every node in reach: a limit may slow the survey, but must not skip a node.
-type survey struct {
+type pathSearch struct {
 	sound    bool
 	searches []*Search
 
@@ -50,38 +50,40 @@ type survey struct {
 	askedAt  time.Duration
 }
 
-func (v *survey) join(now time.Duration, s *Search) {
+func (v *pathSearch) join(now time.Duration, s *Search) {
 	if slices.Contains(v.searches, s) {
 		return
 	}
 	v.searches, v.passes = append(v.searches, s), 0
-	if now-v.began > 2*timing.Survey { // a slow pass is out of date
+	if now-v.began > 2*timing.PathSearch { // a slow pass is out of date
 		v.queue, v.answered = nil, nil
 	}
 }
 
-func (v *survey) leave(s *Search) {
+func (v *pathSearch) leave(s *Search) {
 	v.searches = slices.DeleteFunc(v.searches, func(other *Search) bool { return other == s })
 	if len(v.searches) == 0 {
-		*v = survey{sound: v.sound}
+		*v = pathSearch{sound: v.sound}
 	}
 }
 
-// Surveying reports whether Queries has work to do.
-func (r *Router) Surveying() bool { return len(r.survey.searches)+len(r.soundSurvey.searches) > 0 }
+// SearchingPaths reports whether Queries has work to do.
+func (r *Router) SearchingPaths() bool {
+	return len(r.pathSearch.searches)+len(r.soundPathSearch.searches) > 0
+}
 
-func (r *Router) surveyOf(sound bool) *survey {
+func (r *Router) pathSearchOf(sound bool) *pathSearch {
 	if sound {
-		return &r.soundSurvey
+		return &r.soundPathSearch
 	}
-	return &r.survey
+	return &r.pathSearch
 }
 
 // Queries returns those that are due. While Surveying, call it again after the wait, and after each answer.
 func (r *Router) Queries(now time.Duration) (queries []Query, wait time.Duration) {
 	wait = timing.Retry
 	for _, sound := range []bool{r.soundFirst, !r.soundFirst} {
-		if v := r.surveyOf(sound); len(v.searches) > 0 {
+		if v := r.pathSearchOf(sound); len(v.searches) > 0 {
 			due, next := r.queriesOf(v, now)
 			if len(due) > 0 {
 				r.soundFirst = !sound
@@ -92,7 +94,7 @@ func (r *Router) Queries(now time.Duration) (queries []Query, wait time.Duration
 	return queries, wait
 }
 
-func (r *Router) queriesOf(v *survey, now time.Duration) (queries []Query, wait time.Duration) {
+func (r *Router) queriesOf(v *pathSearch, now time.Duration) (queries []Query, wait time.Duration) {
 	if len(v.queue) == 0 {
 		// The pause is for late answers, and for the links that the last pass asked for.
 		pause := max(min(10*timing.Tick<<min(v.passes, 8), max(timing.Retry, r.queue)), 4*r.Trips(now).Patience(2))
@@ -121,7 +123,7 @@ func (r *Router) queriesOf(v *survey, now time.Duration) (queries []Query, wait 
 	return queries, max(time.Duration(float64(time.Second)/rate), 4*timing.Tick)
 }
 
-func (r *Router) beginPass(v *survey, now time.Duration) {
+func (r *Router) beginPass(v *pathSearch, now time.Duration) {
 	v.missing = map[string]bool{}
 	if v.answered != nil {
 		for _, name := range r.fleet.names {
@@ -137,25 +139,25 @@ func (r *Router) beginPass(v *survey, now time.Duration) {
 func (r *Router) queryRate(now time.Duration) float64 {
 	rate, least := r.queryRates()
 	rate /= r.yield(now)
-	if !r.survey.awaited() && !r.soundSurvey.awaited() {
+	if !r.pathSearch.awaited() && !r.soundPathSearch.awaited() {
 		rate = least
 	}
 	return rate / min(r.Trips(now).Crowding(), 2)
 }
 
-func (v *survey) awaited() bool {
+func (v *pathSearch) awaited() bool {
 	return slices.ContainsFunc(v.searches, func(s *Search) bool { return s.need <= Sought })
 }
 
 // newlyFound reports whether the last pass missed a node, and this one has yet to hear from it.
-func (v *survey) newlyFound(name string) bool {
+func (v *pathSearch) newlyFound(name string) bool {
 	_, missed := v.missing[name]
 	return missed && !v.answered[name]
 }
 
 // stillMissing returns the targets and the other missing nodes, less those that have answered since.
 // It is enough for one that nobody had named to be named now, or a pass that finds the way to a fleet would set it all dialling.
-func (v *survey) stillMissing() (names []string) {
+func (v *pathSearch) stillMissing() (names []string) {
 	for _, s := range v.searches {
 		names = append(names, s.target)
 	}
@@ -170,7 +172,7 @@ func (v *survey) stillMissing() (names []string) {
 
 // Answered takes a node's answer to a query that went along path. It returns the targets whose searches have a new path to probe.
 func (r *Router) Answered(from string, path Path, sound bool, links []string) (targets []string) {
-	v := r.surveyOf(sound)
+	v := r.pathSearchOf(sound)
 	if v.answered == nil || len(path) >= MaxRelays {
 		return nil
 	}

@@ -30,7 +30,7 @@ func forgetAWrite(s *sim.Story, witnesses []string) (viewer *nbdclient.Client) {
 	})
 	session := <-followed
 	s.CutBetween(true, primary, unaware) // or they would dial the fork
-	fork, putBack := s.SnapshotMemory(s.A)
+	fork, revert := s.SnapshotMemory(s.A)
 	fork.Handle(wire.KindIO, func(r *link.Request) {
 		var io wire.IO
 		_ = io.Parse(r.Header)
@@ -44,7 +44,7 @@ func forgetAWrite(s *sim.Story, witnesses []string) (viewer *nbdclient.Client) {
 	sim.BeSeenBy(fork, s.B)
 	s.Write(editor, '2')
 	sim.BeSeenBy(fork, witnesses...)
-	putBack()
+	revert()
 	s.CutBetween(false, primary, unaware)
 	return viewer
 }

@@ -27,8 +27,8 @@ const (
 	fillingZeros
 )
 
-// room says whether every required copy has room for a request, or that they must be asked.
-func (p *primary) room(q *Request, d demand) (code wire.Code, ask bool) {
+// checkSpace says whether every required copy has room for a request, or that they must be asked.
+func (p *primary) checkSpace(q *Request, d demand) (code wire.Code, ask bool) {
 	usesMargin := d == trimming || q.IO.Trims
 	roomy := func(full, trimsFit bool) bool { return !full || usesMargin && trimsFit }
 	usage := p.Store.Usage()
@@ -85,10 +85,10 @@ func (l *local) mayTake(q *Request, d demand) (bytes int64) {
 	return bytes + l.Store.Growth(op)
 }
 
-// askForRoom has a write keep its range, and wait among the reads for a confirmation.
+// askForSpace has a write keep its range, and wait among the reads for a confirmation.
 // The replies say how full the followers are. It counts as unread, so the confirmation does
 // not answer it: popRead sends it through admit again.
-func (c *clients) askForRoom(q *Request) {
+func (c *clients) askForSpace(q *Request) {
 	q.askedForRoom, q.unread, q.number = true, true, c.primary.confirmRead()
 	c.reads.Push(q)
 	c.wantTick()

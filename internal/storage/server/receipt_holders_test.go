@@ -6,7 +6,7 @@ import (
 )
 
 func TestKeepersThatAreAllLateAreSeldomChanged(t *testing.T) {
-	var p keeperPatience
+	var p holderPatience
 	began := time.Now()
 	now, changes := began, 0
 	for ; now.Sub(began) < time.Minute; changes++ {
@@ -16,7 +16,7 @@ func TestKeepersThatAreAllLateAreSeldomChanged(t *testing.T) {
 	if changes > 15 {
 		t.Errorf("%d changes in a minute", changes)
 	}
-	if wait := p.wait(now.Add(time.Minute)); wait != keeperWait {
+	if wait := p.wait(now.Add(time.Minute)); wait != holderWait {
 		t.Errorf("a minute later a keeper gets %v", wait)
 	}
 }

@@ -13,46 +13,46 @@ import (
 
 // The log says which copies are set aside on a server, but not whether it still runs on the disk that has them. So a status asks it.
 
-// asideWait is how long a status waits for those answers.
-const asideWait = time.Second
+// quarantinedDataWait is how long a status waits for those answers.
+const quarantinedDataWait = time.Second
 
-// asideCopy names a copy that is set aside, for as long as it cannot change: another disk takes a Join, and another use a new epoch.
-type asideCopy struct {
+// quarantinedCopy names a copy that is set aside, for as long as it cannot change: another disk takes a Join, and another use a new epoch.
+type quarantinedCopy struct {
 	server cluster.NodeID
 	joined cluster.Epoch
 	unit   placement.Ref
 }
 
-// asideData says whether each copy has ever been written. It lacks those whose servers have not said.
-type asideData map[asideCopy]bool
+// quarantinedData says whether each copy has ever been written. It lacks those whose servers have not said.
+type quarantinedData map[quarantinedCopy]bool
 
-func asideCopyOf(n *placement.Node, u *placement.Unit) asideCopy {
-	return asideCopy{n.ID, n.Joined, u.Ref()}
+func quarantinedCopyOf(n *placement.Node, u *placement.Unit) quarantinedCopy {
+	return quarantinedCopy{n.ID, n.Joined, u.Ref()}
 }
 
-func (d asideData) isBlank(n *placement.Node, u *placement.Unit) bool {
-	written, known := d[asideCopyOf(n, u)]
+func (d quarantinedData) isBlank(n *placement.Node, u *placement.Unit) bool {
+	written, known := d[quarantinedCopyOf(n, u)]
 	return known && !written
 }
 
-func asideForOperator(state *placement.State, n *placement.Node) []*placement.Unit {
-	return slices.DeleteFunc(state.SetAside(n.ID), func(u *placement.Unit) bool { return u.AsideOn(n.ID).Spare })
+func quarantinedForOperator(state *placement.State, n *placement.Node) []*placement.Unit {
+	return slices.DeleteFunc(state.QuarantinedUnits(n.ID), func(u *placement.Unit) bool { return u.QuarantinedOn(n.ID).Spare })
 }
 
-func (s *Service) knownAsideData() asideData {
-	known, _ := s.asideData.Load().(asideData)
+func (s *Service) knownQuarantinedData() quarantinedData {
+	known, _ := s.quarantinedData.Load().(quarantinedData)
 	return known
 }
 
-// learnAsideData asks the servers that report about the copies of which they have not told yet.
-func (s *Service) learnAsideData(ctx context.Context) {
-	old, known := s.knownAsideData(), asideData{}
-	var asked []asideCopy
+// learnQuarantinedData asks the servers that report about the copies of which they have not told yet.
+func (s *Service) learnQuarantinedData(ctx context.Context) {
+	old, known := s.knownQuarantinedData(), quarantinedData{}
+	var asked []quarantinedCopy
 	questions := map[cluster.NodeID][]cluster.UnitID{}
 	s.manager.Inspect(func(e manager.Evidence) {
 		for _, n := range e.State.Nodes() {
-			for _, u := range asideForOperator(e.State, n) {
-				c := asideCopyOf(n, u)
+			for _, u := range quarantinedForOperator(e.State, n) {
+				c := quarantinedCopyOf(n, u)
 				if written, told := old[c]; told {
 					known[c] = written
 				} else if e.Matrix.Fresh(n.ID) {
@@ -61,7 +61,7 @@ func (s *Service) learnAsideData(ctx context.Context) {
 			}
 		}
 	})
-	ctx, cancel := context.WithTimeout(ctx, asideWait)
+	ctx, cancel := context.WithTimeout(ctx, quarantinedDataWait)
 	defer cancel()
 	held := s.manager.HoldingsOfEach(ctx, questions)
 	for _, c := range asked {
@@ -69,12 +69,12 @@ func (s *Service) learnAsideData(ctx context.Context) {
 			known[c] = !h.Empty || h.Head != cluster.Head{}
 		}
 	}
-	s.asideData.Store(known)
+	s.quarantinedData.Store(known)
 }
 
-// asideNotes says what is set aside on a server, and what can be done with it.
-func asideNotes(state *placement.State, n *placement.Node, data asideData) (notes []string) {
-	units := asideForOperator(state, n)
+// quarantineNotes says what is set aside on a server, and what can be done with it.
+func quarantineNotes(state *placement.State, n *placement.Node, data quarantinedData) (notes []string) {
+	units := quarantinedForOperator(state, n)
 	var kept, blank []*placement.Unit
 	for _, u := range units {
 		if data.isBlank(n, u) {
@@ -93,11 +93,11 @@ func asideNotes(state *placement.State, n *placement.Node, data asideData) (note
 		notes = append(notes, fmt.Sprintf(format, n.Name, unitsOfVolumes(state, units)))
 	}
 	condition := "unchanged"
-	if slices.ContainsFunc(kept, func(u *placement.Unit) bool { return !data[asideCopyOf(n, u)] }) {
+	if slices.ContainsFunc(kept, func(u *placement.Unit) bool { return !data[quarantinedCopyOf(n, u)] }) {
 		condition = "unchanged if it still has their disk"
 	}
 	note(kept, "%s's copies of %s are set aside, "+condition+": `causeway node use-aside %[1]s` goes back to them, and `causeway node discard-aside %[1]s` gives them up.")
-	uncompared := slices.DeleteFunc(kept, func(u *placement.Unit) bool { return !u.AsideOn(n.ID).Uncompared })
+	uncompared := slices.DeleteFunc(kept, func(u *placement.Unit) bool { return !u.QuarantinedOn(n.ID).Uncompared })
 	if len(uncompared) > 0 {
 		notes[0] += fmt.Sprintf(" Those of %s have not been compared, and may have acknowledged writes that no other has: --volume limits either command.",
 			unitsOfVolumes(state, uncompared))

@@ -8,8 +8,8 @@ import (
 	"causeway/internal/cluster"
 )
 
-// census sums up the answers to hello: what this manager and those that it has heard from hold.
-type census struct {
+// peerSummary sums up the answers to hello: what this manager and those that it has heard from hold.
+type peerSummary struct {
 	log    cluster.Nonce
 	roster roster // the newest
 	term   Term   // the highest
@@ -20,11 +20,11 @@ type census struct {
 	missing, foreign, damaged, empty, dissenting []string
 }
 
-func (n *Node) census() census {
+func (n *Node) peerSummary() peerSummary {
 	self := n.standing()
 	all := maps.Clone(n.recovery.heard)
 	all[n.cfg.Self.Name] = &self
-	c := census{log: n.logID, roster: self.Roster}
+	c := peerSummary{log: n.logID, roster: self.Roster}
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		s := all[name]
 		if c.log = cmp.Or(c.log, s.Log); s.Log == c.log && s.Roster.Index > c.roster.Index {

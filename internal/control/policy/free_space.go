@@ -6,9 +6,9 @@ import (
 	"causeway/internal/cluster"
 )
 
-// RoomFor returns how many more bytes a volume needs to have so many copies, and the most of that which the
+// FreeSpaceFor returns how many more bytes a volume needs to have so many copies, and the most of that which the
 // servers could take. sizes has what each unit holds. A rack's room is of use only to the units with no copy there.
-func (b *Planner) RoomFor(volume cluster.VolumeID, copies int, sizes map[cluster.UnitID]int64) (need, room int64) {
+func (b *Planner) FreeSpaceFor(volume cluster.VolumeID, copies int, sizes map[cluster.UnitID]int64) (need, freeSpace int64) {
 	budget, spare, usable := b.newBudget(), map[string]int64{}, map[string]int64{}
 	for _, n := range b.nodes(cluster.Server) {
 		bytes, known := budget.spare(n.ID)
@@ -32,9 +32,9 @@ func (b *Planner) RoomFor(volume cluster.VolumeID, copies int, sizes map[cluster
 		}
 	}
 	for rack, bytes := range spare {
-		room += min(bytes, usable[rack])
+		freeSpace += min(bytes, usable[rack])
 	}
-	return need, min(room, need)
+	return need, min(freeSpace, need)
 }
 
 // Cramped returns the servers with stale copies that the last plan found no room to replace.

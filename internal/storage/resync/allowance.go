@@ -9,23 +9,23 @@ import (
 	"causeway/internal/cluster"
 )
 
-// Room is memory for one chunk on its way to one server. A chunk keeps its memory until it has landed, so slow
+// Allowance is memory for one chunk on its way to one server. A chunk keeps its memory until it has landed, so slow
 // servers can hold all that the Pacer has. Copies to another then still have their own, and never wait for those.
-type Room struct {
+type Allowance struct {
 	own   *semaphore.Weighted
 	turn  *semaphore.Weighted // held by the first in line
 	trash *semaphore.Weighted // held by the one chunk of the trash that may join that line
 	freed chan struct{}
 }
 
-// NewRoom returns an empty room, which all jobs to one server share.
-func NewRoom() *Room {
-	return &Room{own: semaphore.NewWeighted(cluster.ChunkSize), turn: semaphore.NewWeighted(1), trash: semaphore.NewWeighted(1), freed: make(chan struct{}, 1)}
+// NewAllowance returns an empty room, which all jobs to one server share.
+func NewAllowance() *Allowance {
+	return &Allowance{own: semaphore.NewWeighted(cluster.ChunkSize), turn: semaphore.NewWeighted(1), trash: semaphore.NewWeighted(1), freed: make(chan struct{}, 1)}
 }
 
 // take waits, in order of arrival, for up to a chunk of bytes, here or in the memory that all servers share.
 // If there is none here, some of this server's chunks are under way, and each that ends is a cause to look again.
-func (r *Room) take(ctx context.Context, shared *semaphore.Weighted, size int64) (release func(), err error) {
+func (r *Allowance) take(ctx context.Context, shared *semaphore.Weighted, size int64) (release func(), err error) {
 	if err := r.turn.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

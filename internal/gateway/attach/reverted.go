@@ -9,7 +9,7 @@ import (
 )
 
 var errPutBack = fmt.Errorf("%w: %w, and so have its clients' caches: stop the programs that use the volume, unmount it, and only then restart `causeway attach`",
-	frontend.ErrDenied, link.ErrPutBack)
+	frontend.ErrDenied, link.ErrReverted)
 
 // stopIfPutBack fails every request for good, once a gateway has shown that this machine's memory is old.
 //

@@ -18,12 +18,12 @@ func leaveARequestInAHungLog(s *sim.Story) (forget func()) {
 		}
 		time.Sleep(2 * time.Millisecond)
 	}
-	putBack := copyDisks(s, s.Named("m")...)
+	revert := copyDisks(s, s.Named("m")...)
 	s.HangLog(true)
 	time.Sleep(5 * time.Second)
 	return func() {
 		s.HangLog(false)
-		putBack()
+		revert()
 	}
 }
 
@@ -104,11 +104,11 @@ func TestManagersThatForgetTheRejoinOfADiskDeclaredLostWaitForIt(t *testing.T) {
 		startSlowRejoin(s)
 		s.DiskLost(s.B)
 		time.Sleep(time.Second)
-		putBack := copyDisks(s, s.Named("m")...)
+		revert := copyDisks(s, s.Named("m")...)
 		awaitCounted(s, s.B)
 		s.Must(s.Stop(s.A, true))
 		s.WriteTo("v", map[int64]byte{0: '2'})
-		s.PowerCut(s.B, putBack)
+		s.PowerCut(s.B, revert)
 		s.ExpectIn("v", map[int64]byte{0: sim.Failing})
 		s.ExpectOneWayOut(s.B)
 		s.DiskLost(s.B)
@@ -120,9 +120,9 @@ func TestManagersThatForgetTheRejoinOfADiskDeclaredLostWaitForIt(t *testing.T) {
 func TestASecondaryThatComesToLeadWaitsForTheNominee(t *testing.T) {
 	sim.TellOn(t, sim.Shapes[1], sim.OneUnit, func(s *sim.Story) {
 		target := startSlowMove(s, raise)
-		putBack := copyDisks(s, s.Named("m")...)
+		revert := copyDisks(s, s.Named("m")...)
 		leaveTargetAlone(s, target)
-		s.PowerCut(target, putBack)
+		s.PowerCut(target, revert)
 		s.Must(s.Stop(s.A, true))
 		time.Sleep(15 * time.Second)
 		s.DiskLost(s.A)
@@ -139,9 +139,9 @@ func TestARestoreWithoutAnAwaitedNomineeServesNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			sim.TellOn(t, sim.Shapes[1], sim.OneUnit, func(s *sim.Story) {
 				target := startSlowMove(s, raise)
-				putBack := copyDisks(s, s.Named("m")...)
+				revert := copyDisks(s, s.Named("m")...)
 				leaveTargetAlone(s, target)
-				s.PowerCut(target, putBack)
+				s.PowerCut(target, revert)
 				s.Must(s.SetCopies(s.Context(), "v", copies))
 				s.Await("the move's halt", func() bool { u := s.Record(); return u.Target == 0 || copies == 3 && u.Paused })
 				time.Sleep(time.Second)

@@ -57,7 +57,7 @@ func TestARestoreThatUndoesAGiveUpLetsNoServerGoUnasked(t *testing.T) {
 func TestARestoreKeepsWhatItsBackupKnewOfAGoneServersFiles(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
 		keepFirstBlock(s, c)
-		s.DrainKeeper()
+		s.DrainHolder()
 		time.Sleep(10 * time.Second)
 		s.CrashAndRestore(s.BackUpManagers(), s.B)
 		if _, err := s.Admin().Remove(s.Context(), s.B); err == nil || !strings.Contains(err.Error(), "the kept-* files in the folder of "+s.B) {
@@ -70,7 +70,7 @@ func TestARestoreKeepsWhatTheCatalogsKnewOfAGoneServersFiles(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
 		backup := s.BackUpManagers()
 		keepFirstBlock(s, c)
-		s.DrainKeeper()
+		s.DrainHolder()
 		time.Sleep(10 * time.Second)
 		s.CrashAndRestore(backup, s.B)
 		if _, err := s.Admin().Remove(s.Context(), s.B); err == nil || !strings.Contains(err.Error(), "the kept-* files in the folder of "+s.B) {

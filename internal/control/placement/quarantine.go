@@ -22,14 +22,14 @@ type Discard struct {
 	Whole []cluster.SnapshotID `cbor:",omitempty"`
 }
 
-// SetAside returns the units of which a server has a copy set aside, in the order of their IDs.
-func (s *State) SetAside(id cluster.NodeID) []*Unit {
-	return slices.DeleteFunc(s.index.server(id).retained.sorted(), func(u *Unit) bool { return u.AsideOn(id) == nil })
+// QuarantinedUnits returns the units of which a server has a copy set aside, in the order of their IDs.
+func (s *State) QuarantinedUnits(id cluster.NodeID) []*Unit {
+	return slices.DeleteFunc(s.index.server(id).retained.sorted(), func(u *Unit) bool { return u.QuarantinedOn(id) == nil })
 }
 
-// AsideChoice is the advice for a server that cannot go while it has copies set aside. Whatever else
+// QuarantineChoice is the advice for a server that cannot go while it has copies set aside. Whatever else
 // was given up on it, nothing shows that those are needless.
-func AsideChoice(server string) string {
+func QuarantineChoice(server string) string {
 	return fmt.Sprintf("they may have writes that no other copy has, so look at them first (docs/runbook.md#compare-a-copy-that-was-set-aside): "+
 		"`causeway node use-aside %s` goes back to them, and `causeway node discard-aside %[1]s` destroys them", server)
 }
@@ -44,9 +44,9 @@ func (u *Unit) passedOver() []cluster.NodeID {
 	return append(holders, u.Sources...)
 }
 
-// setAsideFor sets aside the copies that may have what the accepted server's lacks, and makes that server the primary.
+// quarantineFor sets aside the copies that may have what the accepted server's lacks, and makes that server the primary.
 // The unit is left with two copies, and gets any more as if its volume had just asked for them. It runs inside edit.
-func (t *txn) setAsideFor(u *Unit, accepted *Node, servers placer) {
+func (t *txn) quarantineFor(u *Unit, accepted *Node, servers placer) {
 	passed := holdersOf(&u.Unit)
 	switch {
 	case !t.before(5):
@@ -55,10 +55,10 @@ func (t *txn) setAsideFor(u *Unit, accepted *Node, servers placer) {
 		passed = passed[:1]
 	}
 	// No copy of a lost unit has served, so none is second to another. Its primary may have the worse.
-	aside, goingBack := slices.Clone(u.Aside), u.AsideOn(accepted.ID) != nil && !u.Lost && !t.before(5)
+	quarantined, goingBack := slices.Clone(u.Quarantined), u.QuarantinedOn(accepted.ID) != nil && !u.Lost && !t.before(5)
 	for i, id := range passed {
-		if u.AsideOn(id) == nil && !slices.Contains(passed[:i], id) {
-			kept := cluster.Aside{Server: id, Incomplete: u.Incomplete, Second: goingBack && id != u.Primary}
+		if u.QuarantinedOn(id) == nil && !slices.Contains(passed[:i], id) {
+			kept := cluster.QuarantinedCopy{Server: id, Incomplete: u.Incomplete, Second: goingBack && id != u.Primary}
 			kept.NotServing = !slices.Contains(u.CurrentCopies(), id) && !t.before(7)
 			kept.Uncompared = !kept.NotServing && !goingBack && !t.before(7)
 			if id == u.Primary && !u.LostInRestore() && !t.before(7) {
@@ -68,10 +68,10 @@ func (t *txn) setAsideFor(u *Unit, accepted *Node, servers placer) {
 				kept.InUse = u.InUse // zero before format 5
 				kept.LostAt = t.presentLostAt(u, id)
 			}
-			aside = append(aside, kept)
+			quarantined = append(quarantined, kept)
 		}
 	}
-	u.Aside = withoutServer(aside, accepted.ID)
+	u.Quarantined = withoutServer(quarantined, accepted.ID)
 
 	// With no other server to take the second copy, it waits for a Discard.
 	secondary := servers.forAccepted(u, accepted)
@@ -85,8 +85,8 @@ func (t *txn) setAsideFor(u *Unit, accepted *Node, servers placer) {
 	u.SetCopies([]cluster.NodeID{accepted.ID}, []cluster.NodeID{secondary})
 }
 
-func withoutServer(aside []cluster.Aside, id cluster.NodeID) (rest []cluster.Aside) {
-	for _, a := range aside {
+func withoutServer(quarantined []cluster.QuarantinedCopy, id cluster.NodeID) (rest []cluster.QuarantinedCopy) {
+	for _, a := range quarantined {
 		if a.Server != id {
 			rest = append(rest, a)
 		}
@@ -108,10 +108,10 @@ func (t *txn) discard(c *Discard) error {
 	var ids []cluster.UnitID
 	for _, ref := range c.Units {
 		// Resyncs and moves change a unit's epoch, but not what was set aside.
-		if u := t.Unit(ref.Unit); u == nil || u.AsideOn(n.ID) == nil || max(u.Accepted, u.Strayed) > ref.Epoch {
+		if u := t.Unit(ref.Unit); u == nil || u.QuarantinedOn(n.ID) == nil || max(u.Accepted, u.Strayed) > ref.Epoch {
 			return errChanged(ref.Unit)
 		}
-		if err := t.guardAside(t.Unit(ref.Unit), c.Whole); err != nil {
+		if err := t.guardQuarantined(t.Unit(ref.Unit), c.Whole); err != nil {
 			return err
 		}
 		ids = append(ids, ref.Unit)
@@ -119,9 +119,9 @@ func (t *txn) discard(c *Discard) error {
 	ids = distinct(ids)
 	for _, id := range ids {
 		u := t.Unit(id)
-		t.editDropping(u, func() { u.Aside = withoutServer(u.Aside, n.ID) })
+		t.editDropping(u, func() { u.Quarantined = withoutServer(u.Quarantined, n.ID) })
 	}
-	t.decideAbout(n, ActionDiscard, fact.Fact{Kind: fact.AsideDiscarded, Count: len(ids)})
+	t.decideAbout(n, ActionDiscard, fact.Fact{Kind: fact.QuarantinedDiscarded, Count: len(ids)})
 	return nil
 }
 

@@ -11,18 +11,18 @@ import (
 // A release from before nominees may have asked the log to count any learner. So a current copy
 // that such a release has left nominates them all, by itself, before it does anything else.
 
-func (l *local) nominateOldLearners() {
+func (l *local) markOldLearnersPending() {
 	first := !l.stepped
 	l.stepped = true
-	if !first || !l.Host.LacksNominees() || !l.rec.Current(l.Self) || len(l.nominees.Servers) > 0 {
+	if !first || !l.Host.LacksPendingReplicas() || !l.rec.Current(l.Self) || len(l.pendingReplicas.Servers) > 0 {
 		return
 	}
 	learners := slices.DeleteFunc(append(slices.Clone(l.rec.Stale), l.rec.Target), func(id cluster.NodeID) bool {
-		return id == 0 || l.rec.AsideOn(id) != nil
+		return id == 0 || l.rec.QuarantinedOn(id) != nil
 	})
 	if len(learners) > 0 {
-		l.nominees = cluster.Nominees{Epoch: l.rec.Epoch, Servers: learners}
-		_ = l.submit(&store.Op{Kind: store.SetState, Head: l.head, Nominees: new(l.nominees)}, then{}) // only a store that has failed refuses it
+		l.pendingReplicas = cluster.PendingReplicas{Epoch: l.rec.Epoch, Servers: learners}
+		_ = l.submit(&store.Op{Kind: store.SetState, Head: l.head, Nominees: new(l.pendingReplicas)}, then{}) // only a store that has failed refuses it
 	}
 }
 

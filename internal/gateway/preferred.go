@@ -20,11 +20,11 @@ type keeper struct {
 	notBefore map[cluster.UnitID]time.Time
 }
 
-// keepers has no unit in two of its members' serves.
-type keepers []*keeper
+// preferredGateways has no unit in two of its members' serves.
+type preferredGateways []*keeper
 
 // choose returns the keeper to send a piece to, or nil. One that is late is passed over, but not forgotten.
-func (ks keepers) choose(p *piece) (chosen *link.Peer) {
+func (ks preferredGateways) choose(p *piece) (chosen *link.Peer) {
 	for _, k := range ks {
 		switch {
 		case overdue(k.peer):
@@ -38,7 +38,7 @@ func (ks keepers) choose(p *piece) (chosen *link.Peer) {
 }
 
 // served notes that a gateway has served a piece.
-func (ks *keepers) served(p *piece) {
+func (ks *preferredGateways) served(p *piece) {
 	if p.refusals == 0 && len(*ks) == 0 {
 		return
 	}
@@ -60,7 +60,7 @@ func (ks *keepers) served(p *piece) {
 
 // gaveBack notes that a gateway has given a piece back. One that hears no leader does so at any hiccup, and
 // at once, so it is soon asked again. One that hears the leader would hold the piece, and with it the lap, for seconds.
-func (ks keepers) gaveBack(p *piece, hearsLeader bool) {
+func (ks preferredGateways) gaveBack(p *piece, hearsLeader bool) {
 	pause := beatEvery
 	if hearsLeader {
 		pause = forgetAfter

@@ -80,14 +80,14 @@ func (c *committer) freeIndexRoom() error {
 		return err
 	}
 	size, err := f.Size()
-	if needed := indexRoomFor(c.manifest.indexSize); err == nil && size > needed {
+	if needed := indexSpaceFor(c.manifest.indexSize); err == nil && size > needed {
 		err = errors.Join(f.Truncate(needed), f.Sync())
 	}
 	return errors.Join(err, f.Close())
 }
 
-// indexRoomFor returns the size of an index file with so much content.
-func indexRoomFor(content int64) int64 { return (content/indexStep + 1) * indexStep }
+// indexSpaceFor returns the size of an index file with so much content.
+func indexSpaceFor(content int64) int64 { return (content/indexStep + 1) * indexStep }
 
 // checkpointFits reports whether the disk has room for one. No checkpoint is running.
 func (c *committer) checkpointFits() bool {
@@ -117,7 +117,7 @@ func (c *committer) changesFit() bool {
 	for item := range changes.items() {
 		size += int64(len(item))
 		end := c.manifest.indexSize + size + (size/frameTarget+1)*frameHeader
-		if end > has && indexRoomFor(end) > most {
+		if end > has && indexSpaceFor(end) > most {
 			return false
 		}
 	}
@@ -125,7 +125,7 @@ func (c *committer) changesFit() bool {
 }
 
 // overtime runs when the journal should turn. It waits until the checkpoint for that fits, or else the
-// current file can be readied up to end. That leaves lastRoom, for a restart and for the checkpoint of a smaller index.
+// current file can be readied up to end. That leaves lastSpace, for a restart and for the checkpoint of a smaller index.
 func (c *committer) overtime(end int64) (stays bool, err error) {
 	err = c.withRoom(func() error {
 		if c.failure() == nil {
@@ -139,7 +139,7 @@ func (c *committer) overtime(end int64) (stays bool, err error) {
 		switch {
 		case !stays, end <= c.journal.current().filled:
 			return nil
-		case end > maxOvertime || c.space.left()-lastRoom < c.journal.fillsTo(end)-c.journal.current().size:
+		case end > maxOvertime || c.space.left()-lastSpace < c.journal.fillsTo(end)-c.journal.current().size:
 			return disk.ErrFull
 		}
 		return c.fill(end)

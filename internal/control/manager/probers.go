@@ -71,7 +71,7 @@ func (l *leader) endRound(suspect cluster.NodeID) {
 }
 
 func (l *leader) runRound(r *round, asker cluster.NodeID) {
-	t := &testimony{witnesses: map[cluster.NodeID]account{}}
+	t := &testimony{probers: map[cluster.NodeID]account{}}
 	l.View(func(s *placement.State) { _, t.livePatience = wire.Patience(s.Settings().SuspectAfter) })
 	if l.acquittals.many(l.now()) && l.screen(r, t) {
 		l.acquittals.note(l.now(), r.suspect)
@@ -81,7 +81,7 @@ func (l *leader) runRound(r *round, asker cluster.NodeID) {
 	}
 	l.watchQueue(asker, promptTrip)
 	l.watchQueue(r.suspect, promptTrip)
-	l.counts.witnessRounds.Add(1)
+	l.counts.probeRounds.Add(1)
 	panel := l.chooseWitnesses(r.suspect, asker)
 	t.panel = len(panel)
 	began, process := l.now(), r.peer.Process()
@@ -89,7 +89,7 @@ func (l *leader) runRound(r *round, asker cluster.NodeID) {
 	if outcome == reached {
 		l.acquittals.note(l.now(), r.suspect)
 	}
-	back := outcome == reached && len(t.witnesses) > 0 // at once would be no hiccup, but a cut between the two
+	back := outcome == reached && len(t.probers) > 0 // at once would be no hiccup, but a cut between the two
 	down := outcome == convicted || outcome == ended
 	if down {
 		l.cfg.Log.Info("giving up a server", "server", l.name(r.suspect), "questioned_for", (l.now() - began).Round(time.Millisecond),
@@ -100,7 +100,7 @@ func (l *leader) runRound(r *round, asker cluster.NodeID) {
 			if outcome == ended {
 				r.down = new(l.planner.Ended(r.suspect, askers))
 			} else {
-				r.down = new(l.planner.Witnessed(r.suspect, askers, t.missedBy()))
+				r.down = new(l.planner.ProbedDown(r.suspect, askers, t.missedBy()))
 			}
 		})
 		close(r.done)

@@ -9,9 +9,9 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// AllSnapshotsRoom returns the bytes that only snapshots hold. It asks the primaries, and takes the other copies to hold the same.
+// AllSnapshotsSpace returns the bytes that only snapshots hold. It asks the primaries, and takes the other copies to hold the same.
 // partial means that some did not answer.
-func (m *Manager) AllSnapshotsRoom(ctx context.Context) (bytes int64, partial bool) {
+func (m *Manager) AllSnapshotsSpace(ctx context.Context) (bytes int64, partial bool) {
 	byCopies := map[int][]cluster.VolumeID{}
 	m.View(func(s *placement.State) {
 		for id := range s.SnapshotSets() {
@@ -21,9 +21,9 @@ func (m *Manager) AllSnapshotsRoom(ctx context.Context) (bytes int64, partial bo
 		}
 	})
 	for copies, volumes := range byCopies {
-		rooms, silent := m.SnapshotRoom(ctx, volumes...)
+		rooms, silent := m.SnapshotSpace(ctx, volumes...)
 		partial = partial || silent > 0
-		var sum wire.SnapshotRoom
+		var sum wire.SnapshotSpace
 		for _, room := range rooms {
 			sum = sum.Plus(room)
 		}
@@ -32,18 +32,18 @@ func (m *Manager) AllSnapshotsRoom(ctx context.Context) (bytes int64, partial bo
 	return bytes, partial
 }
 
-// SnapshotRoom asks the primaries what some volumes' snapshots hold. silent counts the units whose servers did not say.
-func (m *Manager) SnapshotRoom(ctx context.Context, volumes ...cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
+// SnapshotSpace asks the primaries what some volumes' snapshots hold. silent counts the units whose servers did not say.
+func (m *Manager) SnapshotSpace(ctx context.Context, volumes ...cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotSpace, silent int) {
 	return m.askPrimaries(ctx, wire.KindSnapshotRoom, answerWait, m.unitsOf(volumes...))
 }
 
-// SnapshotUnits is SnapshotRoom for one who needs only Units and Whole, and so need not wait for the bytes to be counted.
-func (m *Manager) SnapshotUnits(ctx context.Context, volume cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
+// SnapshotUnits is SnapshotSpace for one who needs only Units and Whole, and so need not wait for the bytes to be counted.
+func (m *Manager) SnapshotUnits(ctx context.Context, volume cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotSpace, silent int) {
 	return m.SnapshotUnitsIn(ctx, m.unitsOf(volume))
 }
 
 // SnapshotUnitsIn is SnapshotUnits for single units.
-func (m *Manager) SnapshotUnitsIn(ctx context.Context, units []cluster.UnitID) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
+func (m *Manager) SnapshotUnitsIn(ctx context.Context, units []cluster.UnitID) (_ map[cluster.SnapshotID]wire.SnapshotSpace, silent int) {
 	kind, limit := wire.KindSnapshotRoom, countingWait
 	m.View(func(s *placement.State) {
 		if s.Level() >= 7 {
@@ -68,8 +68,8 @@ func (m *Manager) unitsOf(volumes ...cluster.VolumeID) (units []cluster.UnitID) 
 }
 
 func (m *Manager) askPrimaries(ctx context.Context, kind wire.Kind, limit time.Duration, units []cluster.UnitID,
-) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
-	type rooms = map[cluster.SnapshotID]wire.SnapshotRoom
+) (_ map[cluster.SnapshotID]wire.SnapshotSpace, silent int) {
+	type rooms = map[cluster.SnapshotID]wire.SnapshotSpace
 	questions, sums := map[string][]cluster.UnitID{}, rooms{}
 	m.View(func(s *placement.State) {
 		for _, id := range units {

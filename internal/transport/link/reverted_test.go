@@ -24,7 +24,7 @@ func count(n *link.Node, kind wire.Kind) *atomic.Int32 {
 	return calls
 }
 
-func wantPutBack(t *testing.T, n *link.Node, calls *atomic.Int32) {
+func wantReverted(t *testing.T, n *link.Node, calls *atomic.Int32) {
 	t.Helper()
 	select {
 	case <-n.PutBack():
@@ -58,7 +58,7 @@ func TestAProcessThatWasPutBackServesNoCallOnAnOldConnection(t *testing.T) {
 		f.forget(s, "g1", link.Bulk, wire.KindSeen)
 		calls := count(s, wire.KindIO)
 		f.peer("g1", "s1").Call(wire.KindIO, nil, buf.Buf{}, nil)
-		wantPutBack(t, s, calls)
+		wantReverted(t, s, calls)
 	})
 }
 
@@ -70,7 +70,7 @@ func TestAWorkstationThatWasPutBackStartsNoCallOnAConnectionThatItHadLeft(t *tes
 		f.forget(w, "g1", link.Main, wire.KindForward)
 		calls := count(f.nodes["g1"], wire.KindForward)
 		w.Peer("g1", link.Main).Call(wire.KindForward, nil, buf.Buf{}, nil)
-		wantPutBack(t, w, calls)
+		wantReverted(t, w, calls)
 	})
 }
 
@@ -82,7 +82,7 @@ func TestAProcessThatWasPutBackTakesNoDetourToAPeerThatRemembers(t *testing.T) {
 		f.forget(f.nodes["g1"], "s1", link.Bulk, wire.KindIO)
 		calls := count(f.nodes["s1"], wire.KindIO)
 		f.peer("g1", "s1").Call(wire.KindIO, nil, buf.Buf{}, nil)
-		wantPutBack(t, f.nodes["g1"], calls)
+		wantReverted(t, f.nodes["g1"], calls)
 	})
 }
 

@@ -22,50 +22,50 @@ import (
 // A primary that may serve withdraws a name as soon as it goes on without that server. So a unit does not wait
 // for one that was merely being filled, or has long been dead. The name of a current copy has no effect, and is left.
 
-// reviewNominees nominates the learners that are ready to be counted, and withdraws those that have been let go.
-func (p *primary) reviewNominees() {
+// reviewPendingReplicas nominates the learners that are ready to be counted, and withdraws those that have been let go.
+func (p *primary) reviewPendingReplicas() {
 	var servers []cluster.NodeID
 	var unsaved []*Learner
 	for _, f := range p.followers {
-		if f.learner == nil || !f.learner.nominated {
+		if f.learner == nil || !f.learner.pending {
 			continue
 		}
 		servers = append(servers, f.id)
-		if f.learner.nominatedAt == 0 {
+		if f.learner.pendingAt == 0 {
 			unsaved = append(unsaved, f.learner)
 		}
 	}
 	letGo := func(id cluster.NodeID) bool { return !p.rec.Current(id) && !slices.Contains(servers, id) }
-	if len(unsaved) == 0 && !slices.ContainsFunc(p.local.nominees.Servers, letGo) {
+	if len(unsaved) == 0 && !slices.ContainsFunc(p.local.pendingReplicas.Servers, letGo) {
 		return
 	}
 	if !p.trust.trusted || !p.complete { // a step follows when either changes
 		return
 	}
-	if !p.serving() || p.orderNominees(servers) != wire.OK {
+	if !p.serving() || p.orderPendingReplicas(servers) != wire.OK {
 		p.wantTick()
 		return
 	}
 	for _, l := range unsaved {
-		l.nominatedAt = p.lastOrdered
+		l.pendingAt = p.lastOrdered
 	}
 }
 
-func (p *primary) orderNominees(servers []cluster.NodeID) wire.Code {
-	nominees := &cluster.Nominees{Epoch: p.rec.Epoch, Servers: servers}
-	return p.orderState(store.Op{Nominees: nominees}, wire.ApplyNominees, nominees)
+func (p *primary) orderPendingReplicas(servers []cluster.NodeID) wire.Code {
+	pendingReplicas := &cluster.PendingReplicas{Epoch: p.rec.Epoch, Servers: servers}
+	return p.orderState(store.Op{Nominees: pendingReplicas}, wire.ApplyPendingReplicas, pendingReplicas)
 }
 
-// nominationIsEverywhere reports whether every required copy has the learner's name on disk.
-func (l *Learner) nominationIsEverywhere() bool {
+// pendingIsEverywhere reports whether every required copy has the learner's name on disk.
+func (l *Learner) pendingIsEverywhere() bool {
 	committed, _ := l.p.consent()
-	return l.nominatedAt != 0 && committed >= l.nominatedAt
+	return l.pendingAt != 0 && committed >= l.pendingAt
 }
 
-// awaitedNominee returns a nominee that may have later writes than this copy, or zero. It holds for a secondary too.
+// awaitedPendingReplica returns a nominee that may have later writes than this copy, or zero. It holds for a secondary too.
 // One that is current, or still a required follower, is not waited for: nothing is answered without its consent.
-func (p *primary) awaitedNominee() cluster.NodeID {
-	for _, id := range p.local.nomineesAhead(p.Host.Node) {
+func (p *primary) awaitedPendingReplica() cluster.NodeID {
+	for _, id := range p.local.pendingReplicasAhead(p.Host.Node) {
 		if f := p.follower(id); f == nil || !f.required {
 			return id
 		}
@@ -73,17 +73,17 @@ func (p *primary) awaitedNominee() cluster.NodeID {
 	return 0
 }
 
-// NomineesAhead returns the nominees that this copy would wait for after a restart, given the log's word about each node.
+// PendingReplicasAhead returns the nominees that this copy would wait for after a restart, given the log's word about each node.
 // The server's catalog keeps them, because a restore ends every mark, and the record may no longer name them.
-func (r *Replica) NomineesAhead(node func(cluster.NodeID) *cluster.Node) []cluster.NodeID {
-	return r.local.nomineesAhead(node)
+func (r *Replica) PendingReplicasAhead(node func(cluster.NodeID) *cluster.Node) []cluster.NodeID {
+	return r.local.pendingReplicasAhead(node)
 }
 
-func (l *local) nomineesAhead(node func(cluster.NodeID) *cluster.Node) (ahead []cluster.NodeID) {
-	if !l.rec.Covers(l.nominees.Epoch) { // an operator has chosen a copy since
+func (l *local) pendingReplicasAhead(node func(cluster.NodeID) *cluster.Node) (ahead []cluster.NodeID) {
+	if !l.rec.Covers(l.pendingReplicas.Epoch) { // an operator has chosen a copy since
 		return nil
 	}
-	for _, id := range l.nominees.Servers {
+	for _, id := range l.pendingReplicas.Servers {
 		if n := node(id); n != nil && n.MayBeAhead && !l.rec.Current(id) {
 			ahead = append(ahead, id)
 		}
@@ -96,14 +96,14 @@ func (r *Replica) waitsFor() (wire.Wait, bool) {
 	if wait, untrusted := r.trust.waitsFor(); untrusted {
 		return wait, true
 	}
-	e, nominee := &r.env, r.primary.awaitedNominee()
-	return wire.Wait{Unit: e.rec.ID, For: nominee, Nominee: true}, nominee != 0 && e.rec.Current(e.Self)
+	e, pendingReplica := &r.env, r.primary.awaitedPendingReplica()
+	return wire.Wait{Unit: e.rec.ID, For: pendingReplica, PendingReplica: true}, pendingReplica != 0 && e.rec.Current(e.Self)
 }
 
 // Dependencies lists the servers of which any news calls for a Step. It may repeat one.
 func (r *Replica) Dependencies() []cluster.NodeID {
 	rec := r.env.rec
-	ids := slices.Concat(rec.InSync, rec.Stale, rec.Retained(), r.local.nominees.Servers)
+	ids := slices.Concat(rec.InSync, rec.Stale, rec.Retained(), r.local.pendingReplicas.Servers)
 	if rec.Target != 0 {
 		ids = append(ids, rec.Target)
 	}
