@@ -170,7 +170,7 @@ func (a *admission) send(t *turn) {
 
 // part returns some of a read or a write that is never sent itself.
 func (p *piece) part(offset, length int64) *piece {
-	part := newPiece()
+	part := sparePiece()
 	own := part.reusable
 	*part = *p
 	part.reusable, part.io.Offset, part.io.Length = own, offset, length
@@ -322,7 +322,7 @@ func (a *admission) stamp(p *piece, now time.Time) {
 
 // isHeavy reports whether a piece's client takes all that it can get.
 func (a *admission) isHeavy(p *piece) bool {
-	if p.forwarded {
+	if p.forwarded() {
 		return p.io.Demand.Use > 0
 	}
 	a.mu.Lock()

@@ -41,7 +41,9 @@ func (n *numbering) void(s *sequence, p *piece, done outcome, repeats int) {
 
 // anew returns a write's piece as it was before it was sent.
 func (p *piece) anew() *piece {
-	return &piece{io: p.io, body: p.body, opened: p.opened, givenUp: p.givenUp, began: p.began, deadline: p.deadline}
+	again := newPiece(p.io, p.terms)
+	again.body = p.body
+	return again
 }
 
 // standAside takes a write that has been told to await a copy.
@@ -74,17 +76,15 @@ func edges(io *wire.IO) (offsets []int64) {
 
 // readEdges returns the first of the reads that wait for the copy in a write's place, one byte at each offset in turn.
 func (n *numbering) readEdges(s *sequence, p *piece, offsets []int64) *piece {
-	return &piece{
-		io:     wire.IO{Op: wire.Read, Unit: p.io.Unit, Offset: offsets[0], Length: 1},
-		opened: p.opened, givenUp: p.givenUp, began: p.began, deadline: p.deadline,
-		done: func(code wire.Code, _ []byte, _ buf.Buf) {
-			if code == wire.OK && len(offsets) > 1 {
-				n.dispatcher.submit(n.readEdges(s, p, offsets[1:]))
-			} else {
-				n.comeBack(s, p, code, offsets[0])
-			}
-		},
+	read := newPiece(wire.IO{Op: wire.Read, Unit: p.io.Unit, Offset: offsets[0], Length: 1}, p.terms)
+	read.done = func(code wire.Code, _ []byte, _ buf.Buf) {
+		if code == wire.OK && len(offsets) > 1 {
+			n.dispatcher.submit(n.readEdges(s, p, offsets[1:]))
+		} else {
+			n.comeBack(s, p, code, offsets[0])
+		}
 	}
+	return read
 }
 
 // stillBad takes the news that the block at an offset could not be read in time. The writes behind that need it too would
@@ -92,8 +92,9 @@ func (n *numbering) readEdges(s *sequence, p *piece, offsets []int64) *piece {
 func (s *sequence) stillBad(offset int64) (overdue []*piece) {
 	now := time.Now()
 	for _, p := range needing(s.behind, offset) {
-		p.readsFirst = now.Before(p.deadline)
-		if !p.readsFirst {
+		if now.Before(p.deadline) {
+			p.stage = readsFirst
+		} else {
 			overdue = append(overdue, p)
 		}
 	}
@@ -113,7 +114,7 @@ func (s *sequence) stillBad(offset int64) (overdue []*piece) {
 func (s *sequence) suspect(failed *piece) {
 	for _, offset := range edges(&failed.io) {
 		for _, p := range needing(s.held, offset) {
-			p.readsFirst = true
+			p.stage = readsFirst
 		}
 	}
 }

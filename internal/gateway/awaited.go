@@ -12,15 +12,15 @@ import (
 
 // AfterRoute calls f once a unit gives any answer, or at the deadline. f must not block.
 func (r *Remote) AfterRoute(unit cluster.UnitID, f func()) {
-	r.after(&piece{io: wire.IO{Op: wire.Read, Unit: unit, Length: 1}, seeksRoute: true}, f)
+	r.after(routeSeeker(wire.IO{Unit: unit}, terms{}), f)
 }
 
 // AfterParent calls f once one of the Orphans is answered, or at the deadline. f must not block.
-func (r *Remote) AfterParent(orphan wire.IO, f func()) { r.after(&piece{io: orphan}, f) }
+func (r *Remote) AfterParent(orphan wire.IO, f func()) { r.after(newPiece(orphan, terms{}), f) }
 
 func (r *Remote) after(p *piece, f func()) {
-	p.began = time.Now()
-	p.deadline, p.done = p.began.Add(r.Deadline()), func(wire.Code, []byte, buf.Buf) { f() }
+	p.terms = p.lasting(time.Now(), r.Deadline())
+	p.done = func(wire.Code, []byte, buf.Buf) { f() }
 	r.dispatcher.submit(p)
 }
 

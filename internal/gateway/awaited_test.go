@@ -53,7 +53,7 @@ func TestReadsOfASlowBadSectorTakeTurnsAndFailOnTime(t *testing.T) {
 		d := newDispatcher(oneServer{peer: gateway.Peer("s1", link.Main)})
 		running.Go(func() { d.run(ctx) })
 		read := func(offset int64, outcome chan wire.Code) {
-			d.submit(&piece{io: wire.IO{Op: wire.Read, Offset: offset, Length: cluster.ChunkSize}, began: time.Now(), deadline: time.Now().Add(deadline),
+			d.submit(&piece{io: wire.IO{Op: wire.Read, Offset: offset, Length: cluster.ChunkSize}, terms: terms{}.lasting(time.Now(), deadline),
 				done: func(code wire.Code, _ []byte, _ buf.Buf) { outcome <- code }})
 		}
 

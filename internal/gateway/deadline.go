@@ -104,7 +104,7 @@ func (ds *deadlines) answered(p *piece) {
 func (ds *deadlines) served(p *piece, since, now time.Time) {
 	proven := now.Sub(since) - provingStalls*ds.stallAfter
 	deadline := min(p.timeout(), usualDeadline)
-	if p.forwarded { // its own is only a turn, and the flow's count is for this gateway's clients
+	if p.forwarded() { // its own is only a turn, and the flow's count is for this gateway's clients
 		deadline = usualDeadline
 	}
 	if proven > 0 {
@@ -185,7 +185,7 @@ func (ds *deadlines) waitsItsTurn(p *piece, now time.Time, deadline time.Duratio
 	keptSinceStall := !p.watch.still.since.IsZero() && !p.watch.heldSince.IsZero() &&
 		now.Sub(p.watch.heldSince) > turnOf(ds.stallAfter)+2*maxBackoff
 	deadline += ds.allowances.since(p.began)
-	return now.Sub(p.began) < deadline || ds.held(p) || !p.forwarded && (tooSoonToTell || keptSinceStall || ds.works(p.flow, now, deadline))
+	return now.Sub(p.began) < deadline || ds.held(p) || !p.forwarded() && (tooSoonToTell || keptSinceStall || ds.works(p.flow, now, deadline))
 }
 
 // works reports whether a flow's unit has been at work within a deadline, or within the time that it takes to show that.

@@ -59,7 +59,7 @@ func TestWhenAPieceFails(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ds, began := newDispatcher(nowhere{}).deadlines, time.Now()
-			p := &piece{began: began, deadline: began.Add(deadline), flow: new(flow), to: hop{peer: new(link.Peer), kind: wire.KindIO}}
+			p := &piece{terms: terms{}.lasting(began, deadline), flow: new(flow), to: hop{peer: new(link.Peer), kind: wire.KindIO}}
 			p.lane = p.to.peer
 			var age time.Duration
 			for ; !ds.overdue(p, time.Now()); age = time.Since(began) {
@@ -83,7 +83,7 @@ func TestWhenAPieceFails(t *testing.T) {
 					ds.refused(p, true, told.Append(nil, cluster.NewestLevel), time.Now())
 				}
 				if c.servedFrom < age && age <= c.servedUntil && age%c.took == 0 {
-					other := &piece{began: began, deadline: p.deadline, flow: p.flow}
+					other := &piece{terms: terms{began: began, deadline: p.deadline}, flow: p.flow}
 					other.watch = watch{since: time.Now().Add(-c.waited), heldSince: time.Now().Add(-c.took)}
 					if c.ofAnotherFlow {
 						other.flow = new(flow)
@@ -101,7 +101,7 @@ func TestWhenAPieceFails(t *testing.T) {
 
 func TestAForwardedPiecesWaitEarnsOthersNoMoreThanItsLength(t *testing.T) {
 	ds, began := newDispatcher(nowhere{}).deadlines, time.Now()
-	p := &piece{began: began, deadline: began.Add(turnOf(ds.stallAfter)), flow: new(flow), forwarded: true}
+	p := &piece{terms: terms{}.lasting(began, turnOf(ds.stallAfter)), flow: new(flow), source: forwarder}
 	const held = 6 * time.Second
 	ds.served(p, began, began.Add(held))
 	if ds.works(p.flow, began.Add(2*held), usualDeadline) {

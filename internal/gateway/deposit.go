@@ -35,10 +35,8 @@ func (g *Gateway) takeDeposit(v *cluster.Volume, left receipts) {
 
 // showCopies has a unit's primary weigh a receipt.
 func (g *Gateway) showCopies(id cluster.UnitID, r wire.Receipt) {
-	now := time.Now()
-	g.dispatcher.submit(&piece{ // the cheapest request: it reads nothing from the disk
-		io:        wire.IO{Op: wire.Map, Unit: id, Length: cluster.BlockSize, Seen: r},
-		forwarded: true, began: now, deadline: now.Add(g.pipeline.deadline()),
-		done: func(wire.Code, []byte, buf.Buf) {},
-	})
+	cheapest := wire.IO{Op: wire.Map, Unit: id, Length: cluster.BlockSize, Seen: r} // it reads nothing from the disk
+	p := newPiece(cheapest, terms{}.lasting(time.Now(), g.pipeline.deadline()))
+	p.source, p.done = forwarder, func(wire.Code, []byte, buf.Buf) {}
+	g.dispatcher.submit(p)
 }

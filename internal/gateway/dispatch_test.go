@@ -23,7 +23,7 @@ func TestDeadlineIsNotSpentByTheGatewaysOwnPause(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			d, began := newDispatcher(nowhere{}), time.Now()
 			var took time.Duration
-			d.submit(&piece{began: began, deadline: began.Add(deadline), done: func(wire.Code, []byte, buf.Buf) { took = time.Since(began) }})
+			d.submit(&piece{terms: terms{}.lasting(began, deadline), done: func(wire.Code, []byte, buf.Buf) { took = time.Since(began) }})
 			for time.Sleep(pause); took == 0; time.Sleep(reviewEvery) {
 				d.review(false)
 			}

@@ -27,7 +27,8 @@ func (g *Gateway) answerFlatten(ctx context.Context, _ cluster.Identity, q wire.
 	}
 	began := time.Now()
 	newHeir := func() heir {
-		return heir{g.dispatcher, &piece{io: wire.IO{Unit: q.Unit}, began: began, deadline: began.Add(g.pipeline.deadline())}, v.Parent}
+		first := newPiece(wire.IO{Unit: q.Unit}, terms{}.lasting(began, g.pipeline.deadline()))
+		return heir{g.dispatcher, first, v.Parent}
 	}
 	extents, code := newHeir().mapBottom(q.From, q.To-q.From)
 	if code != wire.OK {

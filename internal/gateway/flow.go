@@ -69,7 +69,7 @@ func (f *flow) halfFull() bool { return f.pieces >= flowPieces/2 || f.bytes >= f
 
 func (fs *flows) count(p *piece, n int) {
 	f := p.flow
-	if p.forwarded || p.awaitsCopy || p.parked {
+	if p.forwarded() || p.awaitsCopy || p.stage == parked {
 		f.uncounted += n
 		return
 	}
@@ -94,7 +94,7 @@ func (fs *flows) of(p *piece) *flow {
 // A forwarded piece has had its turn in its sender's flow.
 func (fs *flows) enter(p *piece) bool {
 	f := p.flow
-	if len(f.queue) == 0 && !fs.full(f) || p.forwarded || p.parked {
+	if len(f.queue) == 0 && !fs.full(f) || p.forwarded() || p.stage == parked {
 		fs.count(p, 1)
 		return true
 	}
@@ -111,7 +111,7 @@ func (f *flow) pop() *piece {
 // fail notes that a piece has timed out, and takes the overdue pieces out of the queue, or all of them.
 func (ds *deadlines) fail(p *piece, now time.Time, all bool) (ended []*piece) {
 	f := p.flow
-	if !p.forwarded {
+	if !p.forwarded() {
 		f.failedAt = now
 	}
 	for len(f.queue) > 0 && (all || !ds.works(f, now, f.queue[0].timeout()) && now.After(f.queue[0].deadline)) {

@@ -11,18 +11,18 @@ import (
 // Workstations that attach can keep a unit busy for ever.
 func TestForwardedPiecesTakeNoRoomFromTheGatewaysOwn(t *testing.T) {
 	d := newDispatcher(nowhere{})
-	read := func(forwarded bool) *piece {
-		p := &piece{io: wire.IO{Op: wire.Read, Length: cluster.ChunkSize}, forwarded: forwarded}
+	read := func(from source) *piece {
+		p := &piece{io: wire.IO{Op: wire.Read, Length: cluster.ChunkSize}, source: from}
 		d.submit(p)
 		return p
 	}
 	const window = flowBytes / cluster.ChunkSize
 	for range 2 * window {
-		read(true)
+		read(forwarder)
 	}
-	first := read(false)
+	first := read(thisProcess)
 	for range window {
-		read(false)
+		read(thisProcess)
 	}
 	if n := len(slices.Collect(d.pieces.all())); n != 3*window {
 		t.Fatalf("%d pieces are under way, want %d", n, 3*window)

@@ -14,10 +14,10 @@ func turnOf(stallAfter time.Duration) time.Duration { return 2 * stallAfter }
 
 // handleForward serves a piece for a workstation or a fenced gateway. It goes
 // out under this gateway's name and epoch, with its own writer's numbers.
-func (g *Gateway) handleForward(call *link.Request, insisted bool) {
-	p := newPiece()
+func (g *Gateway) handleForward(call *link.Request, source source) {
+	p := sparePiece()
 	p.request, p.body, p.began = call, call.Body, time.Now()
-	p.forwarded, p.passedOn, p.insisted = true, true, insisted
+	p.source, p.passedOn = source, true
 	p.done = func(code wire.Code, header []byte, body buf.Buf) {
 		if code == wire.TimedOut { // the sender keeps its own deadline, and this gateway may only be stopping
 			code = wire.NoRoute
@@ -57,7 +57,7 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		call.Reply(code, nil, buf.Buf{})
 		return
 	}
-	if call.From.Role == cluster.Client && !insisted && g.self().Draining && g.anotherServes() {
+	if call.From.Role == cluster.Client && source != insister && g.self().Draining && g.anotherServes() {
 		p.done(wire.NoRoute, nil, buf.Buf{}) // it insists if it finds no other
 		return
 	}

@@ -156,7 +156,7 @@ func (j *job) cut(x cluster.Extent, at int64) *piece {
 	if w := j.e.writer; w != nil { // reads too, since a journal's replay reads before it writes
 		io.Fence, io.Writer.Shared = cluster.Generation(w.fence.Load()), j.e.volume.Shared
 	}
-	p := newPiece()
+	p := sparePiece()
 	p.io, p.opened = io, j.e.volume.Swapped+1
 	if !j.writes() { // a read is cut as it is submitted
 		p.io.Judged, p.client = j.e.judged, j.e.reader

@@ -184,7 +184,8 @@ func (n *numbering) resume(s *sequence, p *piece, done outcome, code wire.Code, 
 		n.finish(s, p, done, code, nil)
 		return
 	}
-	again := &piece{io: p.io, body: p.body, opened: p.opened, givenUp: p.givenUp, began: began, deadline: began.Add(p.timeout())}
+	again := p.anew()
+	again.terms = p.lasting(began, p.timeout())
 	n.await(s, again, done, repeats)
 	n.mu.Lock()
 	again.io.Writer.Generation, again.io.Fence = n.generation, n.fence
@@ -227,8 +228,8 @@ func (n *numbering) release(s *sequence, merge bool) (released []*piece) {
 		if s.blocks(s.held[0]) {
 			break
 		}
-		if p := s.held[0]; p.readsFirst {
-			p.readsFirst, s.held, s.aside = false, s.held[1:], append(s.aside, p)
+		if p := s.held[0]; p.stage == readsFirst {
+			p.stage, s.held, s.aside = unsubmitted, s.held[1:], append(s.aside, p)
 			released = append(released, n.readEdges(s, p, edges(&p.io)))
 			continue
 		}

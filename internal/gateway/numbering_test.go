@@ -25,7 +25,7 @@ func TestNoWriteIsOpenBesideAnotherToItsBytes(t *testing.T) {
 	}}
 	connection := new(atomic.Bool)
 	write := func(offset int64) *piece {
-		p := &piece{io: wire.IO{Op: wire.Write, Offset: offset, Length: 4096}, givenUp: connection, done: func(wire.Code, []byte, buf.Buf) {}}
+		p := &piece{io: wire.IO{Op: wire.Write, Offset: offset, Length: 4096}, terms: terms{givenUp: connection}, done: func(wire.Code, []byte, buf.Buf) {}}
 		n.submit(p)
 		return p
 	}
@@ -77,7 +77,7 @@ func TestAHeldWriteIsReplacedOnlyByOneJustLikeIt(t *testing.T) {
 	one, another := new(atomic.Bool), new(atomic.Bool)
 	var sent, answered []byte
 	write := func(name byte, length int64, connection *atomic.Bool) {
-		n.submit(&piece{io: wire.IO{Op: wire.Write, Length: length}, body: buf.Buf{B: []byte{name}}, givenUp: connection,
+		n.submit(&piece{io: wire.IO{Op: wire.Write, Length: length}, body: buf.Buf{B: []byte{name}}, terms: terms{givenUp: connection},
 			done: func(wire.Code, []byte, buf.Buf) { answered = append(answered, name) }})
 	}
 	for _, name := range []byte("abcd") {
@@ -109,7 +109,7 @@ func TestWritesToOneBlockWithNoRouteEachFailAtTheirOwnDeadline(t *testing.T) {
 		took := make(chan time.Duration, writes)
 		for range writes {
 			began := time.Now()
-			n.submit(&piece{io: wire.IO{Op: wire.Write, Length: 4096}, began: began, deadline: began.Add(deadline),
+			n.submit(&piece{io: wire.IO{Op: wire.Write, Length: 4096}, terms: terms{}.lasting(began, deadline),
 				done: func(wire.Code, []byte, buf.Buf) { took <- time.Since(began) }})
 			time.Sleep(2 * time.Second)
 		}

@@ -256,15 +256,16 @@ func (h heir) repeat() *piece {
 func (h heir) piece(io wire.IO) *piece {
 	first, began := h.p, h.began()
 	io.Epoch, io.Scheduled, io.Demand, io.Waited = 0, first.io.Scheduled, first.io.Demand, first.io.Waited
-	return &piece{io: io, began: began, deadline: began.Add(first.timeout()), givenUp: first.givenUp, child: first.child,
-		forwarded: first.forwarded, insisted: first.insisted, again: first.again}
+	p := newPiece(io, terms{givenUp: first.givenUp}.lasting(began, first.timeout()))
+	p.child, p.source, p.again = first.child, first.source, first.again
+	return p
 }
 
 // began returns when a further call's deadline starts: with its request's, or when the clone's unit was last seen at work.
 // But the call has yet to try a route, so it gets grace at least. A forwarded piece's sender keeps its deadline, and a flattening has none.
 func (h heir) began() time.Time {
 	first, now := h.p, time.Now()
-	if first.forwarded || first.flow == nil {
+	if first.forwarded() || first.flow == nil {
 		return now
 	}
 	h.d.mu.Lock()

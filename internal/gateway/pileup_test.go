@@ -42,8 +42,8 @@ func TestAPieceThatComesAgainLeavesNoCopyInANewQueue(t *testing.T) {
 		})
 		d := newDispatcher(oneServer{peer: gateway.Peer("s1", link.Main)})
 		gateway.Handle(wire.KindForward, func(r *link.Request) {
-			d.submit(&piece{io: wire.IO{Op: wire.Write, Length: size}, body: r.Body, request: r, forwarded: true, again: len(r.Header) > 0,
-				began: time.Now(), deadline: time.Now().Add(time.Minute), done: func(code wire.Code, _ []byte, _ buf.Buf) { r.Reply(code, nil, buf.Buf{}) }})
+			d.submit(&piece{io: wire.IO{Op: wire.Write, Length: size}, body: r.Body, request: r, source: forwarder, wishes: wishes{again: len(r.Header) > 0},
+				terms: terms{}.lasting(time.Now(), time.Minute), done: func(code wire.Code, _ []byte, _ buf.Buf) { r.Reply(code, nil, buf.Buf{}) }})
 		})
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup

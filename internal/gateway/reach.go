@@ -35,11 +35,11 @@ func (e *export) Reach(offset, length int64) <-chan bool {
 		}
 		reached <- !missed.Load()
 	}
+	t := terms{opened: v.Swapped + 1, givenUp: &e.ended}.lasting(began, e.timeout())
 	for _, x := range extents {
-		e.dispatcher.submit(&piece{
-			io:     wire.IO{Op: wire.Read, Unit: cluster.UnitOf(v.ID, x.Unit), Offset: x.Offset, Length: 1, Snapshot: e.snapshot},
-			opened: v.Swapped + 1, began: began, deadline: began.Add(e.timeout()), givenUp: &e.ended, seeksRoute: true, done: done,
-		})
+		p := routeSeeker(wire.IO{Unit: cluster.UnitOf(v.ID, x.Unit), Offset: x.Offset, Snapshot: e.snapshot}, t)
+		p.done = done
+		e.dispatcher.submit(p)
 	}
 	return reached
 }

@@ -49,7 +49,7 @@ func (rs receipts) dropDestroyed(d *cluster.Delta) {
 // show puts the unit's receipt in a piece. A forwarded piece keeps its sender's, since
 // this gateway's may be higher and yet from copies that lack the sender's writes.
 func (rs receipts) show(p *piece) {
-	if !p.forwarded || p.io.Seen == (wire.Receipt{}) {
+	if !p.forwarded() || p.io.Seen == (wire.Receipt{}) {
 		p.io.Seen = rs[p.io.Unit]
 	}
 }

@@ -18,12 +18,12 @@ func (p *piece) rejudge(header []byte) wire.Code {
 	switch {
 	case wire.Unmarshal(header, &news) != nil:
 		return wire.Invalid
-	case news.Deleted && !p.forwarded:
+	case news.Deleted && !p.forwarded():
 		return wire.NotFound
 	case news.Admits(*p.client, p.io.Op):
 		p.io.Judged = news.Judged
 		return wire.OK
-	case p.forwarded: // its attach may have been let in again since, by a gateway that knows still better
+	case p.forwarded(): // its attach may have been let in again since, by a gateway that knows still better
 		return wire.NoRoute
 	}
 	return wire.Denied

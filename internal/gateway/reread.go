@@ -28,7 +28,7 @@ func (w stalledWrites) renew(pieces *pieceList, now time.Time) {
 	clear(w)
 	for p := range pieces.all() {
 		stalled := p.io.Op.Writes() && now.Sub(p.began) >= timing.LateRead && now.Sub(p.flow.movedAt) >= timing.LateRead
-		if stalled || p.reread && !p.parked {
+		if stalled || p.reread && p.stage != parked {
 			w[p.io.Unit] = append(w[p.io.Unit], span{p.io.Offset, p.io.Offset + p.io.Length})
 		}
 	}
@@ -36,7 +36,7 @@ func (w stalledWrites) renew(pieces *pieceList, now time.Time) {
 
 // holdUp reports whether a piece is a re-read. A forwarded one is left to its sender.
 func (w stalledWrites) holdUp(p *piece) bool {
-	if len(w) == 0 || p.io.Op != wire.Read || p.forwarded {
+	if len(w) == 0 || p.io.Op != wire.Read || p.forwarded() {
 		return false
 	}
 	return slices.ContainsFunc(w[p.io.Unit], func(s span) bool { return p.overlaps(s.from, s.to) })
@@ -44,10 +44,12 @@ func (w stalledWrites) holdUp(p *piece) bool {
 
 // enter reports whether a piece is now under way. If not, it is in its flow's queue.
 func (d *dispatcher) enter(p *piece) bool {
-	p.flow = d.flows.of(p)
+	p.flow, p.stage = d.flows.of(p), dispatched
 	if d.stalled.holdUp(p) {
 		d.admission.release(p)
-		p.parked = p.flow.halfFull()
+		if p.flow.halfFull() {
+			p.stage = parked
+		}
 	}
 	return d.flows.enter(p)
 }
@@ -58,11 +60,11 @@ func (d *dispatcher) findReread(p *piece, now time.Time) bool {
 		return false
 	}
 	p.reread = true
-	if !p.forwarded && p.flow.halfFull() {
+	if !p.forwarded() && p.flow.halfFull() {
 		d.recall(p)
 		p.hedging.end()
 		d.leave(p)
-		p.parked = true
+		p.stage = parked
 		d.flows.count(p, 1)
 	}
 	return true
@@ -78,7 +80,7 @@ func (h *hedger) isKeptForAWrite(p *piece, now time.Time) bool {
 		return false
 	}
 	switch silent := h.silentCopy(p); {
-	case silent == nil, p.forwarded && silent.Silent() < usualFailover:
+	case silent == nil, p.forwarded() && silent.Silent() < usualFailover:
 		return false
 	case silent == p.to.peer:
 		return state.tries >= hedgeTries && state.call == nil
@@ -102,11 +104,11 @@ func (h *hedger) silentCopy(p *piece) *link.Peer {
 
 // unpark lets a parked piece into its flow, if it is time to. It reports whether that has put it in the queue.
 func (d *dispatcher) unpark(p *piece) (queued bool) {
-	if !p.parked || p.flow.halfFull() && (p.reread && d.hedger.silentCopy(p) != nil || d.stalled.holdUp(p)) {
+	if p.stage != parked || p.flow.halfFull() && (p.reread && d.hedger.silentCopy(p) != nil || d.stalled.holdUp(p)) {
 		return false
 	}
 	d.flows.count(p, -1)
-	p.parked = false
+	p.stage = dispatched
 	if d.flows.enter(p) {
 		return false
 	}

@@ -25,13 +25,14 @@ type reusable struct {
 
 var sparePieces, spareJobs sync.Pool
 
-// newPiece returns an empty piece that may be reused. Its maker must not touch it after submitting it, except within done.
-func newPiece() *piece {
+// sparePiece returns an empty piece that may be reused. Its maker must not touch it after submitting it, except within done.
+func sparePiece() *piece {
 	p, found := sparePieces.Get().(*piece)
 	if found {
 		return p
 	}
-	fresh := &piece{reusable: new(reusable)}
+	fresh := newPiece(wire.IO{}, terms{})
+	fresh.reusable = new(reusable)
 	fresh.reusable.endTurn = func(code wire.Code, header []byte, body buf.Buf) {
 		j := fresh.turn.Of.job
 		j.e.dispatcher.admission.finish(fresh, code)

@@ -58,7 +58,7 @@ func TestAPieceIsReusedOnlyIfNoReplyCanFollow(t *testing.T) {
 				if c.parallel {
 					to.confirmers[0] = node.Peer("s2", link.Main)
 				}
-				p, ends := newPiece(), 0
+				p, ends := sparePiece(), 0
 				p.io, p.began = wire.IO{Op: wire.Read, Length: 512}, time.Now()
 				p.done = func(wire.Code, []byte, buf.Buf) { ends++ }
 				newDispatcher(fixedHop{to: to}).submit(p)

@@ -13,7 +13,7 @@ import (
 
 func readOf(unit int, done outcome) *piece {
 	now := time.Now()
-	return &piece{io: wire.IO{Op: wire.Read, Unit: cluster.UnitOf(1, unit), Length: 512}, began: now, deadline: now.Add(15 * time.Second), done: done}
+	return &piece{io: wire.IO{Op: wire.Read, Unit: cluster.UnitOf(1, unit), Length: 512}, terms: terms{}.lasting(now, 15*time.Second), done: done}
 }
 
 func TestDeepQueuesWaitInTheirFlows(t *testing.T) {

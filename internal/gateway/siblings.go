@@ -138,18 +138,17 @@ func (w *Writer) startUnlessUnfenced(j *job, began time.Time) {
 		return
 	}
 	j.left.Add(1)
-	w.dispatcher.submit(&piece{
-		io:         wire.IO{Op: wire.Read, Unit: unit, Length: 1, Fence: cluster.Generation(w.fence.Load())},
-		seeksRoute: true, opened: w.volume.Swapped + 1, givenUp: &j.e.ended, began: began, deadline: began.Add(j.timeout),
-		done: func(code wire.Code, _ []byte, _ buf.Buf) {
-			if code == wire.OK || code == wire.Corrupt {
-				j.e.session.HangUp()
-				code = wire.Superseded
-			}
-			j.fail(code)
-			j.release()
-		},
-	})
+	t := terms{opened: w.volume.Swapped + 1, givenUp: &j.e.ended}.lasting(began, j.timeout)
+	p := routeSeeker(wire.IO{Unit: unit, Fence: cluster.Generation(w.fence.Load())}, t)
+	p.done = func(code wire.Code, _ []byte, _ buf.Buf) {
+		if code == wire.OK || code == wire.Corrupt {
+			j.e.session.HangUp()
+			code = wire.Superseded
+		}
+		j.fail(code)
+		j.release()
+	}
+	w.dispatcher.submit(p)
 }
 
 // departedKept is how many sharers' final counts a gateway keeps. The siblings of earlier ones are in doubt.

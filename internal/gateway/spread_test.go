@@ -98,7 +98,7 @@ func (r *reader) play(op wire.IOOp, gap, length time.Duration) {
 	for range length / gap {
 		began := time.Now()
 		r.waiting.Add(1)
-		r.submit(&piece{io: wire.IO{Op: op, Length: 1 << 20}, began: began, deadline: began.Add(time.Minute), done: func(wire.Code, []byte, buf.Buf) {
+		r.submit(&piece{io: wire.IO{Op: op, Length: 1 << 20}, terms: terms{}.lasting(began, time.Minute), done: func(wire.Code, []byte, buf.Buf) {
 			r.waiting.Add(-1)
 			r.longest.Store(max(r.longest.Load(), int64(time.Since(began))))
 		}})

@@ -59,7 +59,7 @@ func TestARefusedWriteDoesNotKeepItsServersPortFull(t *testing.T) {
 		running.Go(func() { d.run(ctx) })
 		const size = 128 << 10
 		outcome, began := make(chan wire.Code, 1), time.Now()
-		d.submit(&piece{io: wire.IO{Op: wire.Write, Length: size}, body: buf.Buf{B: make([]byte, size)}, began: began, deadline: began.Add(time.Minute),
+		d.submit(&piece{io: wire.IO{Op: wire.Write, Length: size}, body: buf.Buf{B: make([]byte, size)}, terms: terms{}.lasting(began, time.Minute),
 			done: func(code wire.Code, _ []byte, _ buf.Buf) { outcome <- code }})
 		if code := <-outcome; code != wire.OK || stored.Load() != 1 || refused.Load() > 2 {
 			t.Errorf("the write gave %v; its data was refused %d times, and stored %d times", code, refused.Load(), stored.Load())

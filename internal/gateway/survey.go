@@ -72,7 +72,7 @@ func (stuck stuckFlows) find(d *dispatcher) (units []cluster.UnitID) {
 			continue
 		}
 		f, limit := p.flow, min(grace, p.timeout()/2)
-		if p.forwarded { // its deadline is only this gateway's turn, and its sender knows how long it has waited
+		if p.forwarded() { // its deadline is only this gateway's turn, and its sender knows how long it has waited
 			limit = grace
 		}
 		_, known := stuck[f]

@@ -14,7 +14,7 @@ import (
 // wire.AwaitsCopy. The sender then frees those, and tries again. Such a try keeps nothing there, so it gets the gateway's whole turn.
 
 // keepsSendersRoom reports whether a forwarded piece may count in its sender's flow.
-func (p *piece) keepsSendersRoom() bool { return p.forwarded && !p.again }
+func (p *piece) keepsSendersRoom() bool { return p.forwarded() && !p.again }
 
 // yield gives a piece's turn back. It reports whether the piece must end with Busy too, so that its maker does the waiting.
 func (d *dispatcher) yield(p *piece, now time.Time) (ends bool) {
