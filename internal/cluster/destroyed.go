@@ -15,8 +15,8 @@ type Destroyed struct {
 	Issued VolumeID `cbor:",omitempty"`
 	// Spans are in order, and no two touch.
 	Spans []VolumeSpan `cbor:",omitempty"`
-	// Surveys has one entry for each restore. Earlier releases left out those that were Partial. It is never changed in place.
-	Surveys []RestoreHistory `cbor:",omitempty"`
+	// RestoreHistories has one entry for each restore. Earlier releases left out those that were Partial. It is never changed in place.
+	RestoreHistories []RestoreHistory `cbor:"Surveys,omitempty" json:"Surveys"`
 }
 
 // RestoreHistory says which history one restore followed: that of the restore with the epoch First, up to Last, with its Gaps.
@@ -83,5 +83,5 @@ func (d *Destroyed) Remove(id VolumeID) {
 
 // Clone returns a copy that later changes leave alone.
 func (d *Destroyed) Clone() *Destroyed {
-	return &Destroyed{Restored: d.Restored, Issued: d.Issued, Spans: slices.Clone(d.Spans), Surveys: slices.Clone(d.Surveys)}
+	return &Destroyed{Restored: d.Restored, Issued: d.Issued, Spans: slices.Clone(d.Spans), RestoreHistories: slices.Clone(d.RestoreHistories)}
 }

@@ -97,7 +97,7 @@ func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attache
 		a.Ended = g.ended[v.ID]
 	}
 	g.mu.RUnlock()
-	g.depositForTrash(q.Receipts)
+	g.storeAttachReceiptsForTrash(q.Receipts)
 	if v == nil {
 		return a, nil, wire.NotFound
 	}
@@ -126,7 +126,7 @@ func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attache
 	a.Volume.Readers, a.Volume.Writers, a.Volume.Given, a.Volume.Limits = nil, nil, nil, limitsFor(from.Credential.Name, v.Limits)
 	g.attached.noteStuck(v, q.Stuck)
 	if write { // as in admitForward
-		g.takeDeposit(v, q.Receipts)
+		g.storeAttachReceipts(v, q.Receipts)
 	}
 	return a, v, nil
 }

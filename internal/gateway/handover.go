@@ -43,8 +43,8 @@ type handover struct {
 	// detour, so pieces wait there, and not at one that hears no leader, until the next gateway's turn.
 	home *candidate
 	// awaited have lost their place in near before they could answer. A distant gateway's handshake outlasts its turn.
-	awaited []*candidate
-	keepers preferredGateways
+	awaited   []*candidate
+	preferred preferredGateways
 	// When it last tried a gateway, and when it must next ping the spares.
 	triedAt, pingAt time.Time
 	rescuesFrom     time.Time // see rescuePause
@@ -69,7 +69,7 @@ func (h *handover) offer(gateways []string) {
 	paced := len(gateways) - quickTries - 2 // the current one and the spare need no turn
 	h.pace = rate.NewLimiter(max(rate.Limit(float64(paced)/timing.Lap.Seconds()), 1), quickTries)
 	h.near = slices.DeleteFunc(h.near, func(c *candidate) bool { return !slices.Contains(gateways, c.name) })
-	h.keepers = slices.DeleteFunc(h.keepers, func(k *keeper) bool { return !slices.Contains(gateways, k.peer.Name()) })
+	h.preferred = slices.DeleteFunc(h.preferred, func(k *preferredGateway) bool { return !slices.Contains(gateways, k.peer.Name()) })
 	h.awaited = nil
 }
 
@@ -106,8 +106,8 @@ func (h *handover) stays(p *piece, untried bool) bool {
 
 // best returns the gateway for a piece, and whether that has yet to give its unit back.
 func (h *handover) best(p *piece) (_ *link.Peer, untried bool) {
-	if keeper := h.keepers.choose(p); keeper != nil {
-		return keeper, true
+	if preferredGateway := h.preferred.choose(p); preferredGateway != nil {
+		return preferredGateway, true
 	}
 	c, untried := h.nearest(p.io.Unit)
 	return c.peer, untried
@@ -133,7 +133,7 @@ func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {
 		home.failed = len(home.gaveBack) > 0
 	}
 	if code == wire.OK || code == wire.Stale {
-		h.keepers.served(p)
+		h.preferred.served(p)
 	}
 	if code == wire.Stale { // its stand-in was served
 		return true
@@ -144,7 +144,7 @@ func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {
 	if p.rescued {
 		p.rescued, h.rescuesFrom = false, time.Now().Add(rescuePause)
 	}
-	h.keepers.gaveBack(p, code == wire.Busy)
+	h.preferred.gaveBack(p, code == wire.Busy)
 	for _, c := range h.near {
 		if c.peer == p.to.peer {
 			c.failed, c.gaveBack[p.io.Unit] = true, true

@@ -91,16 +91,16 @@ func (l *limiter) startReport(t *throttle) {
 
 // reportSpent tells the primary of the volume's first unit, which every gateway knows and has a link to.
 func (g *Gateway) reportSpent(ctx context.Context, r quota.Report) (time.Duration, error) {
-	var keeper *link.Peer
+	var preferredGateway *link.Peer
 	g.dispatcher.mu.Lock()
 	if first := g.routes.units[cluster.UnitOf(r.Key.Volume, 0)]; first != nil {
-		keeper = g.routes.peer(first.primary)
+		preferredGateway = g.routes.peer(first.primary)
 	}
 	g.dispatcher.mu.Unlock()
-	if keeper == nil {
+	if preferredGateway == nil {
 		return 0, wire.NoRoute
 	}
-	return link.Ask[quota.Report, time.Duration](ctx, keeper, wire.KindSpent, r)
+	return link.Ask[quota.Report, time.Duration](ctx, preferredGateway, wire.KindSpent, r)
 }
 
 // answerSpent passes on an attach's report.

@@ -53,8 +53,8 @@ type sequence struct {
 	// No write is numbered while one up to barrier is open.
 	barrier uint64
 	held    []*piece // in order
-	// aside are the writes that await an absent copy, and behind are the later ones that they hold up, in order. See standAside.
-	aside, behind []*piece
+	// yielded are the writes that await an absent copy, and behind are the later ones that they hold up, in order. See yieldNumber.
+	yielded, behind []*piece
 }
 
 // opened is a write that is numbered and unfinished.
@@ -150,13 +150,13 @@ func (n *numbering) number(s *sequence, p *piece) {
 
 // await takes the outcome of one attempt at a write.
 func (n *numbering) await(s *sequence, p *piece, done outcome, repeats int) {
-	p.standsAside = (p.io.Offset|p.io.Length)%cluster.BlockSize != 0 // only one with edges
+	p.yieldsNumber = (p.io.Offset|p.io.Length)%cluster.BlockSize != 0 // only one with edges
 	p.done = func(code wire.Code, header []byte, _ buf.Buf) {
-		switch awaitsCopy := code == wire.Busy && p.standsAside && time.Now().Before(p.deadline); {
+		switch awaitsCopy := code == wire.Busy && p.yieldsNumber && time.Now().Before(p.deadline); {
 		case awaitsCopy && n.shared:
 			n.void(s, p, done, repeats)
 		case awaitsCopy:
-			n.standAside(s, p, done)
+			n.yieldNumber(s, p, done)
 		default:
 			n.conclude(s, p, done, code, header, repeats)
 		}
@@ -204,7 +204,7 @@ func (n *numbering) finish(s *sequence, p *piece, done outcome, code wire.Code, 
 	for code == wire.TimedOut && len(s.held) > 0 && time.Now().After(s.held[0].deadline) { // they have waited for the same route
 		expired, s.held = append(expired, s.held[0]), s.held[1:]
 	}
-	if code == wire.TimedOut && p.standsAside {
+	if code == wire.TimedOut && p.yieldsNumber {
 		s.suspect(p)
 	}
 	released := n.release(s, code == wire.OK)
@@ -229,7 +229,7 @@ func (n *numbering) release(s *sequence, merge bool) (released []*piece) {
 			break
 		}
 		if p := s.held[0]; p.stage == readsFirst {
-			p.stage, s.held, s.aside = unsubmitted, s.held[1:], append(s.aside, p)
+			p.stage, s.held, s.yielded = unsubmitted, s.held[1:], append(s.yielded, p)
 			released = append(released, n.readEdges(s, p, edges(&p.io)))
 			continue
 		}

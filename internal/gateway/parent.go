@@ -121,7 +121,7 @@ func (h heir) readRuns(runs []wire.Run, data []byte) wire.Code {
 	}
 	from, to, hasGaps := runs[0].From, runs[len(runs)-1].To, len(runs) > 1
 	p := h.toParent(wire.Read, h.p.io.Offset+from, to-from)
-	p.standsAside = p.standsAside || hasGaps
+	p.yieldsNumber = p.yieldsNumber || hasGaps
 	below := h.readParent(p)
 	copy(data[from:], below.body.B)
 	below.body.Release()
@@ -241,14 +241,14 @@ func (h heir) toParent(op wire.IOOp, offset, length int64) *piece {
 	unit := cluster.UnitOf(h.parent.Volume, h.p.io.Unit.Index())
 	p := h.piece(wire.IO{Op: op, Unit: unit, Offset: offset, Length: length, Snapshot: h.parent.Snapshot})
 	p.child = cmp.Or(h.p.child, h.p)
-	p.standsAside = h.p.standsAside && !h.p.io.Op.Writes() // a younger clone's read may not need these blocks
+	p.yieldsNumber = h.p.yieldsNumber && !h.p.io.Op.Writes() // a younger clone's read may not need these blocks
 	return p
 }
 
 // repeat returns the first piece again.
 func (h heir) repeat() *piece {
 	p := h.piece(h.p.io)
-	p.body, p.opened, p.client, p.standsAside = h.p.body, h.p.opened, h.p.client, h.p.standsAside
+	p.body, p.opened, p.client, p.yieldsNumber = h.p.body, h.p.opened, h.p.client, h.p.yieldsNumber
 	return p
 }
 

@@ -110,8 +110,8 @@ type wishes struct {
 	seeksRoute bool
 	// withoutParent is set if a clone's own answer is all that is wanted. See inherit.
 	withoutParent bool
-	// standsAside is set for a piece that ends with Busy if it must await a copy. See numbering.standAside and heir.readRuns.
-	standsAside bool
+	// yieldsNumber is set for a piece that ends with Busy if it must await a copy. See numbering.yieldNumber and heir.readRuns.
+	yieldsNumber bool
 	// passedOn is set if done only hands the answer's body to another link, so that it need not be opened here.
 	passedOn bool
 }

@@ -12,7 +12,7 @@ import (
 // that has served a piece which another gave back. That unit's pieces then go straight to it. So do
 // those that are given back later, since the far side of a partition has many units and a lap takes seconds.
 
-type keeper struct {
+type preferredGateway struct {
 	peer   *link.Peer
 	usedAt time.Time
 	serves map[cluster.UnitID]bool
@@ -21,7 +21,7 @@ type keeper struct {
 }
 
 // preferredGateways has no unit in two of its members' serves.
-type preferredGateways []*keeper
+type preferredGateways []*preferredGateway
 
 // choose returns the keeper to send a piece to, or nil. One that is late is passed over, but not forgotten.
 func (ks preferredGateways) choose(p *piece) (chosen *link.Peer) {
@@ -43,8 +43,8 @@ func (ks *preferredGateways) served(p *piece) {
 		return
 	}
 	now, unit, rescued := time.Now(), p.io.Unit, p.refusals > 0
-	if rescued && !slices.ContainsFunc(*ks, func(k *keeper) bool { return k.peer == p.to.peer }) {
-		*ks = append(*ks, &keeper{peer: p.to.peer, serves: map[cluster.UnitID]bool{}, notBefore: map[cluster.UnitID]time.Time{}})
+	if rescued && !slices.ContainsFunc(*ks, func(k *preferredGateway) bool { return k.peer == p.to.peer }) {
+		*ks = append(*ks, &preferredGateway{peer: p.to.peer, serves: map[cluster.UnitID]bool{}, notBefore: map[cluster.UnitID]time.Time{}})
 	}
 	for _, k := range *ks {
 		switch {
@@ -55,7 +55,7 @@ func (ks *preferredGateways) served(p *piece) {
 			delete(k.notBefore, unit)
 		}
 	}
-	*ks = slices.DeleteFunc(*ks, func(k *keeper) bool { return now.Sub(k.usedAt) > forgetAfter })
+	*ks = slices.DeleteFunc(*ks, func(k *preferredGateway) bool { return now.Sub(k.usedAt) > forgetAfter })
 }
 
 // gaveBack notes that a gateway has given a piece back. One that hears no leader does so at any hiccup, and

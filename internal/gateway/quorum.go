@@ -14,7 +14,7 @@ func (g *Gateway) answerLatest(ctx context.Context, from cluster.Identity, q wir
 	if code != wire.OK || len(q.Receipts) == 0 {
 		return wire.Granted{}, code
 	}
-	_, code = g.answerLodge(ctx, from, q.Receipts)
+	_, code = g.answerStoreReceipts(ctx, from, q.Receipts)
 	if code != wire.OK {
 		return wire.Granted{}, code
 	}

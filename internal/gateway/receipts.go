@@ -55,7 +55,7 @@ func (rs receipts) show(p *piece) {
 }
 
 func (g *Gateway) answerSeen(ctx context.Context, from cluster.Identity, q wire.Seen) (receipts, wire.Code) {
-	if young := depositsWait - time.Since(g.started); young > 0 && !wait.Sleep(ctx, young) {
+	if young := attachReceiptsWait - time.Since(g.started); young > 0 && !wait.Sleep(ctx, young) {
 		return nil, wire.Busy
 	}
 	found := receipts{}
@@ -65,26 +65,26 @@ func (g *Gateway) answerSeen(ctx context.Context, from cluster.Identity, q wire.
 		if r, ok := g.dispatcher.receipts[id]; ok {
 			found[id] = r
 		}
-		if r, ok := g.trash.lodged[from.Name][id]; ok {
+		if r, ok := g.trash.stored[from.Name][id]; ok {
 			found.raise(id, r)
 		}
 	}
 	return found, wire.OK
 }
 
-// answerLodge keeps the receipts of a server's only copies. A made-up one would stop its unit, so a server
+// answerStoreReceipts keeps the receipts of a server's only copies. A made-up one would stop its unit, so a server
 // is believed only about those that it holds. A gateway that is too far behind the log to tell says Busy.
-func (g *Gateway) answerLodge(_ context.Context, from cluster.Identity, lodged wire.Receipts) (struct{}, wire.Code) {
+func (g *Gateway) answerStoreReceipts(_ context.Context, from cluster.Identity, stored wire.Receipts) (struct{}, wire.Code) {
 	code, applied := wire.OK, cluster.Epoch(g.applied.Load())
 	g.dispatcher.mu.Lock()
 	defer g.dispatcher.mu.Unlock()
 	server := g.routes.view.Named(from.Name)
-	for id, r := range lodged {
+	for id, r := range stored {
 		switch unit := g.routes.units[id]; {
 		case unit != nil && server != nil && slices.Contains(unit.currentCopies(), server.ID):
 			g.dispatcher.receipts.raise(id, r)
 		case g.trash.has(id):
-			if !g.trash.lodge(from.Name, id, r) {
+			if !g.trash.storeReceipts(from.Name, id, r) {
 				code = wire.Busy // so that the server asks another gateway
 			}
 		case r.Head.Epoch > applied:

@@ -34,12 +34,12 @@ func TestOnlyADestroyedVolumesReceiptsAreDropped(t *testing.T) {
 func TestAFullTrashRefusesAReceipt(t *testing.T) {
 	trash, early, late := newTrash(), wire.Receipt{Head: cluster.Head{Seq: 1}}, wire.Receipt{Head: cluster.Head{Seq: 2}}
 	for i := range maxStoredReceipts {
-		trash.lodge("s1", cluster.UnitOf(1, i), early)
+		trash.storeReceipts("s1", cluster.UnitOf(1, i), early)
 	}
-	if trash.lodge("s1", cluster.UnitOf(2, 0), early) {
+	if trash.storeReceipts("s1", cluster.UnitOf(2, 0), early) {
 		t.Error("a receipt that was dropped counts as kept")
 	}
-	if known := cluster.UnitOf(1, 0); !trash.lodge("s1", known, late) || trash.lodged["s1"][known] != late {
+	if known := cluster.UnitOf(1, 0); !trash.storeReceipts("s1", known, late) || trash.stored["s1"][known] != late {
 		t.Error("a later receipt for a listed unit was not kept")
 	}
 }

@@ -49,7 +49,7 @@ func (r *Remote) Rescue(lossy, sound string) {
 	d, h := r.dispatcher, &r.router.handover
 	d.mu.Lock()
 	h.use(h.candidate(sound))
-	h.keepers = slices.DeleteFunc(h.keepers, func(k *keeper) bool { return k.peer.Name() == lossy })
+	h.preferred = slices.DeleteFunc(h.preferred, func(k *preferredGateway) bool { return k.peer.Name() == lossy })
 	for p := range d.pieces.all() {
 		if at := p.to.peer; at != nil && at.Name() == lossy {
 			d.recall(p)

@@ -19,24 +19,24 @@ type trash struct {
 	volumes map[cluster.VolumeID]bool
 	// unshown has the attaches' receipts that the units' copies may not have seen.
 	unshown receipts
-	lodged  map[string]receipts // by server
+	stored  map[string]receipts // by server
 }
 
 func newTrash() trash {
-	return trash{volumes: map[cluster.VolumeID]bool{}, unshown: receipts{}, lodged: map[string]receipts{}}
+	return trash{volumes: map[cluster.VolumeID]bool{}, unshown: receipts{}, stored: map[string]receipts{}}
 }
 
 func (t *trash) has(id cluster.UnitID) bool { return t.volumes[id.Volume()] }
 
-// lodge reports whether there was room for the receipt.
-func (t *trash) lodge(server string, id cluster.UnitID, r wire.Receipt) (kept bool) {
-	if t.lodged[server] == nil {
-		t.lodged[server] = receipts{}
+// storeReceipts reports whether there was room for the receipt.
+func (t *trash) storeReceipts(server string, id cluster.UnitID, r wire.Receipt) (kept bool) {
+	if t.stored[server] == nil {
+		t.stored[server] = receipts{}
 	}
-	_, known := t.lodged[server][id]
-	kept = known || len(t.lodged[server]) < maxStoredReceipts
+	_, known := t.stored[server][id]
+	kept = known || len(t.stored[server]) < maxStoredReceipts
 	if kept {
-		t.lodged[server].raise(id, r)
+		t.stored[server].raise(id, r)
 	}
 	return kept
 }
@@ -55,8 +55,8 @@ func (t *trash) follow(d *cluster.Delta) (back receipts) {
 	for _, id := range d.Trashed {
 		t.volumes[id] = true
 	}
-	for _, lodged := range t.lodged {
-		lodged.dropDestroyed(d)
+	for _, stored := range t.stored {
+		stored.dropDestroyed(d)
 	}
 	t.unshown.dropDestroyed(d)
 	if len(d.Volumes) > 0 {
@@ -67,8 +67,8 @@ func (t *trash) follow(d *cluster.Delta) (back receipts) {
 	return back
 }
 
-// depositForTrash keeps those of an attach's receipts that are for volumes in the trash.
-func (g *Gateway) depositForTrash(left receipts) {
+// storeAttachReceiptsForTrash keeps those of an attach's receipts that are for volumes in the trash.
+func (g *Gateway) storeAttachReceiptsForTrash(left receipts) {
 	if len(left) == 0 {
 		return
 	}

@@ -24,7 +24,7 @@ func (d *dispatcher) yield(p *piece, now time.Time) (ends bool) {
 		return p.keepsSendersRoom()
 	}
 	d.admission.releaseWithRest(p.child)
-	givesNumberUp := p.child.standsAside && now.Before(p.child.deadline)
+	givesNumberUp := p.child.yieldsNumber && now.Before(p.child.deadline)
 	return p.keepsSendersRoom() || givesNumberUp
 }
 

@@ -119,7 +119,7 @@ type Status struct {
 	Waits          []Wait
 	Missing        []Shortfall `cbor:",omitempty"`
 	Clients        int
-	Survey         ReachabilityReport `cbor:",omitempty"`
+	Reachability   ReachabilityReport `cbor:"Survey,omitempty" json:"Survey"`
 	// Traffic is what a gateway's clients get.
 	Traffic Traffic `cbor:",omitzero"`
 	// Stalls has, from level 7, the copies that it has long tried to fill in vain.

@@ -6,8 +6,8 @@ import (
 	"causeway/internal/cluster"
 )
 
-// MaxSurveyed bounds Survey.Stuck and Survey.Users, and so the size of a report.
-const MaxSurveyed = 512
+// MaxReported bounds Survey.Stuck and Survey.Users, and so the size of a report.
+const MaxReported = 512
 
 // User is a client of a volume, by a checksum of its identity.
 type User struct {

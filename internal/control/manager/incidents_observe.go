@@ -264,7 +264,7 @@ func mayHaveOutage(e Evidence) bool {
 		}
 	}
 	for n, said := range e.Reporting(cluster.Gateway) {
-		if len(said.Survey.Stuck) > 0 {
+		if len(said.Reachability.Stuck) > 0 {
 			return true
 		}
 		gatewayServes = gatewayServes || n.Fenced == 0
@@ -308,7 +308,7 @@ func (o *observer) countUnserved(now incident.Time, e Evidence) []incident.Fault
 	}
 	f.Nodes = s.Names(slices.Sorted(maps.Keys(primaries)))
 	for n, said := range e.Reporting(cluster.Gateway) {
-		if len(said.Survey.Stuck) > 0 {
+		if len(said.Reachability.Stuck) > 0 {
 			f.StuckAt = append(f.StuckAt, n.Name)
 		}
 	}

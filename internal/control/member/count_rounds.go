@@ -102,16 +102,16 @@ func (w *CountRounds) Defer(patience Patience, floor wire.Floor, done func()) (d
 
 // Await waits Patiently, even for managers that are slow. It is for what needs them anyway.
 func (w *CountRounds) Await(ctx context.Context) {
-	witnessed := make(chan struct{})
+	probed := make(chan struct{})
 	w.mu.Lock()
 	late := Patiently < w.least
 	if !late {
-		w.waiting[Patiently] = append(w.waiting[Patiently], waiter{done: func() { close(witnessed) }})
+		w.waiting[Patiently] = append(w.waiting[Patiently], waiter{done: func() { close(probed) }})
 		wait.Signal(w.wake)
 	}
 	w.mu.Unlock()
 	if !late {
-		wait.Happens(ctx, witnessed)
+		wait.Happens(ctx, probed)
 	}
 }
 
@@ -225,7 +225,7 @@ func (w *CountRounds) giveUp(patience Patience) (waiting []waiter) {
 }
 
 // holdForLog takes those who have been witnessed, and returns all who may go on.
-func (w *CountRounds) holdForLog(witnessed []waiter, logLag time.Duration) (free []waiter) {
+func (w *CountRounds) holdForLog(probed []waiter, logLag time.Duration) (free []waiter) {
 	behind := holdsWrites(logLag)
 	if !behind || time.Since(w.heldAt) >= longestHold {
 		free, w.held = w.held, nil
@@ -233,7 +233,7 @@ func (w *CountRounds) holdForLog(witnessed []waiter, logLag time.Duration) (free
 	if len(w.held) == 0 {
 		w.heldAt = time.Now()
 	}
-	for _, one := range witnessed {
+	for _, one := range probed {
 		if behind && one.hasFloor {
 			w.held = append(w.held, one)
 		} else {

@@ -17,7 +17,7 @@ func (s *State) Destroyed(id cluster.VolumeID) bool {
 
 // destroyed returns the set for a server's catalog.
 func (s *State) destroyed() *cluster.Destroyed {
-	return &cluster.Destroyed{Restored: s.p.Restored, Issued: s.p.LastVolume, Spans: slices.Clone(s.p.Destroyed), Surveys: s.p.Surveys}
+	return &cluster.Destroyed{Restored: s.p.Restored, Issued: s.p.LastVolume, Spans: slices.Clone(s.p.Destroyed), RestoreHistories: s.p.RestoreHistories}
 }
 
 func (t *txn) noteDestroyed(v *volume) {

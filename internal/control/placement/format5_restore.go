@@ -233,9 +233,9 @@ func (s *State) lastRestore5(c *catalog5) cluster.Epoch {
 // restoreHistories5 returns those of the restores so far, which may have come after this state's end.
 func (s *State) restoreHistories5(c *catalog5) []cluster.RestoreHistory {
 	if c == nil || c.Destroyed == nil {
-		return s.p.Surveys
+		return s.p.RestoreHistories
 	}
-	return c.Destroyed.Surveys
+	return c.Destroyed.RestoreHistories
 }
 
 // restoreHistory5 records which disks a restore accounts for. After a fork, or without a list of the servers, it cannot tell.
@@ -243,9 +243,9 @@ func (t *txn) restoreHistory5(servers []Inventory, c *catalog5) {
 	if t.before(5) {
 		return
 	}
-	t.p.Surveys = t.restoreHistories5(c)
+	t.p.RestoreHistories = t.restoreHistories5(c)
 	if c != nil && c.Processes != nil && t.forked5(c) == 0 {
-		t.p.Surveys = append(slices.Clip(t.p.Surveys), cluster.RestoreHistory{First: t.lastRestore5(c), Last: max(t.p.Epoch, c.Epoch), Gone: t.awaited5(servers, c)})
+		t.p.RestoreHistories = append(slices.Clip(t.p.RestoreHistories), cluster.RestoreHistory{First: t.lastRestore5(c), Last: max(t.p.Epoch, c.Epoch), Gone: t.awaited5(servers, c)})
 	}
 }
 

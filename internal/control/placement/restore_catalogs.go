@@ -114,5 +114,5 @@ func (l *line) removedDisk(in Inventory) bool {
 	accountedFor := func(v cluster.RestoreHistory) bool {
 		return !v.Partial && v.First <= seen && seen <= v.Last && !inGap(v.Gaps, seen) && !slices.Contains(v.Gone, name)
 	}
-	return seen >= l.lastRestore() && l.removedServer(name) || slices.ContainsFunc(l.followed.surveys, accountedFor)
+	return seen >= l.lastRestore() && l.removedServer(name) || slices.ContainsFunc(l.followed.restoreHistories, accountedFor)
 }

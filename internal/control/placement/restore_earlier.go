@@ -12,7 +12,7 @@ import (
 // So its rival histories are told apart by what they could not have in common.
 
 func (p *past) afterEarlyRestore() bool {
-	return p.restored != 0 && len(p.surveys) == 0 || p.afterUnrecordedRestore()
+	return p.restored != 0 && len(p.restoreHistories) == 0 || p.afterUnrecordedRestore()
 }
 
 // afterUnrecordedRestore reports whether a catalog of version 1 has an epoch that only a restore can have brought.

@@ -64,7 +64,7 @@ func afterOppositeRestores(t *testing.T, ahead int, age func(*wire.Catalog)) *Un
 		f.must(Command{Accept: &Accept{Server: half[0], Units: []Ref{f.Unit(u.ID).Ref()}}})
 		for _, server := range half {
 			after[server] = f.disks()[server]
-			after[server].Catalog.Members, after[server].Catalog.Destroyed.Surveys = nil, nil
+			after[server].Catalog.Members, after[server].Catalog.Destroyed.RestoreHistories = nil, nil
 			age(after[server].Catalog)
 			after.write(server, u.ID, cluster.Head{Epoch: f.Epoch(), Seq: uint64(5 + i*ahead)})
 		}
@@ -95,7 +95,7 @@ func TestOneRestoreOfAnEarlierReleaseIsNotTakenForTwo(t *testing.T) {
 	f.restore(backup, f.disks())
 	d := f.disks()
 	for _, in := range d {
-		in.Catalog.Members, in.Catalog.Destroyed.Surveys = nil, nil
+		in.Catalog.Members, in.Catalog.Destroyed.RestoreHistories = nil, nil
 	}
 	for _, server := range f.Names(f.Unit(u.ID).Copies()) {
 		d.write(server, u.ID, cluster.Head{Epoch: f.Epoch(), Seq: 5})

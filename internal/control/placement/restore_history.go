@@ -28,8 +28,8 @@ type past struct {
 	disk    *Inventory
 	catalog *wire.Catalog
 	// restored is the epoch of its last restore, and surveys has those that led up to it.
-	restored cluster.Epoch
-	surveys  []cluster.RestoreHistory
+	restored         cluster.Epoch
+	restoreHistories []cluster.RestoreHistory
 	// commanded is the epoch of the last command that it knows to have succeeded.
 	commanded cluster.Epoch
 	// parted is the last epoch that it shares with the history that is followed, if it went on apart from that.
@@ -44,7 +44,7 @@ func (p *past) early() bool { return !p.isBackup() && p.catalog.Members == nil }
 func pastOf(disk *Inventory, c *wire.Catalog) *past {
 	p := &past{disk: disk, catalog: c}
 	if c.Destroyed != nil {
-		p.restored, p.surveys = c.Destroyed.Restored, c.Destroyed.Surveys
+		p.restored, p.restoreHistories = c.Destroyed.Restored, c.Destroyed.RestoreHistories
 	}
 	for _, d := range c.Done {
 		if !d.Refused {
@@ -61,7 +61,7 @@ func pastOf(disk *Inventory, c *wire.Catalog) *past {
 // restores did not see (restore_returned.go). It also returns the epoch after which the other went on apart, if it did.
 func (p *past) follows(o *past) (parted cluster.Epoch, all bool) {
 	older := o.catalog.Epoch <= p.catalog.Epoch
-	after := slices.IndexFunc(p.surveys, func(v cluster.RestoreHistory) bool { return v.First == o.restored })
+	after := slices.IndexFunc(p.restoreHistories, func(v cluster.RestoreHistory) bool { return v.First == o.restored })
 	switch {
 	case o.restored == p.restored:
 		parted = parting(p.catalog, o.catalog)
@@ -69,9 +69,9 @@ func (p *past) follows(o *past) (parted cluster.Epoch, all bool) {
 			return 0, older
 		}
 	case after >= 0:
-		parted = parting(&wire.Catalog{Epoch: p.surveys[after].Last, Gaps: p.surveys[after].Gaps}, o.catalog)
+		parted = parting(&wire.Catalog{Epoch: p.restoreHistories[after].Last, Gaps: p.restoreHistories[after].Gaps}, o.catalog)
 	default:
-		unrecorded := o.early() || len(p.surveys) == 0 || o.restored < p.surveys[0].First
+		unrecorded := o.early() || len(p.restoreHistories) == 0 || o.restored < p.restoreHistories[0].First
 		return 0, older && unrecorded // see restore_earlier.go
 	}
 	return parted, parted == 0 || o.commanded <= parted
@@ -207,8 +207,8 @@ func (l *line) lastRestore() cluster.Epoch {
 	return max(l.followed.restored, l.backup.restored)
 }
 
-// survey returns the record of a restore that follows the line.
-func (l *line) survey(gone []string) cluster.RestoreHistory {
+// restoreHistory returns the record of a restore that follows the line.
+func (l *line) restoreHistory(gone []string) cluster.RestoreHistory {
 	c := l.followed.catalog
 	return cluster.RestoreHistory{First: l.lastRestore(), Last: c.Epoch, Gaps: c.Gaps, Gone: gone, Partial: c.Processes == nil || l.fork.at != 0}
 }

@@ -169,7 +169,7 @@ func (r *restoration) rebuild(servers []Inventory, q RestoreRequest, backupForma
 	gone := r.dismissRemoved(servers)
 	r.backup = &State{p: r.p, named: r.named}
 	r.recallDestroyed()
-	r.p.Surveys = append(slices.Clip(r.line.followed.surveys), r.line.survey(r.gone))
+	r.p.RestoreHistories = append(slices.Clip(r.line.followed.restoreHistories), r.line.restoreHistory(r.gone))
 	r.skipPast(heard, q)
 	r.startSeries(servers[0].Join.Boot)
 

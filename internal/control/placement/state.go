@@ -59,8 +59,8 @@ type persistent struct {
 	// Unlisted is sorted by name.
 	Unlisted []*unlisted `cbor:",omitempty"`
 	// Destroyed is explained in destroyed.go.
-	Destroyed []cluster.VolumeSpan     `cbor:",omitempty"`
-	Surveys   []cluster.RestoreHistory `cbor:",omitempty"`
+	Destroyed        []cluster.VolumeSpan     `cbor:",omitempty"`
+	RestoreHistories []cluster.RestoreHistory `cbor:"Surveys,omitempty" json:"Surveys"`
 	// Series and DestroyedIn are explained in restore_series.go, and Choices in format5_choices.go.
 	Series      cluster.Series      `cbor:",omitempty"`
 	DestroyedIn cluster.SeriesSpans `cbor:",omitempty"`

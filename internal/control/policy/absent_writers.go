@@ -29,21 +29,21 @@ func (b *Planner) watchWriters() {
 			continue
 		}
 		last, _ := b.matrix.Latest(g.ID)
-		reporting[g.ID] = &last.Status.Survey
-		for _, u := range last.Status.Survey.Users {
+		reporting[g.ID] = &last.Status.Reachability
+		for _, u := range last.Status.Reachability.Users {
 			attached[wire.User{Volume: u.Volume, Client: u.Client}]++
 		}
-		for _, u := range last.Status.Survey.Silent {
+		for _, u := range last.Status.Reachability.Silent {
 			silent[wire.User{Volume: u.Volume, Client: u.Client}]++
 		}
 	}
 	next := absences{since: map[wire.User]time.Duration{}, at: b.now}
 	for v := range b.state.EachVolume() {
 		for _, w := range b.state.Writers(v.ID) {
-			who, survey := userOf(v.ID, w), reporting[w.Gateway]
-			heard := survey != nil && b.state.Connected(w) && silent[who] == 0
+			who, reachability := userOf(v.ID, w), reporting[w.Gateway]
+			heard := reachability != nil && b.state.Connected(w) && silent[who] == 0
 			if w.Attach {
-				heard = attached[who] > silent[who] || survey != nil && len(survey.Users) == wire.MaxSurveyed
+				heard = attached[who] > silent[who] || reachability != nil && len(reachability.Users) == wire.MaxReported
 			}
 			since, earlier := b.absences.since[who]
 			if !earlier {

@@ -99,11 +99,11 @@ func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 	}
 	reachabilityReports := b.reachabilityReports(e)
 	b.findSmallOnly(e, reachabilityReports)
-	for g, survey := range reachabilityReports {
-		for _, id := range survey.Stuck {
+	for g, reachability := range reachabilityReports {
+		for _, id := range reachability.Stuck {
 			e.units[id] = stuck
 		}
-		if len(survey.Stuck) > 0 {
+		if len(reachability.Stuck) > 0 {
 			e.gateways[stuck] = append(e.gateways[stuck], g)
 		}
 	}
@@ -153,7 +153,7 @@ func (b *Planner) reachabilityReports(e *serviceEvidence) map[cluster.NodeID]wir
 				e.everywhere = silentGateways
 			}
 		case last.Status.Clients > 0 || g.Fenced == 0 && !g.Draining:
-			reachabilityReports[g.ID], open = last.Status.Survey, open || g.Fenced == 0
+			reachabilityReports[g.ID], open = last.Status.Reachability, open || g.Fenced == 0
 		}
 	}
 	if e.gateways[silentGateways] = silent; !open && len(silent) > 0 {

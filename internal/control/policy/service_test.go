@@ -21,7 +21,7 @@ func TestServiceFollowsTheGatewaysSurveys(t *testing.T) {
 		"a request is stuck": {[3]wire.ReachabilityReport{{Stuck: []cluster.UnitID{first, 1 << 60}}}, 1, 0},
 	} {
 		for i, g := range w.gateways {
-			w.nodes[g].status.Survey = c.reachabilityReports[i]
+			w.nodes[g].status.Reachability = c.reachabilityReports[i]
 		}
 		w.run(2 * time.Second)
 		if got := w.planner.Status().Service; got.Unavailable != c.unavailable || got.Unknown != c.unknown {
@@ -34,7 +34,7 @@ func TestANewLeaderCountsStrandedClientsBeforeItsFirstStep(t *testing.T) {
 	w := newWorld(t, 1, 2, 2, 3)
 	w.volume("a", 4)
 	g := w.nodes[w.gateways[0]]
-	g.status.Survey.Users = []wire.User{{Volume: w.state.VolumeNamed("a").ID, Client: 1}}
+	g.status.Reachability.Users = []wire.User{{Volume: w.state.VolumeNamed("a").ID, Client: 1}}
 	w.run(2 * time.Second)
 	g.dead = true
 	w.run(10 * time.Second)
@@ -58,15 +58,15 @@ func BenchmarkService(b *testing.B) {
 	}
 	for i, g := range w.gateways {
 		for j := range 75 {
-			users := &w.nodes[g].status.Survey.Users
+			users := &w.nodes[g].status.Reachability.Users
 			*users = append(*users, wire.User{Volume: cluster.VolumeID(1 + 75*i + j), Client: 1 << 31})
 		}
 	}
 	b.Run("calm", count)
 	for _, g := range w.gateways {
-		survey := &w.nodes[g].status.Survey
-		for i := range wire.MaxSurveyed {
-			survey.Stuck = append(survey.Stuck, cluster.UnitOf(cluster.VolumeID(int(g)*17), i%44))
+		reachability := &w.nodes[g].status.Reachability
+		for i := range wire.MaxReported {
+			reachability.Stuck = append(reachability.Stuck, cluster.UnitOf(cluster.VolumeID(int(g)*17), i%44))
 		}
 	}
 	b.Run("every survey full", count)

@@ -33,12 +33,12 @@ func (b *Planner) watchStranded() {
 	for _, g := range b.nodes(cluster.Gateway) {
 		last, _ := b.matrix.Latest(g.ID)
 		if !b.late(g) {
-			reporting = append(reporting, last.Status.Survey.Users)
+			reporting = append(reporting, last.Status.Reachability.Users)
 			continue
 		}
 		users, known := earlier[g.ID]
 		if !known && last != nil {
-			users = slices.Clone(last.Status.Survey.Users)
+			users = slices.Clone(last.Status.Reachability.Users)
 		}
 		b.stranded[g.ID] = users
 		for _, u := range users {

@@ -49,7 +49,7 @@ func (b *Planner) volumesThrough(gateways []cluster.NodeID) (names []string) {
 		if last == nil {
 			continue
 		}
-		for _, u := range last.Status.Survey.Users {
+		for _, u := range last.Status.Reachability.Users {
 			if v := b.state.Volume(u.Volume); v != nil {
 				names = append(names, v.Name)
 			}

@@ -118,7 +118,7 @@ func Start(ctx context.Context, cfg Config) (*Attachment, error) {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	a.running, a.stop = running, stop
 	a.remote.Start(running)
-	a.remote.Go(func() { a.stopIfPutBack(running) })
+	a.remote.Go(func() { a.stopIfReverted(running) })
 	a.remote.Go(func() { a.beat(running) })
 	a.remote.Go(func() { a.askSpares(running) })
 	a.remote.Go(func() { a.reportStuck(running) })
@@ -172,8 +172,8 @@ func (a *Attachment) List(frontend.ClientInfo) []string {
 
 // lookUp returns the leader's word on the volume, and on its snapshot if one is named.
 func (a *Attachment) lookUp(ctx context.Context, snapshot string) (wire.Attached, error) {
-	if wait.Happened(a.cfg.Link.PutBack()) {
-		return wire.Attached{}, errPutBack
+	if wait.Happened(a.cfg.Link.Reverted()) {
+		return wire.Attached{}, errReverted
 	}
 	ctx, cancel := context.WithTimeout(ctx, gateway.OpenWait)
 	defer cancel()

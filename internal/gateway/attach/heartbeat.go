@@ -17,19 +17,19 @@ import (
 // beat keeps the attach known to a gateway, and its links ready, until ctx ends.
 func (a *Attachment) beat(ctx context.Context) {
 	recorded := record{gateway: a.remote.Linked()[0]}
-	var deposited deposit
+	var stored storedReceipts
 	answered := time.Now().Round(0) // by the time of day, which goes on while the machine sleeps
 	for pause := timing.Beat; wait.Sleep(ctx, pause); {
 		asking, cancel := context.WithTimeout(ctx, timing.Retry)
 		if a.remote.Named() == 0 { // no gateway takes a heartbeat while the volume is in the trash, so each carries the receipts
-			deposited = deposit{}
+			stored = storedReceipts{}
 		}
-		owed := a.remote.ReceiptsBeyond(deposited.left, maxDeposit)
+		owed := a.remote.ReceiptsBeyond(stored.left, maxReceiptsPerBeat)
 		linked := a.remote.Linked()
 		a.home.follow(linked[0])
 		found, from, err := a.askAny(asking, linked, wire.Attach{Receipts: owed})
 		cancel()
-		if pause = timing.Beat; err == nil && deposited.taken(found.Joined, owed) {
+		if pause = timing.Beat; err == nil && stored.taken(found.Joined, owed) {
 			pause = 0
 		}
 		for _, q := range found.Questions {

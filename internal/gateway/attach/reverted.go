@@ -8,20 +8,20 @@ import (
 	"causeway/internal/transport/link"
 )
 
-var errPutBack = fmt.Errorf("%w: %w, and so have its clients' caches: stop the programs that use the volume, unmount it, and only then restart `causeway attach`",
+var errReverted = fmt.Errorf("%w: %w, and so have its clients' caches: stop the programs that use the volume, unmount it, and only then restart `causeway attach`",
 	frontend.ErrDenied, link.ErrReverted)
 
-// stopIfPutBack fails every request for good, once a gateway has shown that this machine's memory is old.
+// stopIfReverted fails every request for good, once a gateway has shown that this machine's memory is old.
 //
 // The process does not exit. A service manager would start another, and a client that reconnects would write through
 // that from its old cache. The processes that the writer file names are outdated there, in case somebody does so by hand.
-func (a *Attachment) stopIfPutBack(ctx context.Context) {
+func (a *Attachment) stopIfReverted(ctx context.Context) {
 	select {
 	case <-ctx.Done():
 		return
-	case <-a.cfg.Link.PutBack():
+	case <-a.cfg.Link.Reverted():
 	}
-	a.cfg.Log.Error("every request will fail", "volume", a.cfg.Volume, "reason", errPutBack)
+	a.cfg.Log.Error("every request will fail", "volume", a.cfg.Volume, "reason", errReverted)
 	err := a.changeTokens(a.remote.Named(), func(list []token) []token {
 		for i := range list {
 			list[i].Outdated = list[i].Outdated || list[i].Process != ""

@@ -5,23 +5,23 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// maxDeposit bounds the receipts in one heartbeat.
-const maxDeposit = 1024
+// maxReceiptsPerBeat bounds the receipts in one heartbeat.
+const maxReceiptsPerBeat = 1024
 
-// deposit is the receipts that an attach has left with one process of one gateway.
-type deposit struct {
+// storedReceipts is the receipts that an attach has left with one process of one gateway.
+type storedReceipts struct {
 	joined cluster.Epoch // names that process
 	left   wire.Receipts
 }
 
 // taken notes that a gateway's process has taken some receipts, and reports whether it may lack older ones.
-func (dep *deposit) taken(joined cluster.Epoch, sent wire.Receipts) (more bool) {
+func (dep *storedReceipts) taken(joined cluster.Epoch, sent wire.Receipts) (more bool) {
 	if joined != dep.joined || dep.left == nil {
 		more = len(dep.left) > 0
-		*dep = deposit{joined, wire.Receipts{}}
+		*dep = storedReceipts{joined, wire.Receipts{}}
 	}
 	for id, r := range sent {
 		dep.left[id] = r
 	}
-	return more || len(sent) == maxDeposit
+	return more || len(sent) == maxReceiptsPerBeat
 }

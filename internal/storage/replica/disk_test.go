@@ -121,8 +121,8 @@ func (d *disk) sync() store.Op {
 		if d.writers.Record(op.Writer); op.Writers != nil {
 			d.writers = *op.Writers
 		}
-		if op.Nominees != nil {
-			d.pendingReplicas = *op.Nominees
+		if op.PendingReplicas != nil {
+			d.pendingReplicas = *op.PendingReplicas
 		}
 		if op.Terms != nil {
 			d.terms = *op.Terms

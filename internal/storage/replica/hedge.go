@@ -137,7 +137,7 @@ func (r *Replica) Stood(asked Question, stands bool) (confirmed int) {
 	}
 	for range c.reads.Len() {
 		q := c.reads.Pop()
-		if q.number > asked.reads || q.IO.Epoch != asked.Epoch || q.askedForRoom || q.IO.Doubted {
+		if q.number > asked.reads || q.IO.Epoch != asked.Epoch || q.askedForSpace || q.IO.Doubted {
 			c.reads.Push(q)
 			continue
 		}

@@ -97,8 +97,8 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 	if op.Layers != nil {
 		l.layers = *op.Layers
 	}
-	if op.Nominees != nil {
-		l.pendingReplicas = *op.Nominees
+	if op.PendingReplicas != nil {
+		l.pendingReplicas = *op.PendingReplicas
 	}
 	if op.Log != 0 {
 		l.logsChanges = op.Log == store.BeginLog

@@ -53,7 +53,7 @@ func (p *primary) reviewPendingReplicas() {
 
 func (p *primary) orderPendingReplicas(servers []cluster.NodeID) wire.Code {
 	pendingReplicas := &cluster.PendingReplicas{Epoch: p.rec.Epoch, Servers: servers}
-	return p.orderState(store.Op{Nominees: pendingReplicas}, wire.ApplyPendingReplicas, pendingReplicas)
+	return p.orderState(store.Op{PendingReplicas: pendingReplicas}, wire.ApplyPendingReplicas, pendingReplicas)
 }
 
 // pendingIsEverywhere reports whether every required copy has the learner's name on disk.

@@ -22,7 +22,7 @@ func (l *local) markOldLearnersPending() {
 	})
 	if len(learners) > 0 {
 		l.pendingReplicas = cluster.PendingReplicas{Epoch: l.rec.Epoch, Servers: learners}
-		_ = l.submit(&store.Op{Kind: store.SetState, Head: l.head, Nominees: new(l.pendingReplicas)}, then{}) // only a store that has failed refuses it
+		_ = l.submit(&store.Op{Kind: store.SetState, Head: l.head, PendingReplicas: new(l.pendingReplicas)}, then{}) // only a store that has failed refuses it
 	}
 }
 

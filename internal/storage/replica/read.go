@@ -70,7 +70,7 @@ func (r *Replica) ReadDone(q *Request, code wire.Code) {
 func (c *clients) popRead() *Request {
 	q := c.reads.Pop()
 	q.number = 0
-	if q.askedForRoom {
+	if q.askedForSpace {
 		c.ranges.regrant(&q.hold)
 	}
 	return q

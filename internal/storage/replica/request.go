@@ -31,8 +31,8 @@ type Request struct {
 	// A write is acknowledged when op is on every required copy. head is the unit's after it.
 	op   opNumber
 	head cluster.Head
-	// askedForRoom is set once a write has waited to hear how full the followers are.
-	askedForRoom bool
+	// askedForSpace is set once a write has waited to hear how full the followers are.
+	askedForSpace bool
 
 	// A read is answered when it has been read, and its number has been confirmed.
 	unread bool

@@ -40,7 +40,7 @@ func (p *primary) checkSpace(q *Request, d demand) (code wire.Code, ask bool) {
 			continue
 		}
 		space := f.peer.Space()
-		switch known := space.Recent || q.askedForRoom; {
+		switch known := space.Recent || q.askedForSpace; {
 		case roomy(space.Full, space.TrimsFit) && (known || int64(f.backlog)+p.local.mayTake(q, d) <= unaskedBytes):
 		case p.local.fitsFullDisk(q, d, space.Spent):
 		case known:
@@ -89,7 +89,7 @@ func (l *local) mayTake(q *Request, d demand) (bytes int64) {
 // The replies say how full the followers are. It counts as unread, so the confirmation does
 // not answer it: popRead sends it through admit again.
 func (c *clients) askForSpace(q *Request) {
-	q.askedForRoom, q.unread, q.number = true, true, c.primary.confirmRead()
+	q.askedForSpace, q.unread, q.number = true, true, c.primary.confirmRead()
 	c.reads.Push(q)
 	c.wantTick()
 }

@@ -11,12 +11,12 @@ import (
 	"causeway/internal/storage/resync"
 )
 
-// census lets the server report on its units without visiting the idle ones, of which it can have 400,000.
+// activeUnits lets the server report on its units without visiting the idle ones, of which it can have 400,000.
 // It also finds those that some news concerns, and those that the catalog has yet to save.
 //
 // Only an event changes a replica. Every event puts its unit among the active ones, and a unit leaves
 // them only when it is found to have nothing to report and no work in hand. Both happen under the unit's lock.
-type census struct {
+type activeUnits struct {
 	mu     sync.Mutex // taken after a unit's
 	active map[*unit]bool
 	// shared counts the units that each partner has a copy of.
@@ -41,7 +41,7 @@ type entry struct {
 }
 
 // note follows each event. The caller holds the unit's lock.
-func (c *census) note(u *unit) {
+func (c *activeUnits) note(u *unit) {
 	e, record := &u.entry, u.replica.Record()
 	if u.replica.Stopped() {
 		record = nil
@@ -59,7 +59,7 @@ func (c *census) note(u *unit) {
 	}
 }
 
-func (c *census) init() {
+func (c *activeUnits) init() {
 	if c.active == nil {
 		c.active, c.shared, c.unsaved = map[*unit]bool{}, map[cluster.NodeID]int{}, map[cluster.UnitID]bool{}
 		c.byServer, c.byVolume = groups[cluster.NodeID, *unit]{}, groups[cluster.VolumeID, *unit]{}
@@ -67,7 +67,7 @@ func (c *census) init() {
 }
 
 // admit lists a unit that has had no event yet, so that its volume's deletion cannot miss it.
-func (c *census) admit(u *unit) {
+func (c *activeUnits) admit(u *unit) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.init()
@@ -76,7 +76,7 @@ func (c *census) admit(u *unit) {
 }
 
 // enter brings a unit's entry up to date.
-func (c *census) enter(u *unit, record *replica.Record) {
+func (c *activeUnits) enter(u *unit, record *replica.Record) {
 	was, e := u.entry, entry{active: true, record: record}
 	if record != nil {
 		e.partners, e.dependencies = u.replica.Partners(), u.replica.Dependencies()
@@ -99,27 +99,27 @@ func (c *census) enter(u *unit, record *replica.Record) {
 }
 
 // dependingOn lists the units that need a step when the word about a server changes.
-func (c *census) dependingOn(server cluster.NodeID) []*unit {
+func (c *activeUnits) dependingOn(server cluster.NodeID) []*unit {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Collect(maps.Keys(c.byServer[server]))
 }
 
-func (c *census) unitsOf(volume cluster.VolumeID) []*unit {
+func (c *activeUnits) unitsOf(volume cluster.VolumeID) []*unit {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Collect(maps.Keys(c.byVolume[volume]))
 }
 
 // noteUnsaved is for a copy that has no replica.
-func (c *census) noteUnsaved(id cluster.UnitID) {
+func (c *activeUnits) noteUnsaved(id cluster.UnitID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.init()
 	c.unsaved[id] = true
 }
 
-func (c *census) takeUnsaved() []cluster.UnitID {
+func (c *activeUnits) takeUnsaved() []cluster.UnitID {
 	c.mu.Lock()
 	ids := c.unsaved
 	c.unsaved = map[cluster.UnitID]bool{}
@@ -127,7 +127,7 @@ func (c *census) takeUnsaved() []cluster.UnitID {
 	return slices.Collect(maps.Keys(ids))
 }
 
-func (c *census) count(partners []cluster.NodeID, change int) {
+func (c *activeUnits) count(partners []cluster.NodeID, change int) {
 	for _, id := range partners {
 		c.shared[id] += change
 		if c.shared[id] == 0 {
@@ -137,21 +137,21 @@ func (c *census) count(partners []cluster.NodeID, change int) {
 }
 
 // partners lists the servers that share a unit with this one.
-func (c *census) partners() []cluster.NodeID {
+func (c *activeUnits) partners() []cluster.NodeID {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Sorted(maps.Keys(c.shared))
 }
 
 // activeUnits includes every unit that has a backlog, or a write that the log may not know of.
-func (c *census) activeUnits() []*unit {
+func (c *activeUnits) activeUnits() []*unit {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Collect(maps.Keys(c.active))
 }
 
 // report adds every unit's part to the server's status. Calls do not overlap.
-func (c *census) report(status *wire.Status) {
+func (c *activeUnits) report(status *wire.Status) {
 	status.Generation = c.generation
 	for _, u := range c.activeUnits() {
 		c.reportOn(u, status)
@@ -159,7 +159,7 @@ func (c *census) report(status *wire.Status) {
 	c.generation = status.Generation
 }
 
-func (c *census) reportOn(u *unit, status *wire.Status) {
+func (c *activeUnits) reportOn(u *unit, status *wire.Status) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if r := u.replica; !r.Stopped() && (r.Report(status) || r.Backlog() > 0) {

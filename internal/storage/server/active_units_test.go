@@ -27,8 +27,8 @@ func TestReportsVisitOnlyTheUnitsThatHaveSomethingToSay(t *testing.T) {
 		t.Helper()
 		for range 2 {
 			var status wire.Status
-			s.census.report(&status)
-			if active := len(s.census.activeUnits()); len(status.Waits) != waits || active != waits || !slices.Equal(s.partnerIDs(), partners) {
+			s.activeUnits.report(&status)
+			if active := len(s.activeUnits.activeUnits()); len(status.Waits) != waits || active != waits || !slices.Equal(s.partnerIDs(), partners) {
 				t.Fatalf("%d units wait, %d are active, and the partners are %v; want %d and %v", len(status.Waits), active, s.partnerIDs(), waits, partners)
 			}
 		}

@@ -38,7 +38,7 @@ func (c *catalog) nextEdit(s *Server) (edit *catalogEdit, whole bool) {
 		newest = host{s}.Node
 	}
 
-	units := s.census.takeUnsaved()
+	units := s.activeUnits.takeUnsaved()
 	if c.rewrite {
 		units, edit.Done = s.allCopies(), cluster.LatestDone(c.done, nil)
 		clear(c.held)

@@ -59,7 +59,7 @@ func (h host) Fence(id cluster.VolumeID) *cluster.Fence {
 // is sealed already must first be counted or dropped, so that the asker knows whether to ask there too.
 func (s *Server) answerFence(_ context.Context, _ cluster.Identity, id cluster.VolumeID) (cluster.Generation, wire.Code) {
 	horizon := host{s}.Fence(id).Horizon
-	for _, u := range s.census.unitsOf(id) {
+	for _, u := range s.activeUnits.unitsOf(id) {
 		if look(u, (*replica.Replica).CatchUpPointSent) {
 			return 0, wire.Busy
 		}

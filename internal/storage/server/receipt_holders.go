@@ -34,8 +34,8 @@ const (
 	reviewHolders = 5 * time.Second
 )
 
-// keepers are the gateways with which a server lodges receipts.
-type keepers struct {
+// receiptHolders are the gateways with which a server lodges receipts.
+type receiptHolders struct {
 	order maphash.Seed
 	mu    sync.Mutex
 	each  [2]receiptHolder
@@ -47,7 +47,7 @@ type receiptHolder struct {
 	wake    chan struct{}
 }
 
-func (ks *keepers) init() {
+func (ks *receiptHolders) init() {
 	ks.order = maphash.MakeSeed()
 	for i := range ks.each {
 		ks.each[i] = receiptHolder{owed: wire.Receipts{}, wake: make(chan struct{}, 1)}
@@ -55,7 +55,7 @@ func (ks *keepers) init() {
 }
 
 // owe has a receipt sent to each keeper, at once unless a message is on its way there.
-func (ks *keepers) owe(id cluster.UnitID, receipt wire.Receipt) {
+func (ks *receiptHolders) owe(id cluster.UnitID, receipt wire.Receipt) {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
 	for i := range ks.each {
@@ -65,7 +65,7 @@ func (ks *keepers) owe(id cluster.UnitID, receipt wire.Receipt) {
 }
 
 // take returns what a keeper is owed.
-func (ks *keepers) take(k *receiptHolder) (owed wire.Receipts) {
+func (ks *receiptHolders) take(k *receiptHolder) (owed wire.Receipts) {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
 	owed, k.owed = k.owed, wire.Receipts{}
@@ -74,7 +74,7 @@ func (ks *keepers) take(k *receiptHolder) (owed wire.Receipts) {
 
 // appoint gives a keeper's place to the gateway that comes next after another, or first after nil, and that
 // keeps nothing for this server. It returns that gateway or nil. Each server has an order of its own, to spread the work.
-func (ks *keepers) appoint(k *receiptHolder, after *cluster.Node, gateways []*cluster.Node) *cluster.Node {
+func (ks *receiptHolders) appoint(k *receiptHolder, after *cluster.Node, gateways []*cluster.Node) *cluster.Node {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
 	k.gateway = 0
@@ -94,15 +94,15 @@ func (ks *keepers) appoint(k *receiptHolder, after *cluster.Node, gateways []*cl
 
 // changeHolder appoints a gateway, and has it dialled, so that the next receipt does not wait for a handshake.
 func (s *Server) changeHolder(k *receiptHolder, was, after *cluster.Node, among []*cluster.Node) *cluster.Node {
-	next := s.keepers.appoint(k, after, among)
+	next := s.receiptHolders.appoint(k, after, among)
 	if next != nil && (was == nil || next.ID != was.ID || next.Joined != was.Joined) {
 		s.link.Peer(next.Name, link.Main).Probe()
 	}
 	return next
 }
 
-// lodge keeps one keeper up to date, with one message in flight for all the units.
-func (s *Server) lodge(k *receiptHolder) {
+// storeReceipts keeps one keeper up to date, with one message in flight for all the units.
+func (s *Server) storeReceipts(k *receiptHolder) {
 	var gateway *cluster.Node
 	var again <-chan time.Time
 	var patience holderPatience
@@ -121,7 +121,7 @@ func (s *Server) lodge(k *receiptHolder) {
 				gateway = s.changeHolder(k, gateway, nil, s.gatewaysUp())
 			}
 		}
-		receipts := s.keepers.take(k)
+		receipts := s.receiptHolders.take(k)
 		if repeat {
 			s.addUnlogged(receipts)
 		}
@@ -138,7 +138,7 @@ func (s *Server) lodge(k *receiptHolder) {
 			if gateway = s.changeHolder(k, gateway, gateway, s.answeringGateways()); gateway == nil {
 				wait.Sleep(s.ctx, holderWait)
 			}
-			receipts = s.keepers.take(k)
+			receipts = s.receiptHolders.take(k)
 			s.addUnlogged(receipts)
 		}
 	}
@@ -168,7 +168,7 @@ func (s *Server) gatewaysUp() []*cluster.Node {
 // answeringGateways leaves out those whose links are not up, if enough are left.
 func (s *Server) answeringGateways() []*cluster.Node {
 	linked := slices.DeleteFunc(s.gatewaysUp(), func(n *cluster.Node) bool { return s.link.Peer(n.Name, link.Main).Cell() != cluster.Up })
-	if len(linked) < len(s.keepers.each) {
+	if len(linked) < len(s.receiptHolders.each) {
 		return s.gatewaysUp()
 	}
 	return linked
@@ -187,7 +187,7 @@ func (s *Server) storeWith(gateway *cluster.Node, receipts wire.Receipts, wait t
 
 // addUnlogged adds the receipt of each only copy whose latest write the log is not known to have.
 func (s *Server) addUnlogged(receipts wire.Receipts) {
-	for _, u := range s.census.activeUnits() {
+	for _, u := range s.activeUnits.activeUnits() {
 		receipts.Raise(u.id, get(u, (*replica.Replica).UnloggedAlone))
 	}
 }

@@ -102,7 +102,7 @@ func (s *Server) answer(u *unit, q *request) {
 		header, body = q.Receipt.Append(wire.AppendHead(q.Sessions.Append(header), q.Agreed)), q.read
 	}
 	if q.Alone {
-		s.keepers.owe(q.IO.Unit, q.Receipt)
+		s.receiptHolders.owe(q.IO.Unit, q.Receipt)
 	}
 	s.counts.add(q)
 	q.call.Reply(q.Code, header, body)

@@ -132,7 +132,7 @@ func compareTable(q *wire.Prune, table cluster.LayerTable, accepted cluster.Epoc
 
 type snapshotSpaces = map[cluster.SnapshotID]wire.SnapshotSpace
 
-func (s *Server) answerSnapshotRoom(ctx context.Context, from cluster.Identity, ids []cluster.UnitID) (snapshotSpaces, wire.Code) {
+func (s *Server) answerSnapshotSpace(ctx context.Context, from cluster.Identity, ids []cluster.UnitID) (snapshotSpaces, wire.Code) {
 	sums, code := s.answerSnapshotUnits(ctx, from, ids)
 	if code != wire.OK {
 		return nil, code

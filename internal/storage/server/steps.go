@@ -21,7 +21,7 @@ func (s *Server) stepAfter(was *cluster.Node, now cluster.Node) {
 	}
 	switch {
 	case !reflect.DeepEqual(was, &now):
-		for _, u := range s.census.dependingOn(now.ID) {
+		for _, u := range s.activeUnits.dependingOn(now.ID) {
 			u.step()
 		}
 	case convicted:
@@ -33,7 +33,7 @@ func (s *Server) stepAfter(was *cluster.Node, now cluster.Node) {
 
 // stepShared has the units that depend on a server look at their rules again, because it has fallen silent or come back.
 func (s *Server) stepShared(id cluster.NodeID) {
-	for i, u := range s.census.dependingOn(id) {
+	for i, u := range s.activeUnits.dependingOn(id) {
 		u.mu.Lock()
 		if i < idleTogether || u.replica.Awaited() {
 			u.replica.Step(time.Now())

@@ -92,7 +92,7 @@ func (s *Server) dropStrays(ids []cluster.UnitID) {
 	for _, id := range ids {
 		s.mu.Lock()
 		delete(s.strays, id)
-		s.census.noteUnsaved(id)
+		s.activeUnits.noteUnsaved(id)
 		s.mu.Unlock()
 		s.dropData(id)
 	}
@@ -187,7 +187,7 @@ func (s *Server) askToDrop(primary cluster.NodeID, claims []wire.Claim) {
 			s.strays[claim.Unit] = c
 		default:
 			delete(s.strays, claim.Unit)
-			s.census.noteUnsaved(claim.Unit)
+			s.activeUnits.noteUnsaved(claim.Unit)
 			s.droppedIn[claim.Unit] = c.rec.Epoch
 			s.dropData(claim.Unit)
 		}

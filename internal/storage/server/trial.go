@@ -33,7 +33,7 @@ func (s *Server) panel(except cluster.NodeID) []*cluster.Node {
 	for _, id := range s.partnerIDs() {
 		shared[id] = 1
 	}
-	for _, u := range s.census.activeUnits() {
+	for _, u := range s.activeUnits.activeUnits() {
 		u.do(func(r *replica.Replica) {
 			for _, id := range r.Partners() {
 				shared[id] += r.Backlog()

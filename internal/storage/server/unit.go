@@ -64,7 +64,7 @@ func (u *unit) flush() {
 	for out := u.replica.Next(); out != nil; out = u.replica.Next() {
 		u.perform(out)
 	}
-	u.s.census.note(u)
+	u.s.activeUnits.note(u)
 	if u.inLine && u.replica.Awaited() {
 		u.leaveLines()
 	}
@@ -232,7 +232,7 @@ func (st *unitStore) Submit(op store.Op) wire.Code {
 	if op.Head != (cluster.Head{}) && !st.s.neverPutBack {
 		*st.changedBefore = st.s.countRounds.NextRound()
 	}
-	if op.Nominees != nil {
+	if op.PendingReplicas != nil {
 		st.entry.outdated = true
 	}
 	if op.Kind == store.Repair {

@@ -78,7 +78,7 @@ func (b *blockFiles) allocate(s slot, blocks Mask) error {
 	return nil
 }
 
-// withoutWaiting is withRoom for a step that may be given up. It leaves the ballast that overwrites and checkpoints need.
+// withoutWaiting is withSpace for a step that may be given up. It leaves the ballast that overwrites and checkpoints need.
 func (sp *space) withoutWaiting(step func() error) error {
 	const kept = 2 * lastSpace
 	defer sp.expire()

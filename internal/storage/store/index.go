@@ -115,10 +115,10 @@ func (x *index) apply(r *record, free func(slot)) effect {
 		if u.setHead(r.Head); r.Writers != nil {
 			u.writers = *r.Writers
 		}
-		if r.Nominees != nil {
+		if r.PendingReplicas != nil {
 			u.pendingReplicas = cluster.PendingReplicas{}
-			if len(r.Nominees.Servers) > 0 {
-				u.pendingReplicas = *r.Nominees
+			if len(r.PendingReplicas.Servers) > 0 {
+				u.pendingReplicas = *r.PendingReplicas
 			}
 		}
 		switch r.Log {

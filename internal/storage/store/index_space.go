@@ -69,8 +69,8 @@ func (s *Store) measureIndexFiles(m manifest) {
 	s.space.expire()
 }
 
-// freeIndexRoom runs at a start, and gives back what checkpoints that never ended have taken. That may be all the room there is.
-func (c *committer) freeIndexRoom() error {
+// freeIndexSpace runs at a start, and gives back what checkpoints that never ended have taken. That may be all the room there is.
+func (c *committer) freeIndexSpace() error {
 	defer c.measureIndexFiles(c.manifest)
 	if err := removeOldIndexes(c.fs, c.manifest); err != nil {
 		return err
@@ -127,7 +127,7 @@ func (c *committer) changesFit() bool {
 // overtime runs when the journal should turn. It waits until the checkpoint for that fits, or else the
 // current file can be readied up to end. That leaves lastSpace, for a restart and for the checkpoint of a smaller index.
 func (c *committer) overtime(end int64) (stays bool, err error) {
-	err = c.withRoom(func() error {
+	err = c.withSpace(func() error {
 		if c.failure() == nil {
 			c.fail(c.raise())
 		}

@@ -177,8 +177,8 @@ type Op struct {
 	Terms *cluster.Terms
 	// Layers, unless nil, replaces the unit's table in a Write, Zero or SetState. That removes no chunk.
 	Layers *cluster.LayerTable
-	// Nominees, unless nil, replaces the unit's in a SetState.
-	Nominees *cluster.PendingReplicas
+	// PendingReplicas, unless nil, replaces the unit's in a SetState.
+	PendingReplicas *cluster.PendingReplicas
 	// Unagreed, in a Write, Zero or SetState, counts the writes before it that some current copy may still lack.
 	Unagreed uint32
 	// Log is for a SetState.

@@ -149,7 +149,7 @@ func (c *committer) beginRunning() error {
 	if err := c.catchUp(); err != nil {
 		return err
 	}
-	if err := c.withRoom(c.journal.fillStarts); err != nil {
+	if err := c.withSpace(c.journal.fillStarts); err != nil {
 		return err
 	}
 	return c.enter(running)
@@ -254,7 +254,7 @@ func (c *committer) replay() error {
 	if err := c.journal.checkEnd(); err != nil {
 		return err
 	}
-	if err := c.freeIndexRoom(); err != nil {
+	if err := c.freeIndexSpace(); err != nil {
 		return err
 	}
 	if err := c.prepareBlockFiles(effects); err != nil {
@@ -285,7 +285,7 @@ func (c *committer) replay() error {
 			if !r.staged() {
 				r.omit(kept[e.slot].not())
 			}
-			return c.withRoom(func() error { return c.blocks.apply(r, e) })
+			return c.withSpace(func() error { return c.blocks.apply(r, e) })
 		})
 	})
 }

@@ -16,7 +16,7 @@ func TestNomineesSurviveTheJournalAndTheIndex(t *testing.T) {
 		{Epoch: 7, Servers: []cluster.NodeID{2}},
 		{},
 	} {
-		do(t, s, Op{Kind: SetState, Unit: 1, Nominees: &want}, write(1, 0, 1, 3), Op{Kind: SetState, Unit: 1})
+		do(t, s, Op{Kind: SetState, Unit: 1, PendingReplicas: &want}, write(1, 0, 1, 3), Op{Kind: SetState, Unit: 1})
 		running, replayed := s.PendingReplicas(1), open(t, m.Crash(), Options{}).PendingReplicas(1)
 		must(t, s.Close())
 		s = open(t, m, Options{})

@@ -208,7 +208,7 @@ func (s *Store) stage() {
 		q.toStage, t.began = q.toStage[1:], time.Now()
 		q.mu.Unlock()
 		if s.failure() == nil {
-			s.fail(s.withRoom(func() error { return s.blocks.stage(&t.record) }))
+			s.fail(s.withSpace(func() error { return s.blocks.stage(&t.record) }))
 		}
 		q.mu.Lock()
 		t.staging = false

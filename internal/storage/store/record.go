@@ -70,7 +70,7 @@ func (r *record) check() error {
 	switch {
 	case r.Terms != nil && r.Kind != Write && r.Kind != Zero && r.Kind != SetState && r.Kind != Relink:
 		return r.invalid("cannot set terms")
-	case r.Nominees != nil && (r.Kind != SetState || len(r.Nominees.Servers) > cluster.MaxCopies):
+	case r.PendingReplicas != nil && (r.Kind != SetState || len(r.PendingReplicas.Servers) > cluster.MaxCopies):
 		return r.invalid("cannot have these nominees")
 	case r.Log > EndLog || r.Log != 0 && r.Kind != SetState:
 		return r.invalid("cannot set the log of changes")
@@ -206,7 +206,7 @@ func (r *record) size() int {
 	if r.Layers != nil {
 		fields += perLayer * (len(r.Layers.Layers) + 1)
 	}
-	if r.Nominees != nil {
+	if r.PendingReplicas != nil {
 		fields += allPendingReplicas
 	}
 	switch {
@@ -250,7 +250,7 @@ func (r *record) appendTo(b []byte) []byte {
 		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag|
 			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag|bit(len(r.Proofs) > 0)*proofsFlag|bit(r.Writer.Mark != 0)*markFlag|bit(tableMarks)*tableMarksFlag|
 			bit(tableWritten)*tableWrittenFlag|bit(r.Layers != nil)*layersFlag|bit(r.Leaves != Holes)*leavesFlag|bit(zeroed)*zeroedFlag|
-			bit(r.Nominees != nil)*pendingReplicasFlag|bit(r.redirected)*redirectedFlag|bit(r.slotless)*slotlessFlag|bit(tableFenced)*tableFencedFlag)
+			bit(r.PendingReplicas != nil)*pendingReplicasFlag|bit(r.redirected)*redirectedFlag|bit(r.slotless)*slotlessFlag|bit(tableFenced)*tableFencedFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
 	}
@@ -275,8 +275,8 @@ func (r *record) appendTo(b []byte) []byte {
 	if zeroed {
 		b = appendMask(b, r.Zeroed)
 	}
-	if r.Nominees != nil {
-		b = appendPendingReplicas(b, *r.Nominees)
+	if r.PendingReplicas != nil {
+		b = appendPendingReplicas(b, *r.PendingReplicas)
 	}
 	switch r.Kind {
 	case Relink:
@@ -353,7 +353,7 @@ func (d *decoder) record() *record {
 		r.Zeroed = d.mask()
 	}
 	if flags&pendingReplicasFlag != 0 {
-		r.Nominees = new(d.pendingReplicas())
+		r.PendingReplicas = new(d.pendingReplicas())
 	}
 	switch r.Kind {
 	case Relink:

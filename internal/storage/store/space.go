@@ -193,9 +193,9 @@ func (sp *space) resizeBallast(to func(size int64) int64) (was int64, err error)
 	return was, err
 }
 
-// withRoom runs a step that is safe to repeat until it no longer meets a
+// withSpace runs a step that is safe to repeat until it no longer meets a
 // passing error: a full disk, or a lack of file descriptors or memory.
-func (s *Store) withRoom(step func() error) error {
+func (s *Store) withSpace(step func() error) error {
 	for cut, warned := int64(ballastStep), false; ; {
 		shortage := step()
 		if !disk.Passing(shortage) {
@@ -237,7 +237,7 @@ func (s *Store) withRoom(step func() error) error {
 // Reserved runs a small write to another file in the store's folder. If the
 // file system is full, it makes room from the ballast, and waits for more until ctx ends.
 func (s *Store) Reserved(ctx context.Context, write func() error) error {
-	return s.withRoom(func() error {
+	return s.withSpace(func() error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}

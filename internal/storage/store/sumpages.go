@@ -93,7 +93,7 @@ func (s *Store) rewriteUnreadSums() error {
 			s.log.Warn("a page of checksums is unreadable, and is written anew; blocks that lose theirs are repaired from their other copies", "error", err)
 			f.salvage(&page, off)
 		}
-		if err := s.withRoom(func() error { return f.rewrite(&page, off) }); err != nil {
+		if err := s.withSpace(func() error { return f.rewrite(&page, off) }); err != nil {
 			return err
 		}
 	}

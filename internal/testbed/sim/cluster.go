@@ -149,7 +149,7 @@ func (c *Cluster) start(name string) {
 	p.Links = links
 	c.links[name] = links
 	links.Serve(p.host.Listen(n.Addr))
-	c.Tasks.Go(func() { c.exitIfPutBack(ctx.Done(), name, p) })
+	c.Tasks.Go(func() { c.exitIfReverted(ctx.Done(), name, p) })
 	c.Tasks.Go(func() {
 		defer links.Close()
 		if err := c.run(ctx, n.Address, p, links, fs, log); err != nil && ctx.Err() == nil {

@@ -35,11 +35,11 @@ func BeSeenBy(fork *link.Node, witnesses ...string) {
 	}
 }
 
-// exitIfPutBack ends a node's process as package node does, and starts it again as a service manager would.
-func (c *Cluster) exitIfPutBack(ended <-chan struct{}, name string, p *Process) {
+// exitIfReverted ends a node's process as package node does, and starts it again as a service manager would.
+func (c *Cluster) exitIfReverted(ended <-chan struct{}, name string, p *Process) {
 	select {
 	case <-ended:
-	case <-p.Links.PutBack():
+	case <-p.Links.Reverted():
 		c.mu.Lock()
 		s := p.server
 		c.mu.Unlock()

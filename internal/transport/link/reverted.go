@@ -26,8 +26,8 @@ import (
 // ErrReverted is why a Node stops by itself.
 var ErrReverted = errors.New("this process was put back to a snapshot of its memory, or cloned with it, and has forgotten what it did since")
 
-// PutBack is closed once a peer has proved ErrReverted. The node has then ended all its links, and makes no more.
-func (n *Node) PutBack() <-chan struct{} { return n.reverted }
+// Reverted is closed once a peer has proved ErrReverted. The node has then ended all its links, and makes no more.
+func (n *Node) Reverted() <-chan struct{} { return n.reverted }
 
 func (n *Node) stopAsReverted(witness string) {
 	n.proven.Do(func() {

@@ -27,7 +27,7 @@ func count(n *link.Node, kind wire.Kind) *atomic.Int32 {
 func wantReverted(t *testing.T, n *link.Node, calls *atomic.Int32) {
 	t.Helper()
 	select {
-	case <-n.PutBack():
+	case <-n.Reverted():
 	case <-time.After(10 * time.Second):
 		t.Error("it goes on")
 	}

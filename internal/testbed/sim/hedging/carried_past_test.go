@@ -110,7 +110,7 @@ func TestIdleCopiesThatAreRevertedKeepTheirHeads(t *testing.T) {
 		for _, revert := range reverts {
 			revert()
 		}
-		<-reverted.PutBack()
+		<-reverted.Reverted()
 		time.Sleep(10 * time.Second)
 		s.Expect(s.Connect("w2", "g2"), '1')
 	})
@@ -136,7 +136,7 @@ func TestARevertedPrimaryDoesNotOutbidItsSecondary(t *testing.T) {
 				s.Must(s.Stop("g1", true))
 				s.Must(s.Stop(s.B, true))
 				s.CutBetween(false, s.Besides(""), s.Besides(""))
-				<-reverted.PutBack()
+				<-reverted.Reverted()
 				s.EachManager(func(name string) error { return s.Pause(name, true) })
 				time.Sleep(5 * time.Second)
 				for _, name := range []string{s.B, "g1", "g2"} {

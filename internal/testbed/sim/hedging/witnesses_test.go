@@ -28,7 +28,7 @@ func managersThatHearDuringAWrite(s *sim.Story, server string) (heard []string) 
 	}
 	time.Sleep(4 * time.Millisecond)
 	for manager, snapshot := range snapshots {
-		if wait.Happened(snapshot.PutBack()) {
+		if wait.Happened(snapshot.Reverted()) {
 			heard = append(heard, manager)
 		}
 		snapshot.Close()

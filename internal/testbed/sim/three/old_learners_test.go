@@ -15,7 +15,7 @@ import (
 // leaveAsAnOldRelease gives stopped servers no nominees, and catalogs of the last version from before those.
 func leaveAsAnOldRelease(s *sim.Story, id cluster.UnitID, servers ...string) {
 	for _, server := range servers {
-		s.EditState(server, id, func(_ *store.Store, op *store.Op) { op.Nominees = &cluster.PendingReplicas{} })
+		s.EditState(server, id, func(_ *store.Store, op *store.Op) { op.PendingReplicas = &cluster.PendingReplicas{} })
 		s.Must(disk.WriteFile(s.Disk(server), "catalog", wire.MarshalFile(struct{ Version int }{3})))
 	}
 }

@@ -23,23 +23,23 @@ const (
 func (g *Gateway) status() wire.Status {
 	status := wire.Status{Clients: int(g.pipeline.counts.clients.Load()) + g.attached.count(), Traffic: g.pipeline.traffic.Summary()}
 	status.Slow = g.routes.speed.Finding()
-	status.Survey.Stuck = forSurvey(append(g.attached.stuckUnits(), g.stuck.find(g.dispatcher)...))
-	survey := &status.Survey
+	status.Reachability.Stuck = forReport(append(g.attached.stuckUnits(), g.stuck.find(g.dispatcher)...))
+	reachability := &status.Reachability
 	note := func(list *[]wire.User, h holder, process cluster.Nonce, listed bool) {
-		if listed && len(*list) < wire.MaxSurveyed {
+		if listed && len(*list) < wire.MaxReported {
 			user := wire.UserOf(h.volume, h.identity)
 			user.Process = process
 			*list = append(*list, user)
 		}
 	}
 	for _, at := range g.attached.all() {
-		note(&survey.Users, at.holder, at.process, true)
-		note(&survey.Silent, at.holder, at.process, at.idle)
+		note(&reachability.Users, at.holder, at.process, true)
+		note(&reachability.Silent, at.holder, at.process, at.idle)
 	}
 	for _, e := range g.connections.all() {
 		h := holder{e.who.identity(), e.volume.ID}
-		note(&survey.Users, h, 0, e.writer == nil || !e.writer.inLog())
-		note(&survey.Silent, h, 0, e.writer != nil && !e.session.Answers())
+		note(&reachability.Users, h, 0, e.writer == nil || !e.writer.inLog())
+		note(&reachability.Silent, h, 0, e.writer != nil && !e.session.Answers())
 	}
 	return status
 }
@@ -83,12 +83,12 @@ func (stuck stuckFlows) find(d *dispatcher) (units []cluster.UnitID) {
 	for _, s := range stuck {
 		units = append(units, s.unit)
 	}
-	return forSurvey(units)
+	return forReport(units)
 }
 
-// forSurvey sorts the units in place, and returns as many different ones as a survey holds.
-func forSurvey(units []cluster.UnitID) []cluster.UnitID {
+// forReport sorts the units in place, and returns as many different ones as a survey holds.
+func forReport(units []cluster.UnitID) []cluster.UnitID {
 	slices.Sort(units)
 	units = slices.Compact(units)
-	return units[:min(len(units), wire.MaxSurveyed)]
+	return units[:min(len(units), wire.MaxReported)]
 }

@@ -11,12 +11,12 @@ import (
 // Servers ask only gateways for receipts, and a gateway forgets its own when it stops. So an
 // attach leaves its receipts with the gateway that takes its heartbeats, and again with each new one.
 
-// depositsWait is how long a new gateway keeps servers waiting, so that attaches can find it first.
-const depositsWait = 3 * beatEvery
+// attachReceiptsWait is how long a new gateway keeps servers waiting, so that attaches can find it first.
+const attachReceiptsWait = 3 * beatEvery
 
-// takeDeposit keeps the receipts of an attach that may write to a volume. The unit's
+// storeAttachReceipts keeps the receipts of an attach that may write to a volume. The unit's
 // copies may have asked this gateway already, so it shows them any that is news to it.
-func (g *Gateway) takeDeposit(v *cluster.Volume, left receipts) {
+func (g *Gateway) storeAttachReceipts(v *cluster.Volume, left receipts) {
 	d := g.dispatcher
 	for id, r := range left {
 		r = g.member.View().ReceiptKey.Open(id, r)

@@ -25,11 +25,11 @@ func (n *numbering) void(s *sequence, p *piece, done outcome, repeats int) {
 	empty.done = func(code wire.Code, header []byte, _ buf.Buf) {
 		switch code {
 		case wire.OK:
-			n.standAside(s, p, done)
+			n.yieldNumber(s, p, done)
 		case wire.Superseded:
 			again := p.anew()
 			n.await(s, again, done, repeats)
-			again.standsAside = false
+			again.yieldsNumber = false
 			n.dispatcher.submit(again)
 		default:
 			n.conclude(s, p, done, code, header, repeats)
@@ -46,15 +46,15 @@ func (p *piece) anew() *piece {
 	return again
 }
 
-// standAside takes a write that has been told to await a copy.
-func (n *numbering) standAside(s *sequence, p *piece, done outcome) {
+// yieldNumber takes a write that has been told to await a copy.
+func (n *numbering) yieldNumber(s *sequence, p *piece, done outcome) {
 	again := p.anew()
 	again.done = done
 	n.dispatcher.admission.release(p)
 	n.mu.Lock()
 	s.barrier = s.last
 	s.close(p)
-	s.aside = append(s.aside, again)
+	s.yielded = append(s.yielded, again)
 	released := n.release(s, false)
 	n.mu.Unlock()
 	for _, next := range released {
@@ -141,7 +141,7 @@ func (n *numbering) comeBack(s *sequence, p *piece, code wire.Code, lastRead int
 	if code == wire.TimedOut {
 		overdue = s.stillBad(lastRead)
 	}
-	s.aside = slices.DeleteFunc(s.aside, func(other *piece) bool { return other == p })
+	s.yielded = slices.DeleteFunc(s.yielded, func(other *piece) bool { return other == p })
 	s.held, s.behind = append(s.behind, s.held...), nil
 	if code == wire.OK {
 		s.held = slices.Insert(s.held, 0, p)
@@ -162,7 +162,7 @@ func (n *numbering) comeBack(s *sequence, p *piece, code wire.Code, lastRead int
 // putBehind takes the next write in line, if it overlaps one that stands aside or is behind such a one.
 func (n *numbering) putBehind(s *sequence, p *piece) bool {
 	overlaps := func(other *piece) bool { return other.overlaps(p.io.Offset, p.io.Offset+p.io.Length) }
-	if !slices.ContainsFunc(s.aside, overlaps) && !slices.ContainsFunc(s.behind, overlaps) {
+	if !slices.ContainsFunc(s.yielded, overlaps) && !slices.ContainsFunc(s.behind, overlaps) {
 		return false
 	}
 	s.behind = append(s.behind, p)
