@@ -154,7 +154,9 @@ func (g *Gateway) askForAttach(ctx context.Context, from cluster.Caller, v *clus
 		a.Registered, err = direct{g.member, g}.ListCache(ctx, *q.List)
 		a.Registered = wire.Registered{Listed: a.Registered.Listed, Refusal: a.Registered.Refusal} // the rest is not for readers
 	case len(q.Siblings) > 0 && g.member.View().Level >= 7:
-		foreign := func(s wire.Sibling) bool { return cluster.Principal(s.Writer.Identity) != name }
+		foreign := func(s wire.Sibling) bool { // a tag's siblings may have any certificate
+			return cluster.Principal(s.Writer.Identity) != name && cluster.TagOf(s.Writer.Identity) == ""
+		}
 		own := slices.DeleteFunc(q.Siblings[:min(len(q.Siblings), wire.MaxBeside)], foreign)
 		a.Leftovers = direct{g.member, g}.HaveLeftovers(ctx, v.ID, own)
 	}

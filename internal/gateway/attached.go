@@ -135,7 +135,7 @@ func (a *attached) atHome() []attachment {
 // ask puts a question in the answers to the heartbeats of the writer's identity. The attach that has its token replies.
 func (a *attached) ask(ctx context.Context, q wire.AskLife) wire.LifeSign {
 	who, question := holder{cluster.Principal(q.Writer.Identity), q.Volume}, wire.Question{ID: cluster.NewNonce(), Token: q.Writer.Token, Incarnation: q.Writer.Incarnation}
-	question.Passive = q.Passive
+	question.Passive, question.Process = q.Passive, q.Process
 	answer := make(chan wire.LifeSign, 1)
 	a.mu.Lock()
 	if a.questions[who] == nil {
@@ -173,7 +173,7 @@ func (a *attached) heard(who holder, q *wire.Attach) (questions []wire.Question)
 		open, asked := a.questions[who][q.Answer.ID]
 		if asked && open.Token == q.Answer.Token && open.Incarnation == q.Answer.Incarnation {
 			delete(a.questions[who], open.ID)
-			open.answer <- wire.LifeSign{Life: q.Answer.Life, Leftovers: q.Answer.Leftovers}
+			open.answer <- wire.LifeSign{Life: q.Answer.Life, Leftovers: q.Answer.Leftovers, Twinned: q.Answer.Twinned}
 		}
 	}
 	for _, open := range a.questions[who] {

@@ -34,6 +34,13 @@ func (next waiter) withGrace() time.Time {
 
 // submit starts a write, or queues it until the log has made this writer the owner.
 func (w *Writer) submit(next waiter) {
+	if !w.waitsForTwins(next) {
+		w.submitInOrder(next)
+	}
+}
+
+// submitInOrder is submit for a write that no earlier one of its client, through another attach, can undo.
+func (w *Writer) submitInOrder(next waiter) {
 	w.mu.Lock()
 	w.away = w.away && next.givenUp.Load()
 	w.sent++
@@ -74,7 +81,7 @@ func (w *Writer) start(next waiter) wire.Code {
 	case next.unwanted():
 		return wire.Superseded
 	case j != nil && j.e.isOvertaken():
-		w.log.Warn("hanging up on a client, which must connect again: another with this credential may have written while this attach was fenced; give each attach its own")
+		w.log.Warn("hanging up on a client, which must connect again: it may have written through another attach while this one was fenced; give each attach its own credential")
 		j.e.session.HangUp()
 		return wire.Superseded
 	case j != nil && w.isClosing(j.e):
@@ -135,6 +142,11 @@ func (w *Writer) dropGivenUp() {
 	defer w.mu.Unlock()
 	if w.rethink != nil && slices.ContainsFunc(w.waiting, waiter.unwanted) {
 		w.rethink()
+	}
+	for _, p := range w.processes {
+		if p.rethink != nil && slices.ContainsFunc(p.waiting, waiter.unwanted) {
+			p.rethink()
+		}
 	}
 }
 
@@ -311,7 +323,7 @@ func (w *Writer) renew(ctx context.Context) error {
 	q := w.request
 	q.Since, q.Rival = w.Identity().Generation, 0
 	q.Fence = []cluster.Generation{q.Since}
-	granted, err := w.registry.Register(ctx, q)
+	granted, err := w.register(ctx, q, nil, nil)
 	if err = refusalOr(err, granted); err == nil {
 		w.registered(granted)
 	}
@@ -352,7 +364,7 @@ func (w *Writer) finished(j *job, code wire.Code) {
 		w.wrote.Store(true)
 	} else if j.started {
 		w.doubtful.Store(true)
-		w.strayed.Store(true)
+		w.noteStrayed(j.e)
 	}
 }
 

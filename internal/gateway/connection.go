@@ -108,7 +108,7 @@ func (w *Writer) Open(ctx context.Context, s frontend.Session, own bool) (*Write
 	defer close(w.opened)
 	ctx, cancel := context.WithTimeout(ctx, OpenWait)
 	defer cancel()
-	granted, err := w.registry.Register(ctx, w.request)
+	granted, err := w.register(ctx, w.request, w.processAt(s), s)
 	w.registered(granted)
 	if err != nil && ctx.Err() != nil {
 		w.unanswered()

@@ -45,6 +45,9 @@ type export struct {
 	writer  *Writer // nil if read-only
 	// joined is its writer's generation as it opened.
 	joined cluster.Generation
+	// client is set on a shared volume's socket. unfenced is as in Writer.
+	client   *process
+	unfenced []cluster.UnitID
 	// snapshot, unless zero, is what it reads. volume then has the size that it had.
 	snapshot cluster.SnapshotID
 	earlier  []cluster.Snapshot
@@ -91,6 +94,7 @@ func (p *pipeline) newExport(name ExportName, found wire.LookedUp, w *Writer, s 
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.exports, e.joined = append(w.exports, e), w.record.Generation
+		e.client, e.unfenced = w.processes[name.process], w.unfenced[s]
 	}
 	return e
 }

@@ -14,5 +14,12 @@ func (w *Writer) wasOvertaken(generation cluster.Generation) bool {
 	return generation <= w.overtaken
 }
 
+// wasOvertaken is the same for a caller that may hold the writer's mu.
+func (n *numbering) wasOvertaken(generation cluster.Generation) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.overtaken != 0 && generation <= n.overtaken
+}
+
 // isOvertaken reports whether a connection may never write again. The caller holds its writer's mu.
 func (e *export) isOvertaken() bool { return e.writer.overtaken != 0 && e.joined <= e.writer.overtaken }

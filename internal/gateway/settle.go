@@ -27,6 +27,9 @@ func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registere
 	if q.EndsSiblings() && q.Writer.Untagged {
 		return wire.Registered{Refusal: wire.Nameless}, nil
 	}
+	if g.member.View().Level < 8 {
+		q.Process, q.Processes, q.Listing = 0, nil, 0
+	}
 	granted, err := g.member.Register(ctx, q)
 	if err != nil {
 		return granted, err
@@ -41,16 +44,17 @@ func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registere
 	return granted, err
 }
 
-// settleEarlier asks whether each earlier writer of the client's identity is still connected,
+// settleEarlier asks whether each earlier writer of the client is still connected,
 // and fences those that are not. A wrong guess costs that writer a new generation, and no data.
 // It returns the log's last answer, even with an error.
 func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.Registered) (wire.Registered, error) {
-	settled := map[cluster.Generation]bool{}
+	settled, twinned := map[cluster.Generation]bool{}, false
 	for {
 		earlier := slices.DeleteFunc(toSettle(q, last), func(w cluster.Writer) bool { return settled[w.Generation] })
 		questions := make([]wire.AskLife, len(earlier))
 		for i, w := range earlier {
-			questions[i] = wire.AskLife{Volume: q.Volume, Writer: w, Prove: w.MayReturnAs(q.Writer) && last.Refusal != wire.Interrupted}
+			prove := (w.MayReturnAs(q.Writer) || q.EndsSiblings()) && last.Refusal != wire.Interrupted
+			questions[i] = wire.AskLife{Volume: q.Volume, Writer: w, Prove: prove, Process: q.Process}
 		}
 		signs, err := g.settleEach(ctx, q.Name, questions, patienceFor(q, last))
 		if err != nil {
@@ -60,15 +64,18 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 		for i, w := range earlier {
 			settled[w.Generation] = true
 			if signs[i].Life == wire.Alive {
+				twinned = twinned || signs[i].Twinned
 				continue
 			}
 			again = true
-			if w.MayReturnAs(q.Writer) {
+			logNamedItsClient := q.Shared && last.Refusal == 0 // see placement/same_client.go
+			if logNamedItsClient || w.MayReturnAs(q.Writer) {
 				q.Fence = append(q.Fence, w.Generation)
 				g.pipeline.log.Info("fencing a client's earlier connection", "client", w.Identity, "generation", w.Generation)
 			}
 		}
 		if !again {
+			last.Twinned = twinned
 			return last, nil
 		}
 		granted, err := g.member.Register(ctx, q)

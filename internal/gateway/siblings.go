@@ -13,7 +13,7 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// On a shared volume, a connection's first write fences the earlier ones of its identity, its siblings. But its client may
+// On a shared volume, a connection's first write fences the earlier ones of its client, its siblings. But its client may
 // have given that very write up while the network held it, and written the same blocks on a sibling. To carry it out would undo that.
 //
 // Such a sibling's write was sent after this connection opened. So each sibling's gateway counts its writes: once
@@ -117,12 +117,12 @@ func (w *Writer) CountWrites(oust bool) uint64 {
 
 // firstUnfenced returns one of a write's units that may lack a sibling's fence, or zero.
 func (w *Writer) firstUnfenced(j *job) cluster.UnitID {
-	if len(w.unfenced) == 0 {
+	if len(j.e.unfenced) == 0 {
 		return 0
 	}
 	for x := range w.volume.Layout().Extents(j.req.Offset, j.req.Length) {
 		unit := cluster.UnitOf(w.volume.ID, x.Unit)
-		if _, found := slices.BinarySearch(w.unfenced, unit); found {
+		if _, found := slices.BinarySearch(j.e.unfenced, unit); found {
 			return unit
 		}
 	}

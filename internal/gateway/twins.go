@@ -11,38 +11,75 @@ import (
 	"causeway/internal/frontend"
 )
 
-// A shared volume's socket is one writer for many clients. Any of them may give its writes up, and go over to a twin: another
-// attach with the credential. Other clients may keep both writers open meanwhile, so neither one's end nor its start can be relied on.
+// A shared volume's socket is one writer for many clients. Any of them may give its writes up, and go over to a twin:
+// another writer that may have the same client (see placement/same_client.go). Other clients may keep both writers open
+// meanwhile, so neither one's end nor its start can be relied on.
 //
-// So every handshake on such a socket registers, which asks the twins. Each must say that no write of a connection that has ended
-// can still land, nor one that has failed. Otherwise it is fenced, and the new connection's writes carry that fence.
+// So every handshake on such a socket registers, which asks the twins. Each must say that no write of a connection that
+// has ended can still land, nor one that has failed. Otherwise it is fenced, and the later writes carry that fence.
+//
+// A process that is connected to two sockets can move with no handshake, so each of its writes asks in the same way. That
+// is enough: it closed the connection before it sent the later write, a Unix socket shows a close at once, and the
+// question is put after that write was read.
+//
+// Both sockets know of such a process before its second handshake ends. Each is listed in the log before it asks, so the
+// later of the two asks the earlier. The question tells that one, and the answer tells the asker. One that gives no
+// answer is fenced and overtaken, so the process must connect to it again. Until a unit has that fence the old connection
+// can still write there, so the new one never does: see startUnlessUnfenced.
 
 // SettleTwins ends the handshake of a connection that has joined a shared volume's writer. It withdraws the connection if that fails.
 func (w *Writer) SettleTwins(ctx context.Context, s frontend.Session) (*Writer, error) {
-	q := w.request
-	q.Since, q.Fence = w.Identity().Generation, nil
-	granted, err := w.registry.Register(ctx, q)
+	refusal, err := w.askTwins(ctx, w.processAt(s), s)
 	if err != nil {
 		w.Withdraw(s)
 		return nil, Unsettled(w.volume.Name)
 	}
-	if granted.Generation != q.Since { // only the claim may take a new one
+	if refusal == 0 { // otherwise it may still read
+		w.renewIfFenced(ctx)
+	}
+	return w, nil
+}
+
+// askTwins registers again for a process. If it succeeds, no write that the process gave up before can land on a later one.
+func (w *Writer) askTwins(ctx context.Context, p *process, opening frontend.Session) (wire.Refusal, error) {
+	q := w.request
+	q.Since, q.Fence = w.Identity().Generation, nil
+	granted, err := w.register(ctx, q, p, opening)
+	if err == nil && granted.Generation != q.Since { // only the claim may take a new one
 		w.NoteFenced(q.Since)
 	}
-	if granted.Generation == 0 { // it may still read, but has no pass for a later fence
-		return w, nil
+	return granted.Refusal, err
+}
+
+// register makes every registration of a writer. It is for one process if p is set, and for a handshake if opening is.
+func (w *Writer) register(ctx context.Context, q wire.Register, p *process, opening frontend.Session) (wire.Registered, error) {
+	var asked uint64
+	w.mu.Lock()
+	w.listProcesses(&q)
+	if p != nil {
+		q.Process, asked = p.name, p.asked
+	}
+	w.mu.Unlock()
+	granted, err := w.registry.Register(ctx, q)
+	if err != nil || granted.Generation == 0 { // it has no pass for a later fence
+		return granted, err
 	}
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.fence.Store(max(w.fence.Load(), uint64(granted.Fence)))
 	if w.writing {
 		w.beginNumbering()
 	}
-	w.mu.Unlock()
-	w.renewIfFenced(ctx)
-	return w, nil
+	if opening != nil && len(granted.Unfenced) > 0 {
+		w.unfenced[opening] = granted.Unfenced
+	}
+	if p != nil {
+		p.twinned = granted.Twinned || p.asked != asked
+	}
+	return granted, nil
 }
 
-// LifeForTwin is what such a writer answers while it has a client.
+// LifeForTwin is what a shared volume's socket answers while it has a client.
 func (w *Writer) LifeForTwin() wire.Life {
 	if w.HasLeftovers() {
 		return wire.Unsure
@@ -58,10 +95,26 @@ func (w *Writer) LifeForTwin() wire.Life {
 	return wire.Alive
 }
 
+// noteStrayed takes note of a write that has failed, and may still land. One of an
+// overtaken connection cannot: it was sent only under generations that are fenced.
+func (w *Writer) noteStrayed(e *export) {
+	if w.numbers.wasOvertaken(e.joined) {
+		return
+	}
+	w.strayed.Store(true)
+	if e.client != nil {
+		e.client.strayed.Store(true)
+	}
+}
+
 func (e *export) hasWrites() bool { return e.writes.Load() > 0 }
 
-// noteDraining remembers a connection that is ending, until its writes have. The caller holds w.mu.
-func (w *Writer) noteDraining(s frontend.Session) {
+// noteParted remembers a connection that is ending, until its writes have. The caller holds w.mu.
+func (w *Writer) noteParted(s frontend.Session) {
+	delete(w.unfenced, s)
+	for _, p := range w.processes {
+		delete(p.sessions, s)
+	}
 	for _, e := range w.exports {
 		if e.session == s {
 			w.draining = append(w.draining, e)

@@ -82,12 +82,16 @@ type Writer struct {
 	// replaces is its first generation, for as long as it has yet to replace earlier connections to a shared volume.
 	replaces cluster.Generation
 	beside   []wire.Sibling     // those that could still write as it opened
-	unfenced []cluster.UnitID   // where one that was fenced could
 	sent     uint64             // its client's writes
 	ousted   bool               // a later connection has replaced it
 	waiting  []waiter           // for the claim, in order
 	rethink  context.CancelFunc // makes the claim look at waiting again
 	pauses   ownPauses          // while a claim runs
+	// unfenced has, for some connections, the units where a fenced writer of their client could still write as they opened.
+	unfenced map[frontend.Session][]cluster.UnitID
+	// processes are the clients of a shared volume's socket, and listings counts the lists of them. See twins.go.
+	processes map[frontend.Process]*process
+	listings  uint64
 }
 
 func (p *pipeline) newWriter(v cluster.Volume, q wire.Register, r Registry, first frontend.Session) *Writer {
@@ -96,6 +100,7 @@ func (p *pipeline) newWriter(v cluster.Volume, q wire.Register, r Registry, firs
 		log:    p.log.With("volume", v.Name, "client", q.Writer.Identity),
 		opened: make(chan struct{}), ended: make(chan struct{}), drained: make(chan struct{}), left: make(chan struct{}),
 	}
+	w.unfenced, w.processes = map[frontend.Session][]cluster.UnitID{}, map[frontend.Process]*process{}
 	w.numbers = numbering{dispatcher: p.dispatcher, shared: v.Shared, displaced: w.displaced, rewound: w.rewound, units: map[cluster.UnitID]*sequence{}}
 	return w
 }
@@ -142,8 +147,11 @@ func (w *Writer) registered(granted wire.Registered) {
 	defer w.mu.Unlock()
 	w.fence.Store(max(w.fence.Load(), uint64(granted.Fence)))
 	w.strayed.Store(false) // the earlier generations are fenced
+	for _, p := range w.processes {
+		p.strayed.Store(false)
+	}
 	if w.record.Generation == 0 && granted.Follows {
-		w.replaces, w.beside, w.unfenced = granted.Generation, granted.Beside, granted.Unfenced
+		w.replaces, w.beside = granted.Generation, granted.Beside
 	}
 	if granted.Overtaken {
 		w.overtaken = w.record.Generation
@@ -186,7 +194,7 @@ func (w *Writer) Join(s frontend.Session) (joined bool, refusal wire.Refusal) {
 func (w *Writer) part(s frontend.Session, orderly bool) (last bool) {
 	w.mu.Lock()
 	w.sessions = slices.DeleteFunc(w.sessions, func(other frontend.Session) bool { return other == s })
-	w.noteDraining(s)
+	w.noteParted(s)
 	ofSession := func(e *export) bool { return e.session == s }
 	w.exports, w.closedExports = slices.DeleteFunc(w.exports, ofSession), slices.DeleteFunc(w.closedExports, ofSession)
 	last = len(w.sessions) == 0

@@ -13,6 +13,8 @@ type AskLife struct {
 	Passive bool `cbor:",omitempty"`
 	// Ousted says that the log has fenced the writer for good. Its gateway then starts none of its later writes.
 	Ousted bool `cbor:",omitempty"`
+	// Process, from level 8, is the asker's Register.Process. If that is connected here too, it must ask before it writes here.
+	Process cluster.Nonce `cbor:",omitempty"`
 }
 
 // LifeSign answers AskLife.
@@ -22,6 +24,8 @@ type LifeSign struct {
 	Writes *uint64 `cbor:",omitempty"`
 	// Leftovers, for a Passive question, means that its client has gone, and may have left writes that are still to be carried out.
 	Leftovers bool `cbor:",omitempty"`
+	// Twinned means that the question's Process is connected to this writer.
+	Twinned bool `cbor:",omitempty"`
 }
 
 // Life is what became of a writer. The numbers are part of the format.
@@ -50,7 +54,10 @@ type Question struct {
 	Token, Incarnation cluster.Nonce
 	// Passive, from level 7, is as in AskLife.
 	Passive bool `cbor:",omitempty"`
-	// Life and Leftovers are set when the question comes back, as in LifeSign.
+	// Process, from level 8, is too.
+	Process cluster.Nonce `cbor:",omitempty"`
+	// Life, Leftovers and Twinned are set when the question comes back, as in LifeSign.
+	Twinned   bool `cbor:",omitempty"`
 	Life      Life `cbor:",omitempty"`
 	Leftovers bool `cbor:",omitempty"`
 }

@@ -26,8 +26,13 @@ type Register struct {
 	Since cluster.Generation `cbor:",omitempty"`
 	// Rival is the Token of a client of the same attach that has written, and is still there. While that is the owner, this one is refused.
 	Rival cluster.Nonce `cbor:",omitempty"`
-	// Fence lists writers of the same identity that showed no life, or that this one continues.
+	// Fence lists writers of the same client that showed no life, or that this one continues.
 	Fence []cluster.Generation `cbor:",omitempty"`
+	// From level 8 a shared volume's socket lists the Processes that are connected to it, or whose writes may still land.
+	// Listing is higher for each later list. Process, if set, is the one that is connecting, or about to write.
+	Processes []cluster.Nonce `cbor:",omitempty" json:",omitempty"`
+	Listing   uint64          `cbor:",omitempty" json:",omitempty"`
+	Process   cluster.Nonce   `cbor:",omitempty" json:",omitempty"`
 	// Lists, if set, asks for no generation, and only has a cache remembered. With ListTag the Token is that of the tag's process.
 	Lists Listing `cbor:",omitempty"`
 	// Reads goes with ListSnapshotReader.
@@ -60,19 +65,21 @@ type Registered struct {
 	// Earlier lists the writers to ask for a sign of life: the owner's, those of the same identity, or those that the answer or a first write depends on.
 	// If any has ended, or the refusal is Interrupted, register again with those in Fence.
 	Earlier []cluster.Writer `cbor:",omitempty"`
-	// Beside lists up to MaxBeside earlier connections of the same identity that may still write to the shared volume.
+	// Beside lists up to MaxBeside earlier connections of the same client that may still write to the shared volume.
 	// This one's first write may be one that its client has given up for one of those. A gateway takes out those that have ended.
 	Beside []Sibling `cbor:",omitempty"`
 	// Overtaken, from level 7, goes with the renewal of an attach's socket on a shared volume. Another writer
 	// of its identity has opened since its last generation, and may have written.
 	Overtaken bool `cbor:",omitempty" json:",omitempty"`
+	// Twinned, from level 8, means that Register.Process is connected to another socket too. The gateway sets it.
+	Twinned bool `cbor:",omitempty" json:",omitempty"`
 	// BesideFenced means that the log has fenced another such connection, and has not heard of its end.
 	// Unfenced then lists, in order, the units that may still serve that one. With EndsSiblings it does so for those that have ended too.
 	BesideFenced bool             `cbor:",omitempty"`
 	Unfenced     []cluster.UnitID `cbor:",omitempty"`
 }
 
-// Sibling is an earlier connection of a writer's identity.
+// Sibling is an earlier connection of a writer's client.
 type Sibling struct {
 	Writer cluster.Writer
 	// Writes is its LifeSign's as the later one opened.
@@ -140,7 +147,7 @@ func (r Refusal) Error() string {
 	case Nameless:
 		return "every QEMU has this initiator's name, so it may only read a shared volume: give it one of its own with initiator-name"
 	case Replaced:
-		return "a later connection of the same identity has written to this shared volume: give each connection a tag of its own, as VOLUME/TAG"
+		return "a later connection with the same tag or identity has written to this shared volume: give each connection, on every host, a tag of its own, as VOLUME/TAG"
 	}
 	return "the client may not write"
 }

@@ -20,7 +20,8 @@ func (l *leader) register(ctx context.Context, from cluster.Identity, q wire.Reg
 		}
 		a.Pass = l.pass(q.Volume, q.Writer, writes)
 		followsFenced := q.EndsSiblings() && a.Follows && a.Fence != 0
-		if a.BesideFenced && q.Since == 0 || followsFenced {
+		mayBeHandshake := q.Since == 0 || q.Process != 0
+		if a.BesideFenced && mayBeHandshake || followsFenced {
 			a.Unfenced = l.unfencedUnits(ctx, q.Volume, a.Fence)
 		}
 	}

@@ -37,6 +37,11 @@ type openArrival struct {
 	// Looks means that it must ask before its first write, and has not. Passed has the incarnations that went on for that reason.
 	Looks  bool            `cbor:",omitempty" json:",omitempty"`
 	Passed []cluster.Nonce `cbor:",omitempty" json:",omitempty"`
+	// From level 8, Processes and Listing are those of a socket's latest wire.Register, and Overtaken is the fence's
+	// horizon as of when one of those processes last used another socket while this one was fenced. See same_client.go.
+	Processes []cluster.Nonce    `cbor:",omitempty" json:",omitempty"`
+	Listing   uint64             `cbor:",omitempty" json:",omitempty"`
+	Overtaken cluster.Generation `cbor:",omitempty" json:",omitempty"`
 }
 
 func (a *arrival) find(token, incarnation cluster.Nonce) int {
@@ -113,7 +118,7 @@ func (t *txn) stopLooking(v *volume, a *arrival, o *openArrival) {
 func (t *txn) removeArrival(v *volume, a *arrival, at int, idle bool) {
 	if !idle {
 		t.stopLooking(v, a, &a.Open[at])
-		a.Generation = max(a.Generation, a.Open[at].Generation)
+		a.Generation = max(a.Generation, a.Open[at].Generation, a.Open[at].Overtaken)
 	}
 	a.Open = slices.Concat(a.Open[:at], a.Open[at+1:])
 }

@@ -49,7 +49,7 @@ func (t *txn) register5(q *wire.Register) error {
 		default:
 			a.Generation, a.Refusal = t.admitWriter5(v, q)
 		}
-		a.Earlier = append(a.Earlier, t.toSettle(v, w)...)
+		a.Earlier = append(a.Earlier, t.toSettle(v, q)...)
 		if a.Refusal == 0 && !v.Shared {
 			a.Earlier = append(a.Earlier, t.settleCovered(v, q)...)
 		}

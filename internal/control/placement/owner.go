@@ -172,7 +172,7 @@ func (t *txn) register(q *wire.Register) error {
 		a.Refusal = wire.Replaced
 	default:
 		t.endWriters(v, true, func(old cluster.Writer) bool {
-			silent := old.Identity == w.Identity && slices.Contains(q.Fence, old.Generation)
+			silent := slices.Contains(q.Fence, old.Generation) && t.clientOf(v, q).has(old)
 			return silent || v.Shared && !old.Attach && !t.runs(old)
 		})
 		switch {
@@ -183,7 +183,7 @@ func (t *txn) register(q *wire.Register) error {
 		default:
 			a.Generation, a.Refusal = t.admitWriter(v, q)
 		}
-		a.Earlier = slices.Concat(a.Earlier, t.toSettle(v, w), t.earlierSessions(v, q))
+		a.Earlier = slices.Concat(a.Earlier, t.toSettle(v, q), t.earlierSessions(v, q))
 	}
 	a.Fence, a.Owner = o.Required, o.ownerName()
 	if !q.Plain && o.Owner != nil && o.Owner.Identity == w.Identity {

@@ -69,6 +69,8 @@ type visit struct {
 	Process bool `cbor:",omitempty"`
 	// Sharer marks a visit to a shared volume.
 	Sharer bool `cbor:",omitempty"`
+	// ByTag, from level 8, marks a sharer whose client goes by its tag, under any certificate. See same_client.go.
+	ByTag bool `cbor:",omitempty" json:",omitempty"`
 	// Placeless marks a sharer that has returned to a full volume, and is not yet among its writers. See places.go.
 	Placeless bool `cbor:",omitempty" json:",omitempty"`
 	// Unclaimed marks a sharer that cannot write until it has asked the log. Watches marks one that was not told of such siblings. See siblings.go.

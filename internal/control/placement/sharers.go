@@ -13,11 +13,11 @@ import (
 // The log does not see who writes to a shared volume, or when. So it takes one for written to from the start:
 // every client of another volume of its name is outdated there. No client becomes so while it is one of the writers.
 //
-// The roster also orders an identity's plain connections. A client may give a write up, connect again, and write the same
-// blocks. Nothing tells its old write, when that arrives late, from one that was sent late: a proxy may hold it, and answer
-// for the client. So a writer's first write replaces the earlier connections of its identity. They are fenced, and
-// only a connection that is open and has not been replaced gets another generation. One that only opens the volume replaces nobody, so a
-// migration's source writes to the end.
+// The roster also orders a client's plain connections: same_client.go says which those are. A client may give a write up,
+// connect again, and write the same blocks. Nothing tells its old write, when that arrives late, from one that was sent
+// late: a proxy may hold it, and answer for the client. So a writer's first write replaces its client's earlier
+// connections. They are fenced, and only a connection that is open and has not been replaced gets another generation.
+// One that only opens the volume replaces nobody, so a migration's source writes to the end.
 //
 // The write that was given up may also be the later connection's first, if its client has gone back to an earlier one. So where
 // one of those may have written since it opened, that first write only replaces them, and is hung up on. See gateway/siblings.go.
@@ -35,8 +35,11 @@ func (v *visit) retired() bool { return v.Lost || v.Ousted }
 
 // admitSharer registers a writer of a shared volume.
 func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
-	w := q.Writer
+	w, client := q.Writer, t.clientOf(v, q)
 	t.editRoster(v.Name, func(r roster) roster {
+		r = r.lose(func(old cluster.Writer) bool {
+			return old.Identity != w.Identity && slices.Contains(q.Fence, old.Generation) && client.has(old)
+		})
 		r = t.loseEarlier(r, q).forget(func(e visit) bool {
 			rebooted := e.Lost && e.Identity == w.Identity && e.before(q.Boot)
 			return e.Socket && (t.volumes[e.Volume] == nil || rebooted)
@@ -56,7 +59,7 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 		default:
 			a = t.vet(r, v, q)
 		}
-		if at < 0 && len(r) >= maxVisits {
+		if at < 0 && len(r) >= maxVisits || !t.before(8) && len(q.Processes) > maxProcesses {
 			a.Refusal = wire.Crowded
 		}
 		if a.Refusal == 0 {
@@ -67,15 +70,20 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 		}
 		w.Generation = a.Generation
 		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, Sharer: true, Volume: v.ID, Initiator: t.isInitiator(q)}
+		own.ByTag = client.tag != ""
 		reincarnated := at >= 0 && !r[at].Same(w)
 		if own.Socket || at < 0 {
 			r = append(r.forget(func(e visit) bool { return e.Is(w) }), own)
 		}
 		a.Follows = slices.ContainsFunc(r, own.replaces)
 		if !t.before(7) {
-			a.Overtaken = own.Socket && q.Since != 0 && v.overtaken(q, reincarnated)
+			renews := q.Since != 0 && (a.Generation != q.Since || t.before(8)) // one that was not fenced passes no look
+			a.Overtaken = own.Socket && renews && v.overtaken(q, reincarnated)
 			asks := t.arrived(v, w, q)
 			a.Follows = a.Follows || asks
+		}
+		if own.Socket && !t.before(8) {
+			v.followProcesses(q, &a)
 		}
 		watches := false
 		if q.Plain && a.Follows {
@@ -98,12 +106,18 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 
 // replaces reports whether a sharer's first write takes the place of another visit.
 func (v *visit) replaces(e visit) bool {
-	return !e.Socket && !e.Process && !e.Departed && !e.Viewer && e.Identity == v.Identity && e.Generation < v.Generation && !e.Is(v.Writer) && e.Volume == v.Volume
+	plainWriter := !e.Socket && !e.Process && !e.Departed && !e.Viewer
+	earlier := e.Volume == v.Volume && e.Generation < v.Generation && !e.Is(v.Writer)
+	return plainWriter && earlier && v.client().has(e.Writer)
 }
 
 // beginSharing takes note of a first write, by a writer that began with this generation.
 func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation) (refusal wire.Refusal) {
-	replaced := map[cluster.Nonce]bool{}
+	type connection struct {
+		identity string
+		token    cluster.Nonce
+	}
+	replaced := map[connection]bool{}
 	t.editRoster(v.Name, func(r roster) roster {
 		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
 		if at < 0 || r[at].retired() {
@@ -115,32 +129,36 @@ func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation
 		own.Generation = began
 		for i, e := range r {
 			if own.replaces(e) {
-				replaced[e.Token], r[i].Ousted = true, true
+				replaced[connection{e.Identity, e.Token}], r[i].Ousted = true, true
 			}
 		}
 		return r.forget(func(e visit) bool {
 			ended := t.lost(e) || e.before(own.Boot)
-			return own.replaces(e) && ended && !own.Socket && own.standsFor(e, v.ID)
+			sameIdentity := e.Identity == own.Identity // a release must still bar the tag's other certificates
+			return own.replaces(e) && sameIdentity && ended && !own.Socket && own.standsFor(e, v.ID)
 		})
 	})
-	t.endWriters(v, true, func(e cluster.Writer) bool { return e.Identity == w.Identity && replaced[e.Token] })
+	t.endWriters(v, true, func(e cluster.Writer) bool { return replaced[connection{e.Identity, e.Token}] })
 	if refusal == 0 {
 		t.arrivalWrites(v, w)
 	}
 	return refusal
 }
 
-// toSettle returns the writers that a new one must ask for a sign of life: the owner's,
-// or on a shared volume those of its own identity that are not plain connections.
-func (t *txn) toSettle(v *volume, w cluster.Writer) (earlier []cluster.Writer) {
-	plain := map[cluster.Nonce]bool{}
+// toSettle returns the writers that a registration must ask for a sign of life: the owner's, or on a shared volume
+// those of its client that no first write will replace. Nothing replaces a socket, and a client that joins a
+// socket's writer makes no first write.
+func (t *txn) toSettle(v *volume, q *wire.Register) (earlier []cluster.Writer) {
+	client := t.clientOf(v, q)
+	joins := !q.Plain && q.Since != 0 && !t.before(8)
+	replaceable := map[cluster.Nonce]bool{}
 	for _, e := range t.p.Rosters[v.Name] {
-		if v.Shared && !e.Socket && e.Identity == w.Identity {
-			plain[e.Token] = true
+		if v.Shared && !e.Socket && !joins && client.has(e.Writer) {
+			replaceable[e.Token] = true
 		}
 	}
 	for _, other := range v.Ownership.Writers {
-		if !other.Same(w) && (!v.Shared || other.Identity == w.Identity && !plain[other.Token]) {
+		if !other.Same(q.Writer) && (!v.Shared || client.has(other) && !replaceable[other.Token]) {
 			earlier = append(earlier, other)
 		}
 	}

@@ -89,6 +89,14 @@ func SameProcess(a, b frontend.Process) bool {
 	return a == b || p.pid != 0 && p.pid == q.pid && p.started == q.started
 }
 
+// ProcessKey returns a name that is the same in every namespace, if Linux has one. Otherwise it holds in this namespace.
+func ProcessKey(name frontend.Process) string {
+	if p := parseProcess(name); p.inode != 0 {
+		return fmt.Sprint("inode ", p.inode)
+	}
+	return string(name)
+}
+
 // Exited reports whether a process that once connected is known to have ended. Of one outside this namespace, nothing is known.
 func Exited(name frontend.Process) bool {
 	p := parseProcess(name)

@@ -43,6 +43,8 @@ type Config struct {
 	Exited func(frontend.Process) bool
 	// SameProcess reports whether two names are of one process. They may come from different runs of attach.
 	SameProcess func(a, b frontend.Process) bool
+	// ProcessKey returns a name for a process on which all the attaches of this host agree, until it restarts.
+	ProcessKey func(frontend.Process) string
 	// Deadline, if set, is how long requests wait for a route, in place of the cluster's setting.
 	Deadline time.Duration
 	Log      *slog.Logger

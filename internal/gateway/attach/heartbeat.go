@@ -96,6 +96,7 @@ func (a *Attachment) asked(q wire.Question) *program {
 func (a *Attachment) answer(ctx context.Context, gateway string, p *program, q wire.Question) {
 	looking, cancel := context.WithTimeout(ctx, timing.Beat)
 	defer cancel()
+	q.Twinned = p.AskedAbout(q.Process) // first, so that the rest covers a connection that closes meanwhile
 	q.Life, q.Leftovers = wire.Unsure, q.Passive && p.HasLeftovers()
 	if !q.Leftovers {
 		q.Life = p.Life(looking, true)

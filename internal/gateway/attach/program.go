@@ -57,7 +57,7 @@ func (a *Attachment) watchExits(ctx context.Context) {
 }
 
 // isPlain reports whether a connection is a writer of its own, as at a gateway. On a shared volume's socket one with
-// a tag is: its client may come from a port or a gateway, or go there, and the log orders only the writers of one identity.
+// a tag is: its client may come from a port or a gateway, or go there, and only its tag goes with it.
 func isPlain(v *cluster.Volume, name gateway.ExportName, client frontend.ClientInfo) bool {
 	if v.Shared && client.Local {
 		return name.Tag != ""
@@ -123,6 +123,7 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name gat
 			}
 			joined, refusal := other.Join(client.Session)
 			if joined && v.Shared {
+				other.noteProcess(client)
 				return other.SettleTwins(ctx, client.Session)
 			} else if joined {
 				return other.Writer, nil
@@ -145,7 +146,17 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name gat
 	}
 	a.addProgram(v, client.Session, p, q)
 	p.Cacheless = client.Cacheless
+	if p.isSharedSocket() {
+		p.noteProcess(client)
+	}
 	return p.Open(ctx, client.Session, name.Own)
+}
+
+// noteProcess names a client of a shared volume's socket as any other attach of this host would.
+func (p *program) noteProcess(client frontend.ClientInfo) {
+	if cfg := &p.a.cfg; client.Process != "" {
+		p.NoteProcess(client.Session, client.Process, gateway.NonceFor(cfg.Tokens.Boot+" "+cfg.ProcessKey(client.Process)))
+	}
 }
 
 // givenUp returns the generations of an initiator's earlier sessions that answer nothing. A gateway cannot find that out.

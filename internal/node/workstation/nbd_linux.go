@@ -22,7 +22,7 @@ import (
 	"causeway/internal/storage/disk"
 )
 
-var exited, sameProcess = nbd.Exited, nbd.SameProcess
+var exited, sameProcess, processKey = nbd.Exited, nbd.SameProcess, nbd.ProcessKey
 
 func tellsUsersApart(hostPort string) bool { return config.IsLoopback(hostPort) }
 

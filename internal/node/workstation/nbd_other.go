@@ -27,6 +27,7 @@ func (Options) serveNBD(frontend.Backend, *procs.Governor, *core.Budget) func(co
 
 func exited(frontend.Process) bool           { return false }
 func sameProcess(a, b frontend.Process) bool { return a == b }
+func processKey(p frontend.Process) string   { return string(p) }
 
 // tellsUsersApart is true of IPv4's loopback, the only one whose sockets package host looks up here.
 func tellsUsersApart(hostPort string) bool {

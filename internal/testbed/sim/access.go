@@ -119,6 +119,14 @@ func (c *Cluster) AttachPatiently(ctx context.Context, workstation, volume strin
 	return c.attachWith(ctx, workstation, volume, time.Hour, slog.New(slog.DiscardHandler))
 }
 
+// processKey takes the clients of all the attaches with names like "w1+b@p" and "w2+a@p" for one process, "p".
+func processKey(name frontend.Process) string {
+	if _, process, found := strings.Cut(string(name), "@"); found {
+		return process
+	}
+	return string(name)
+}
+
 func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, deadline time.Duration, log *slog.Logger) (load.Dialer, error) {
 	host := c.Net.Host(workstation)
 	identity, _, _ := strings.Cut(workstation, "+")
@@ -131,6 +139,7 @@ func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, de
 	a, err := attach.Start(ctx, attach.Config{
 		Link: links, Identity: identity, Volume: volume, Gateways: c.Gateways, Tokens: tokens, Deadline: deadline, Log: log,
 		Exited: func(frontend.Process) bool { return c.Exited.Load() }, SameProcess: nbd.SameProcess, Place: gateway.NonceFor(workstation),
+		ProcessKey: processKey,
 	})
 	if err != nil {
 		links.Close()

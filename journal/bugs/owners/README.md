@@ -101,6 +101,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A tag's ninth idle connection was forgotten](ninth-connection-was-forgotten.md)
 - [A deleted volume's clients wrote to a new volume or clone of its name](old-caches-wrote-to-a-new-volume.md)
 - [An old run's goodbye made its successor read-only on a new volume of the name](old-runs-goodbye-on-the-namesake.md)
+- [A given-up write landed on the same client's later one, by three ways in](one-rule-for-the-same-client.md)
 - [The only writer among many connections of one identity was hung up on](only-writer-among-many-was-hung-up-on.md)
 - [An open connection was forgotten when its identity wrote on another](open-connection-was-forgotten.md)
 - [Readers that left a shared volume in order locked untagged tools out](orderly-readers-stayed-listed.md)

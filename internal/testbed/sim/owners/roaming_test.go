@@ -68,7 +68,7 @@ func newLaptop(s *sim.Story) (_ *laptop, detach func()) {
 	a, err := attach.Start(s.Context(), attach.Config{
 		Link: l.links, Identity: id.Name, Volume: "v", Gateways: s.Gateways[:1], Log: log,
 		Tokens: attach.TokenFile{Store: disk.Whole{FS: s.Tokens, Name: id.Name}, Lock: func() (io.Closer, error) { return io.NopCloser(nil), nil }},
-		Exited: func(frontend.Process) bool { return false }, SameProcess: nbd.SameProcess,
+		Exited: func(frontend.Process) bool { return false }, SameProcess: nbd.SameProcess, ProcessKey: nbd.ProcessKey,
 	})
 	s.Must(err)
 	ctx, detach := context.WithCancel(s.Context())

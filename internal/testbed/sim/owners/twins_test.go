@@ -41,6 +41,7 @@ func TestAWriteThatARelayHeldPastTheFenceUndoesNoneOfATwins(t *testing.T) {
 	}
 }
 
+// Behind a relay, the write looks like one that a second program, or the same one, has only just sent.
 func TestAWriteThatARelayHeldOnAnAttachThatAnswersUndoesNoneOfATwins(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		c, detach := s.ConnectByAttach("w1")

@@ -1,0 +1,112 @@
+package placement
+
+import (
+	"iter"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// On a shared volume, a write that a client has given up must not land on that client's later one. This is the one rule
+// for which writers may be the same client:
+//
+//	Two writers are one client if they share a name. A connection with a tag has that name alone, under any
+//	certificate. Any other has its identity and, on an attach's socket, its process.
+//
+// Those are all that a client keeps when it moves. Every step that orders writers asks clientNames.has, so no way in
+// (a gateway, a port, a socket) needs a rule for each of the others. The steps are:
+//
+//   - A first write replaces the client's earlier plain connections (sharers.go).
+//   - A registration has the client's other writers asked whether a write that was given up can still land, and
+//     fences those that cannot say no (toSettle). Its writes carry that fence.
+//   - A process that stays connected to two sockets registers again before each write (gateway/twins.go).
+//   - A socket that was fenced meanwhile is overtaken, so its old connections never write again (arrivals.go).
+//
+// To take two clients for one costs a wait, a connection or an error, and never data. Before level 8 a client had only
+// one name, its identity.
+
+// maxProcesses bounds a socket's list. At the bound its writer is refused: to forget a process could lose a write.
+const maxProcesses = 16_384
+
+// clientNames are the names of a writer's client.
+type clientNames struct {
+	identity, tag string
+	// sockets are the other writers that have listed one of its processes.
+	sockets []cluster.Writer
+}
+
+// has reports whether a writer may be this client's.
+func (c clientNames) has(w cluster.Writer) bool {
+	if c.tag != "" {
+		return cluster.TagOf(w.Identity) == c.tag
+	}
+	return w.Identity == c.identity || slices.ContainsFunc(c.sockets, w.Same)
+}
+
+// clientOf returns the names of a registration's client.
+func (t *txn) clientOf(v *volume, q *wire.Register) clientNames {
+	c := clientNames{identity: q.Writer.Identity}
+	if !v.Shared || t.before(8) {
+		return c
+	}
+	c.tag = cluster.TagOf(c.identity)
+	for w := range v.otherSockets(q) {
+		c.sockets = append(c.sockets, w)
+	}
+	return c
+}
+
+// client returns the names by which a visit replaces plain connections. Those have no process.
+func (v *visit) client() clientNames {
+	c := clientNames{identity: v.Identity}
+	if v.ByTag {
+		c.tag = cluster.TagOf(v.Identity)
+	}
+	return c
+}
+
+// otherSockets yields the other writers that have listed a registration's process, with their records.
+// A registration that names no one process, as a renewal does, speaks for all those of its socket.
+func (v *volume) otherSockets(q *wire.Register) iter.Seq2[cluster.Writer, *openArrival] {
+	processes := []cluster.Nonce{q.Process}
+	if q.Process == 0 {
+		processes = distinct(slices.Clone(q.Processes))
+	}
+	isOwn := func(process cluster.Nonce) bool {
+		_, found := slices.BinarySearch(processes, process)
+		return found
+	}
+	return func(yield func(cluster.Writer, *openArrival) bool) {
+		for _, a := range v.Arrivals {
+			for i, o := range a.Open {
+				w := cluster.Writer{Identity: a.Identity, Token: o.Token, Incarnation: o.Incarnation}
+				if slices.ContainsFunc(o.Processes, isOwn) && !w.Same(q.Writer) && !yield(w, &a.Open[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// followProcesses takes a socket's list of processes, and overtakes the fenced sockets that they have used.
+// Those cannot be told that a process now writes here. It adds what the other sockets mean for this one to the answer.
+func (v *volume) followProcesses(q *wire.Register, a *wire.Registered) {
+	renews := q.Since != 0 && q.Since != a.Generation
+	for w, other := range v.otherSockets(q) {
+		if v.Ownership.find(w) < 0 {
+			other.Overtaken, a.BesideFenced = v.Ownership.Fence.Horizon, true
+		}
+		// The log may have lacked this socket's list as the other opened, since a restore loses it.
+		a.Overtaken = a.Overtaken || renews && other.Generation > q.Since
+	}
+	arrivals := v.arrivalOf(q.Writer.Identity)
+	if arrivals == nil {
+		return
+	}
+	own := &arrivals.Open[arrivals.find(q.Writer.Token, q.Writer.Incarnation)]
+	a.Overtaken = a.Overtaken || renews && own.Overtaken > q.Since
+	if q.Listing > own.Listing { // otherwise it is a late copy
+		own.Processes, own.Listing = slices.Clone(q.Processes), q.Listing
+	}
+}
