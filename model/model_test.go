@@ -46,7 +46,7 @@ func TestStandingModel(t *testing.T) {
 	})
 }
 
-// TestRestartRuleModel puts two of three disks back. With three restarts, it searches one epoch less.
+// TestRestartRuleModel reverts two of three disks. With three restarts, it searches one epoch less.
 func TestRestartRuleModel(t *testing.T) {
 	const twoOld = "OLD_DISK,TWO_OLD,CHANGES=1"
 	search(t, "copies.pml", "EPOCHS=3", []string{twoOld + ",RESTARTS=2"}, []string{twoOld + ",RESTARTS=2,TWO_VOUCH"})

@@ -11,8 +11,8 @@ import (
 	"time"
 )
 
-// fakeMachine returns a folder with a copy of nbd-device, which takes that folder for the root and runs the given
-// scripts in place of programs. They find the folder in $ROOT. Its /dev/nbd0 is connected.
+// fakeMachine returns a directory with a copy of nbd-device, which takes that directory for the root and runs the given
+// scripts in place of programs. They find the directory in $ROOT. Its /dev/nbd0 is connected.
 func fakeMachine(t *testing.T, programs map[string]string) (root string) {
 	t.Helper()
 	root = t.TempDir()

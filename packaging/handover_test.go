@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// handOver runs the manual's recipe for a folder, and returns what it asked of systemd.
+// handOver runs the manual's recipe for a directory, and returns what it asked of systemd.
 func handOver(t *testing.T, root, directory string) (calls string, err error) {
 	t.Helper()
 	recipe := run(t, ".", "sed", "-n", "/^```sh disconnect$/,/^```$/{/^```/!p}", "../docs/deployment.md")
@@ -23,7 +23,7 @@ func handOverMachine(t *testing.T) (root string) {
 	return fakeMachine(t, map[string]string{"sudo": `"$@"`, "sync": "", "systemctl": `echo "$*" >>"$ROOT/calls"`})
 }
 
-// On a folder that is not mounted, sync would vouch for the workstation's own disk.
+// On a directory that is not mounted, sync would vouch for the workstation's own disk.
 func TestTheHandOverRefusesAVolumeThatIsNotMounted(t *testing.T) {
 	root := handOverMachine(t)
 	for directory, mounted := range map[string]bool{"/": true, root: false} {

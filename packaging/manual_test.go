@@ -95,7 +95,7 @@ func TestThePromisesNameTestsThatExist(t *testing.T) {
 	}
 }
 
-// `disk-lost` sets aside only copies too, and no command can warn somebody who empties a disk.
+// `disk-lost` quarantines only copies too, and no command can warn somebody who empties a disk.
 func TestNoPageAdvisesEmptyingADiskThatWasDeclaredLost(t *testing.T) {
 	files, advice := sources(t), regexp.MustCompile(`(?i)start (it|the server) on an empty disk`)
 	for _, page := range []string{"docs/runbook.md", "docs/operations.md", "CHANGELOG.md"} {

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// stoppingMachine has volume v on the file $ROOT/nbd0. A device is mounted while the folder `mounted` has a file of its name.
+// stoppingMachine has volume v on the file $ROOT/nbd0. A device is mounted while the directory `mounted` has a file of its name.
 // What is done to devices is noted in `calls`.
 func stoppingMachine(t *testing.T, others map[string]string) (root string) {
 	t.Helper()

@@ -28,7 +28,7 @@ func (a *app) warnOfNames(lists ...[]string) {
 			a.notef("warning: %s is taken as a name, not an address: write a network like 10.1.0.0/16\n", entry)
 		case likeFile.MatchString(entry):
 			a.notef("warning: %s is taken as a name, not a file: give the name that the credential was issued to\n", entry)
-		case noAuthority == nil: // no other folder would know
+		case noAuthority == nil: // no other directory would know
 			unknown = append(unknown, entry)
 		}
 	}

@@ -40,7 +40,7 @@ func credentialCHAPCommand(a *app) *cobra.Command {
 				return err
 			}
 			if !a.hasIssued(name) {
-				_ = a.recordIssued([]credentialInfo{{Name: name, Serial: chapSerial}}) // a read-only folder may still show secrets
+				_ = a.recordIssued([]credentialInfo{{Name: name, Serial: chapSerial}}) // a read-only directory may still show secrets
 			}
 			last := a.lastRevoked(cmd.Context())(name, cluster.Credential{})
 			info := chapInfo{User: chap.User(name, last), TargetUser: chap.TargetUser, KeyFile: config.CHAPKeyPath(a.dir)}

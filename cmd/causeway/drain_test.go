@@ -22,7 +22,7 @@ func TestADrainWaitsForAGivenUpCopyOnlyIfItCanGo(t *testing.T) {
 	}
 }
 
-// A give-up marks the server, so the copies that are set aside there may be of other units, and the only ones with some writes.
+// A give-up marks the server, so the quarantined copies there may be of other units, and the only ones with some writes.
 func TestNoDrainOrRemovalTakesASetAsideCopyForGivenUp(t *testing.T) {
 	n := admin.Node{Name: "s1", State: "draining", Reporting: true, GivenUp: true, Aside: 1}
 	_, _, err := givenUpProgress(n)

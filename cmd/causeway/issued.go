@@ -16,7 +16,7 @@ import (
 )
 
 // The log does not know what an authority has issued, so it takes any serial number, and a mistyped one revokes nothing.
-// The folder that issues credentials therefore lists their numbers, one to a line with the holder's name.
+// The directory that issues credentials therefore lists their numbers, one to a line with the holder's name.
 
 func (a *app) credentialsDir() string { return filepath.Dir(config.CredentialPath(a.dir, "any")) }
 
@@ -45,7 +45,7 @@ func (a *app) recordIssued(infos []credentialInfo) error {
 // chapSerial stands in the list for a name's CHAP secrets.
 const chapSerial = "chap"
 
-// hasIssued reports whether this folder has given a name a certificate or CHAP secrets.
+// hasIssued reports whether this directory has given a name a certificate or CHAP secrets.
 func (a *app) hasIssued(name string) bool {
 	if _, err := os.Stat(config.CredentialPath(a.dir, name)); err == nil {
 		return true
@@ -54,13 +54,13 @@ func (a *app) hasIssued(name string) bool {
 	return strings.Contains(string(issued), " "+name+"\n")
 }
 
-// hasIssuedSerial reports whether this folder has issued, or holds, a certificate of that number.
+// hasIssuedSerial reports whether this directory has issued, or holds, a certificate of that number.
 func (a *app) hasIssuedSerial(serial string) bool {
 	issued, _ := os.ReadFile(a.issuedPath()) // without it, the number is revoked as a name too
 	return strings.Contains("\n"+string(issued), "\n"+serial+" ") || len(a.heldCredentials([]string{serial})) > 0
 }
 
-// unknownSerials returns the numbers that this folder has neither issued nor holds, and that are not revoked already.
+// unknownSerials returns the numbers that this directory has neither issued nor holds, and that are not revoked already.
 // Whatever cannot be read leaves more of them unknown, and so only costs a question.
 func (a *app) unknownSerials(ctx context.Context, c *admin.Client, serials []string) []string {
 	if len(serials) == 0 {
@@ -75,12 +75,12 @@ func (a *app) unknownSerials(ctx context.Context, c *admin.Client, serials []str
 	return slices.DeleteFunc(slices.Clone(serials), func(serial string) bool { return slices.Contains(known, serial) })
 }
 
-// heldCredentials returns those of the folder's files that have one of the serial numbers.
+// heldCredentials returns those of the directory's files that have one of the serial numbers.
 func (a *app) heldCredentials(serials []string) (held []cluster.Credential) {
 	if len(serials) == 0 {
 		return nil
 	}
-	entries, _ := os.ReadDir(a.credentialsDir()) // not every folder has any
+	entries, _ := os.ReadDir(a.credentialsDir()) // not every directory has any
 	for _, e := range entries {
 		creds, err := pki.Load(filepath.Join(a.credentialsDir(), e.Name()))
 		if err == nil && slices.Contains(serials, claims(creds).Serial) {

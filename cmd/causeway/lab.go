@@ -102,7 +102,7 @@ func labStartCommand(a *app) *cobra.Command {
 }
 
 // waitAlive catches a node that gives up at once. Joining may rightly take for ever,
-// but a node opens its folder only after its ports, so that gets a moment too.
+// but a node opens its directory only after its ports, so that gets a moment too.
 func waitAlive(l *lab.Lab, nodes string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()

@@ -114,7 +114,7 @@ func (a *app) nodeUseAside() *cobra.Command {
 	})
 }
 
-// firstCopies leaves out a server's second copies, unless it has no others. Changing back sets aside
+// firstCopies leaves out a server's second copies, unless it has no others. Changing back quarantines
 // the second copies of what was compared, and the next server's command must not return to those.
 func firstCopies(risks []admin.Risk) []admin.Risk {
 	if first := slices.DeleteFunc(slices.Clone(risks), func(r admin.Risk) bool { return r.Second }); len(first) > 0 {

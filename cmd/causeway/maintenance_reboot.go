@@ -41,11 +41,11 @@ func (a *app) awaitReboots(ctx context.Context, c *admin.Client, servers []strin
 	return nil
 }
 
-// rebootWatch follows the decisions, and has which servers have been neither restarted nor mended since their maintenance began.
+// rebootWatch follows the decisions, and has which servers have been neither restarted nor repaired since their maintenance began.
 // One whose maintenance is older than every decision that is kept is not among them.
 type rebootWatch struct {
 	read cluster.Epoch
-	// ahead has the verdicts that each has got since. The end of one of those mends nothing: a pause looks just like that.
+	// ahead has the verdicts that each has got since. The end of one of those repairs nothing: a pause looks just like that.
 	ahead map[string][]cluster.VerdictKind
 }
 

@@ -191,7 +191,7 @@ func (a *app) managersFinishRestore() *cobra.Command {
 	return yesFlag(cmd, &yes)
 }
 
-// finishRestore signs for the servers that are gone. If the folder has no key, the leader says which it takes.
+// finishRestore signs for the servers that are gone. If the directory has no key, the leader says which it takes.
 func (a *app) finishRestore(ctx context.Context, c *admin.Client, gone []string, keyFile string) (admin.Explanation, error) {
 	key, err := pki.LoadSigner(cmp.Or(keyFile, config.CAPath(a.dir)))
 	hasNone := keyFile == "" && errors.Is(err, os.ErrNotExist)

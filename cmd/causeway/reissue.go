@@ -16,7 +16,7 @@ import (
 // of that revocation: see cluster.RevokedName. This file finds the mark.
 
 // lastRevoked returns a function that gives a name's last revocation, or one of
-// epoch zero. It asks the managers, if the folder names any, since another operator may have
+// epoch zero. It asks the managers, if the directory names any, since another operator may have
 // revoked it. Without the leader's word, it takes the highest that is known, such as that of a credential which the name has had.
 func (a *app) lastRevoked(ctx context.Context) func(name string, had cluster.Credential) cluster.RevokedName {
 	logged, stale := map[string]cluster.RevokedName{}, false

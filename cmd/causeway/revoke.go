@@ -152,7 +152,7 @@ func (a *app) serialUsers(ctx context.Context, c *admin.Client, serials []string
 	return admin.SerialUsers{}
 }
 
-// recordRevocation notes in the folder what was revoked. A repeat may lack the mark.
+// recordRevocation notes in the directory what was revoked. A repeat may lack the mark.
 func (a *app) recordRevocation(r admin.Revocation, mark string) {
 	record := config.Revocations(a.dir)
 	for _, serial := range r.Serials {

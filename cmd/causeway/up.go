@@ -39,7 +39,7 @@ func upCommand(a *app) *cobra.Command {
 			if *count < 1 {
 				return fmt.Errorf("a lab cannot have %d %s: give a larger number", *count, name)
 			} else if !cmd.Flags().Changed(name) {
-				*count = 0 // a used folder keeps its own
+				*count = 0 // a used directory keeps its own
 			}
 		}
 		o.Dir, o.Warn = a.dir, func(text string) { a.notef("warning: %s\n", text) }

@@ -335,7 +335,7 @@ func TestOnlyAPlacesOwnSnapshotsAreDeleted(t *testing.T) {
 	}
 }
 
-// The cluster is put back, or restored from its rival disks. So its new snapshots have lower IDs than those in the place.
+// The cluster is reverted, or restored from its rival disks. So its new snapshots have lower IDs than those in the place.
 func TestBackupsOfAClusterThatWentBackAreTheLatest(t *testing.T) {
 	r, lost, v := newRig(t), newVolume("a", 1), newVolume("a", 1)
 	for i := range int64(5) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// A volume's backups are in the order of their snapshots. But snapshots' IDs rise only while the cluster is not put back
-// or restored from rival disks, and it cannot know that it was. So each backup is ranked against those that it finds in
+// A volume's backups are in the order of their snapshots. But snapshots' IDs rise only while the cluster is not reverted or
+// restored from rival disks, and it cannot know that it was. So each backup is ranked against those that it finds in
 // the place as it begins, and its record names any whose order it cannot tell. No command guesses that.
 
 // compareAge sorts two backups of one origin, oldest first. Only precedes says whether that order is known.

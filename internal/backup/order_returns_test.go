@@ -8,7 +8,7 @@ import (
 	"causeway/internal/cluster"
 )
 
-// The cluster is put back, backed up, and put forward again. Then a snapshot from before all that is copied.
+// The cluster is reverted, backed up, and put forward again. Then a snapshot from before all that is copied.
 func TestAnOldSnapshotIsNotTheLatestAfterTheClusterReturns(t *testing.T) {
 	for _, evidence := range []string{"snapshot", "epoch", "time"} {
 		r, v := newRig(t), newVolume("a", 1)

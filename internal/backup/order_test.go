@@ -21,7 +21,7 @@ func (r rig) has(want ...Backup) {
 	}
 }
 
-// The snapshot is taken after the cluster was put back. It is copied at once, or when the IDs have caught up.
+// The snapshot is taken after the cluster was reverted. It is copied at once, or when the IDs have caught up.
 func TestBackupsWhoseOrderIsUnknownAreBothKept(t *testing.T) {
 	for _, later := range []int{10, 0} {
 		r, lost, v := newRig(t), newVolume("a", 1), newVolume("a", 1)
@@ -68,7 +68,7 @@ func TestBackupsOfSnapshotsThatAreDeletedInTurnKeepTheirOrder(t *testing.T) {
 	r.has(last)
 }
 
-// Snapshots are taken, copied and deleted at random, and the cluster is put back to random points of its past.
+// Snapshots are taken, copied and deleted at random, and the cluster is reverted to random points of its past.
 func TestTheBackupOfTheLatestSnapshotIsNeverPassedOver(t *testing.T) {
 	for seed := range uint64(200) {
 		r, v, random := newRig(t), newVolume("a", 1), rand.New(rand.NewPCG(seed, 2))

@@ -160,7 +160,7 @@ func (s *sweep) free(ctx context.Context, segment int64, u usage) (freed int64, 
 		}
 		maker, _ := splitName(name)
 		deleted, err := s.provenDeleted(ctx, maker)
-		if !deleted { // it has arrived since the survey
+		if !deleted { // it has arrived since the scan
 			return 0, cmp.Or(err, s.strayError([]string{maker}))
 		}
 	}

@@ -18,7 +18,7 @@ func (u *Unit) Counts(h Head) bool { return h.Epoch >= u.Accepted && h.Epoch <= 
 func (u *Unit) Raises(h Head) bool { return u.Counts(h) && h.Compare(u.Floor) > 0 }
 
 // ForkedFloor returns a Floor that no disk reaches, so that the unit waits for an operator. It
-// is for copies that were put back to an old state and then took new writes. Either history
+// is for copies that were reverted to an old state and then took new writes. Either history
 // lacks some writes, so only a person can choose which to lose.
 func (u *Unit) ForkedFloor() Head { return Head{Epoch: u.Epoch, Seq: math.MaxUint64} }
 

@@ -4,7 +4,7 @@ import "fmt"
 
 // Level names all that a cluster's processes may send and store: calls, fields, log commands and files. It is kept in the log.
 // A process accepts all that it understands, and sends or stores only what the cluster's level allows. So
-// processes of two releases work together, and the older can be put back until `upgrade finish` raises the level.
+// processes of two releases work together, and the newer can be downgraded until `upgrade finish` raises the level.
 type Level uint8
 
 const (

@@ -131,7 +131,7 @@ type Awaited struct {
 	Declared Epoch
 }
 
-// QuarantinedOn returns the copy that is set aside on a server, or nil.
+// QuarantinedOn returns the quarantined copy on a server, or nil.
 func (u *Unit) QuarantinedOn(id NodeID) *QuarantinedCopy {
 	if i := slices.IndexFunc(u.Quarantined, func(a QuarantinedCopy) bool { return a.Server == id }); i >= 0 {
 		return &u.Quarantined[i]

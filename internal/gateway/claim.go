@@ -351,7 +351,7 @@ func (w *Writer) refuse(why wire.Refusal) {
 	}
 }
 
-// rewound refuses the writer for good. Its client's cache lacks writes that the volume has, and a new generation would not mend that.
+// rewound refuses the writer for good. Its client's cache lacks writes that the volume has, and a new generation would not repair that.
 func (w *Writer) rewound() {
 	w.mu.Lock()
 	defer w.mu.Unlock()

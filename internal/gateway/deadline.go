@@ -115,7 +115,7 @@ func (ds *deadlines) served(p *piece, since, now time.Time) {
 
 var usualDeadline = cluster.DefaultSettings().Deadline
 
-// refused takes the header of a refusal. One standstill may be the start of an outage, but a second in a row says whether
+// refused takes the header of a refusal. One stall may be the start of an outage, but a second in a row says whether
 // the first ended in work. Nor does such a refusal by the primary keep the next attempt from counting as queued.
 func (ds *deadlines) refused(p *piece, byPrimary bool, header []byte, now time.Time) {
 	f := p.flow
@@ -181,7 +181,7 @@ func (ds *deadlines) leftBehind(p *piece, now time.Time) bool {
 // waitsItsTurn reports whether a piece is to outlive some deadline. A forwarded one's sender keeps the count for its unit.
 func (ds *deadlines) waitsItsTurn(p *piece, now time.Time, deadline time.Duration) bool {
 	tooSoonToTell := now.Sub(p.watch.still.since) < (provingStalls+1)*ds.stallAfter
-	// While a standstill lasts, a gateway gives the piece back after its turn.
+	// While a stall lasts, a gateway gives the piece back after its turn.
 	keptSinceStall := !p.watch.still.since.IsZero() && !p.watch.heldSince.IsZero() &&
 		now.Sub(p.watch.heldSince) > turnOf(ds.stallAfter)+2*maxBackoff
 	deadline += ds.allowances.since(p.began)

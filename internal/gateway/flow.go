@@ -160,7 +160,7 @@ func (d *dispatcher) endTurn(tried *piece) {
 }
 
 // awaitsItsTry reports whether a piece must let another's try end first. A try through a gateway lasts that gateway's whole turn,
-// so many pieces would fail untried, though a write had mended their blocks. So all go for the last turn, and take their turns there.
+// so many pieces would fail untried, though a write had repaired their blocks. So all go for the last turn, and take their turns there.
 func (ds *deadlines) awaitsItsTry(p *piece, now time.Time) bool {
 	trying := p.flow.trying
 	if !p.restsForCopy() || trying == nil {

@@ -35,7 +35,7 @@ type numbering struct {
 	// displaced takes a write that a fence has refused, which stays open. It calls resume once: with OK to have
 	// a repeatable write repeated as if it had begun at that time, or else with the write's outcome.
 	displaced func(p *piece, repeatable bool, resume func(wire.Code, time.Time))
-	// rewound is called when a unit shows that this process was put back to an earlier state, or cloned.
+	// rewound is called when a unit shows that this process was reverted to an earlier state, or cloned.
 	rewound func()
 	// sender has the writes that are yet to come here.
 	sender sender

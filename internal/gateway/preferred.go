@@ -8,7 +8,7 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// In a partition no one gateway serves every unit, so the current one keeps changing. A keeper is a gateway
+// In a partition no one gateway serves every unit, so the current one keeps changing. A preferred gateway is a gateway
 // that has served a piece which another gave back. That unit's pieces then go straight to it. So do
 // those that are given back later, since the far side of a partition has many units and a lap takes seconds.
 
@@ -23,7 +23,7 @@ type preferredGateway struct {
 // preferredGateways has no unit in two of its members' serves.
 type preferredGateways []*preferredGateway
 
-// choose returns the keeper to send a piece to, or nil. One that is late is passed over, but not forgotten.
+// choose returns the preferred gateway to send a piece to, or nil. One that is late is passed over, but not forgotten.
 func (ks preferredGateways) choose(p *piece) (chosen *link.Peer) {
 	for _, k := range ks {
 		switch {

@@ -12,7 +12,7 @@ import (
 )
 
 // Reach implements frontend.Export. It reads one byte of each unit in the range. Any answer shows
-// a route, even an error: a write can mend a block that cannot be read.
+// a route, even an error: a write can repair a block that cannot be read.
 func (e *export) Reach(offset, length int64) <-chan bool {
 	v, began, reached := &e.volume, time.Now(), make(chan bool, 1)
 	extents := slices.Collect(v.Layout().Extents(offset, length))

@@ -86,7 +86,7 @@ func (stuck stuckFlows) find(d *dispatcher) (units []cluster.UnitID) {
 	return forReport(units)
 }
 
-// forReport sorts the units in place, and returns as many different ones as a survey holds.
+// forReport sorts the units in place, and returns as many different ones as a reachability report holds.
 func forReport(units []cluster.UnitID) []cluster.UnitID {
 	slices.Sort(units)
 	units = slices.Compact(units)

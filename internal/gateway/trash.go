@@ -8,10 +8,10 @@ import (
 )
 
 // A volume in the trash may come back, and its copies may restart meanwhile. So a gateway is a witness for it as for any other,
-// though it has neither its access lists nor its routes. An attach's receipts are sealed, and need no list. A server's are
+// though it has neither its access lists nor its routes. An attach's receipts have a MAC, and need no list. A server's are
 // not, and without a route nothing shows that the unit is its own, so they are given back to that server alone.
 
-// maxStoredReceipts bounds the receipts that one server may lodge for the trash.
+// maxStoredReceipts bounds the receipts that one server may store for the trash.
 const maxStoredReceipts = 1 << 19
 
 // trash is what a gateway keeps for the volumes in it. The dispatcher's lock guards it.

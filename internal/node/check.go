@@ -28,7 +28,7 @@ const checkWait = time.Second
 var ErrNoManager = errors.New("no manager answered")
 
 // CheckRack asks the managers whether they would admit a server with its credential, rack,
-// address and folder. It joins nothing, and leaves the server's running process alone.
+// address and directory. It joins nothing, and leaves the server's running process alone.
 func CheckRack(ctx context.Context, settings *config.Node) error {
 	directory, err := server.CheckDirectory(disk.OS(settings.Dir), settings.Self.Name)
 	if err != nil {

@@ -21,7 +21,7 @@ func checkFileSystem(settings *config.Node) (disk.Kind, error) {
 	if slices.ContainsFunc(filepath.SplitList(os.Getenv(config.ScratchVariable)), func(dir string) bool { return disk.SameFileSystem(dir, settings.Dir) }) {
 		kind.Unfit = ""
 	}
-	names, _ := disk.OS(settings.Dir).List() // the folder need not exist
+	names, _ := disk.OS(settings.Dir).List() // the directory need not exist
 	if kind.Unfit == "" || slices.ContainsFunc(names, store.Owns) {
 		return kind, nil
 	}

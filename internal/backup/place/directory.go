@@ -25,7 +25,7 @@ import (
 // Partial ends the name of a file that a Put has not finished. That name begins with the object's.
 const Partial = ".partial"
 
-// Directory is a Place with a file for each object. The first Put makes the folder, but not its parent:
+// Directory is a Place with a file for each object. The first Put makes the directory, but not its parent:
 // that may be the mount point of a disk which is missing.
 type Directory struct {
 	Path string
@@ -42,13 +42,13 @@ type Directory struct {
 // Name implements Place.
 func (f *Directory) Name(key string) string { return filepath.Join(f.Path, key) }
 
-// Make makes the folder if it is missing. Whoever will write calls it first, so that what it reads is of the same folder.
+// Make makes the directory if it is missing. Whoever will write calls it first, so that what it reads is of the same directory.
 func (f *Directory) Make() error {
 	_, err := f.open(true)
 	return err
 }
 
-// CheckPath fails if the path no longer leads to the folder that Make found, and so to what was stored there.
+// CheckPath fails if the path no longer leads to the directory that Make found, and so to what was stored there.
 func (f *Directory) CheckPath() error {
 	h, err := f.open(false)
 	if err != nil {
@@ -239,7 +239,7 @@ func (f *Directory) List(ctx context.Context, dir string) (map[string]int64, err
 		}
 		switch {
 		case errors.Is(err, fs.ErrNotExist): // it has just been renamed or deleted
-		case err != nil && dir == "": // it may be a volume's folder, whose backups would go unmentioned
+		case err != nil && dir == "": // it may be a volume's directory, whose backups would go unmentioned
 			return nil, err
 		case err != nil: // one bad inode must not hide the rest, and whoever needs this file will find it unusable
 			sizes[name] = 0

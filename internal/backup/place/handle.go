@@ -11,12 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// handle is an open folder. Paths under it stay on its disk, whatever is unmounted or renamed meanwhile.
-// An os.Root would refuse a volume's folder that is a link to another disk, and cannot rename without replacing.
-// The zero handle is a folder that does not exist.
+// handle is an open directory. Paths under it stay on its disk, whatever is unmounted or renamed meanwhile.
+// An os.Root would refuse a volume's directory that is a link to another disk, and cannot rename without replacing.
+// The zero handle is a directory that does not exist.
 type handle struct{ dir *os.File }
 
-// at makes a system call that takes the folder's descriptor. A network file system may let a signal interrupt it.
+// at makes a system call that takes the directory's descriptor. A network file system may let a signal interrupt it.
 func (h handle) at(op, key string, call func(dir int) error) error {
 	if h.dir == nil {
 		return fs.ErrNotExist

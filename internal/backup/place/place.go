@@ -1,4 +1,4 @@
-// Package place stores the objects of volumes' backups, in a folder or an S3 bucket.
+// Package place stores the objects of volumes' backups, in a directory or an S3 bucket.
 package place
 
 import (
@@ -30,7 +30,7 @@ const MaxObject = 1 << 30
 
 var errTooLarge = errors.New("it is larger than any object of a backup")
 
-// Open returns the place at a folder's path, or at s3://BUCKET/PREFIX.
+// Open returns the place at a directory's path, or at s3://BUCKET/PREFIX.
 func Open(address string, server Server) (Place, error) {
 	path, isS3 := strings.CutPrefix(address, "s3://")
 	switch {

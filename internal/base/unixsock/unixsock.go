@@ -1,4 +1,4 @@
-// Package unixsock makes private Unix sockets in folders of any depth.
+// Package unixsock makes private Unix sockets in directories of any depth.
 package unixsock
 
 import (

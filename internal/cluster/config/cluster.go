@@ -18,7 +18,7 @@ func ClusterPath(dir string) string { return filepath.Join(dir, "cluster.toml") 
 // CAPath returns where a --dir keeps the certificate authority, if it has it.
 func CAPath(dir string) string { return filepath.Join(dir, "ca.pem") }
 
-// CHAPKeyPath returns where a cluster's folder keeps the key from which CHAP secrets come.
+// CHAPKeyPath returns where a cluster's directory keeps the key from which CHAP secrets come.
 func CHAPKeyPath(dir string) string { return filepath.Join(dir, "chap.key") }
 
 // CredentialPath returns where a --dir keeps the credential issued under a name.
@@ -51,7 +51,7 @@ type Cluster struct {
 // ID returns the cluster that the file names, or zero.
 func (c *Cluster) ID() cluster.Nonce { return c.id }
 
-// Dir returns the folder that the file was read from.
+// Dir returns the directory that the file was read from.
 func (c *Cluster) Dir() string { return filepath.Dir(c.file.path) }
 
 // LoadCluster reads the cluster file in a --dir.

@@ -33,7 +33,7 @@ allow = ["10.1.0.0/16",
 `
 )
 
-// load reads settings from a folder that holds a credential for each role.
+// load reads settings from a directory that holds a credential for each role.
 func load(t *testing.T, role cluster.Role, text string) (*Node, error) {
 	t.Helper()
 	dir := t.TempDir()

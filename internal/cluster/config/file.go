@@ -167,7 +167,7 @@ func (f *file) checkVersion(version int) {
 	f.require(version >= 0 && version <= formatVersion, "version", "this program reads version %d, not %d: upgrade it", formatVersion, version)
 }
 
-// resolve takes a path as relative to the file's own folder.
+// resolve takes a path as relative to the file's own directory.
 func (f *file) resolve(path string) string {
 	if filepath.IsAbs(path) {
 		return path

@@ -18,10 +18,10 @@ import (
 	"causeway/internal/frontend/iscsi/chap"
 )
 
-// MinCapacity is the least that leaves a server room for data beside its reserve.
+// MinCapacity is the least that leaves a server space for data beside its reserve.
 const MinCapacity = 512 << 20
 
-// ScratchVariable lists, as PATH does, folders whose file systems hold nothing of value, and so may be of any kind.
+// ScratchVariable lists, as PATH does, directories whose file systems hold nothing of value, and so may be of any kind.
 // It lets a trial run on whatever disk there is, and gains no speed. It is empty because those file systems have lost synced
 // writes (journal/bugs/store/unfit-file-systems.md). Set it only for data that you can lose, as a lab does.
 const ScratchVariable = "CAUSEWAY_SCRATCH"
@@ -45,7 +45,7 @@ type NodeFile struct {
 	Listen []string `toml:"listen,omitempty"`
 	// Source is the IP address that its links come from. The default is any.
 	Source string `toml:"source,omitempty"`
-	// Dir is the folder for a manager's or server's data. Required.
+	// Dir is the directory for a manager's or server's data. Required.
 	Dir string `toml:"dir,omitempty"`
 	// Rack is a server's failure domain. Required.
 	Rack string `toml:"rack,omitempty"`
@@ -57,7 +57,7 @@ type NodeFile struct {
 	Capacity string `toml:"capacity,omitempty"`
 	// Memory is about the most that a server's requests take; at least `"64MiB"`. The default is `"512MiB"`.
 	Memory string `toml:"memory,omitempty"`
-	// NeverPutBack promises that a server's machine is never put back to a snapshot, so that its requests need not wait for the managers. Off by default.
+	// NeverPutBack promises that a server's machine is never reverted to a snapshot, so that its requests need not wait for the managers. Off by default.
 	//
 	// It saves each request a round trip to the managers, and their work (journal/design/managers-as-witnesses.md). It is off because
 	// a server that is put back after all could then serve old data. Turn it on for bare metal whose disks have no snapshots.

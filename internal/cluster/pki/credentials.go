@@ -62,7 +62,7 @@ func Load(path string) (*Credentials, error) {
 // so a running node never sees a new certificate with an old key.
 func (c *Credentials) Save(path string) error { return writePair(path, c.pair.Load(), c.ca.Raw) }
 
-// SaveForNBD writes the three files that QEMU and libnbd look for in a client's folder.
+// SaveForNBD writes the three files that QEMU and libnbd look for in a client's directory.
 func (c *Credentials) SaveForNBD(dir string) error {
 	pair := c.pair.Load()
 	key, err := encodeKey(pair)

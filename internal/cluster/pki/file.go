@@ -70,7 +70,7 @@ func encodeKey(pair *tls.Certificate) ([]byte, error) {
 }
 
 // WritePrivate atomically replaces a file with one that only its owner can
-// read, making its folder if need be.
+// read, making its directory if need be.
 func WritePrivate(path string, data []byte) error {
 	dir := filepath.Dir(path)
 	if err := os.MkdirAll(dir, 0o700); err != nil {

@@ -25,7 +25,7 @@ func (c *tap) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// A gateway answers a workstation, is put back with its memory, and answers something else.
+// A gateway answers a workstation, is reverted with its memory, and answers something else.
 func TestATLSConnectionThatIsPutBackUsesNoKeyStreamTwice(t *testing.T) {
 	ca := must(NewCA())
 	near, far := net.Pipe()

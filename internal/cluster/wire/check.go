@@ -9,7 +9,7 @@ type Check struct {
 	Disk *CheckedDisk `cbor:",omitempty"`
 }
 
-// CheckedDisk is whose a server's folder is, and the starts that were made on it. All is zero for an empty one.
+// CheckedDisk is whose a server's directory is, and the starts that were made on it. All is zero for an empty one.
 type CheckedDisk struct {
 	Cluster cluster.Nonce
 	Starts  []cluster.Nonce

@@ -22,7 +22,7 @@ type Join struct {
 	// Replaces is the Joined epoch of the node's last process, as a Joined has
 	// told this one. So a Join that outlives its process cannot replace a later one.
 	Replaces cluster.Epoch `cbor:",omitempty"`
-	// Directory stood for a server's machine and its folder there. Only logs before format 5 have it.
+	// Directory stood for a server's machine and its directory there. Only logs before format 5 have it.
 	Directory uint64 `cbor:"Folder,omitempty" json:"Folder"`
 	// Stopped is the last start whose end the disk recorded.
 	Stopped cluster.Nonce `cbor:",omitempty"`
@@ -128,7 +128,7 @@ type Status struct {
 	Copied int64 `cbor:",omitempty"`
 	// Margin is how far below Capacity a server becomes Full.
 	Margin int64 `cbor:",omitempty"`
-	// Damaged is set while the folder keeps the files of a store that would not open.
+	// Damaged is set while the directory keeps the files of a store that would not open.
 	Damaged bool `cbor:",omitempty"`
 	// Kept is set while it keeps blocks that a resync has overwritten with unreadable ones.
 	Kept bool `cbor:",omitempty"`
@@ -215,7 +215,7 @@ const (
 	// SetAside, from a server with a copy that the record neither names nor lets it delete, keeps that copy. It names no epoch.
 	// With a Head it keeps any copy that is not current, since that may have writes which its unit lacks.
 	SetAside
-	// ShowHead, from a copy that is set aside as Declared, records its Head and Since in the unit's record.
+	// ShowHead, from a quarantined copy as Declared, records its Head and Since in the unit's record.
 	ShowHead
 )
 
@@ -232,7 +232,7 @@ const (
 	Differs
 	// Slow: the partner has found itself far slower than its own partners, or has the verdict.
 	Slow
-	// NoRoom: the asker has no room for a write that the partner has ordered.
+	// NoRoom: the asker has no space for a write that the partner has ordered.
 	NoRoom
 )
 

@@ -77,7 +77,7 @@ type Attach struct {
 	Patient bool `cbor:",omitempty"`
 	// Receipts are for the gateway to keep, as if it had been given them itself.
 	Receipts map[cluster.UnitID]Receipt `cbor:",omitempty"`
-	// Stuck is for the gateway to add to its Survey.
+	// Stuck is for the gateway to add to its ReachabilityReport.
 	Stuck []cluster.UnitID `cbor:",omitempty"`
 	// Served is for the gateway to count. A call that has it asks nothing about the volume.
 	Served *Served `cbor:",omitempty"`

@@ -73,7 +73,7 @@ type Pruned struct {
 	// Unlisted has the snapshots up to AsOf that some unit has, and that neither list does.
 	// Merging has those that some unit is deleting, and that Delete lacks.
 	Unlisted, Merging []cluster.SnapshotID `cbor:",omitempty"`
-	// Waits counts the units whose merge cannot go on: for another copy (Busy), a bad block (Corrupt) or room (NoSpace).
+	// Waits counts the units whose merge cannot go on: for another copy (Busy), a bad block (Corrupt) or space (NoSpace).
 	Waits map[Code]int `cbor:",omitempty"`
 	// Began has, by index, the units that can show that they had no part in any snapshot from before some epoch.
 	Began map[int]cluster.Epoch `cbor:",omitempty"`

@@ -114,7 +114,7 @@ const (
 	Contested
 	// Untagged: the client has no tag, and may be a rival of the owner, or a barred or outdated client at a new address.
 	Untagged
-	// Rewound: the writer has used a number twice, so it was put back to an earlier state. It finds that itself.
+	// Rewound: the writer has used a number twice, so it was reverted to an earlier state. It finds that itself.
 	Rewound
 	// Nameless: the initiator's name is that of many, so its next login to a shared volume could not end this session.
 	Nameless

@@ -6,7 +6,7 @@ import (
 	"causeway/internal/cluster"
 )
 
-// MaxReported bounds Survey.Stuck and Survey.Users, and so the size of a report.
+// MaxReported bounds ReachabilityReport.Stuck and Users, and so the size of a report.
 const MaxReported = 512
 
 // User is a client of a volume, by a checksum of its identity.

@@ -176,7 +176,7 @@ type NamedQuarantinedCopy struct {
 	Name string
 }
 
-// DoubtsOf returns the Doubts of a record and of a copy's awaited nominees, or nil.
+// DoubtsOf returns the Doubts of a record and of a copy's awaited pending replicas, or nil.
 func DoubtsOf(u *cluster.Unit, name func(cluster.NodeID) string, awaited ...cluster.NodeID) *Doubts {
 	var declared []NamedQuarantinedCopy
 	for _, a := range u.Quarantined {

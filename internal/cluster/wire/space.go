@@ -2,11 +2,11 @@ package wire
 
 import "causeway/internal/cluster"
 
-// FlagTrimsFit goes with FlagFull, and says that the follower still has room for trims that take some.
+// FlagTrimsFit goes with FlagFull, and says that the follower still has space for trims that take some.
 // It is sent from level 7. Until then such trims are refused as soon as its disk is full.
 const FlagTrimsFit = 4
 
-// A reply to KindApply has no FlagsWork. With FlagFull, those bits count the steps by which the follower's room
+// A reply to KindApply has no FlagsWork. With FlagFull, those bits count the steps by which the follower's space
 // for merges falls short of ample. They are zero before level 7.
 const (
 	reserveStep  = 17 * cluster.BlockSize
@@ -16,7 +16,7 @@ const (
 	AmpleReserve = reserveSteps * reserveStep
 )
 
-// ReserveFlags encodes that room, rounding it down.
+// ReserveFlags encodes that space, rounding it down.
 func ReserveFlags(bytes int64) byte {
 	return byte(reserveSteps-min(bytes/reserveStep, reserveSteps)) << reserveShift
 }

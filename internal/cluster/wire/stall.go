@@ -12,7 +12,7 @@ import (
 type Stall struct {
 	// For is how long the slowest copy has had work and finished none.
 	For time.Duration
-	// Primary has seen Ended earlier standstills of the unit end in finished work. Both are zero below level 7.
+	// Primary has seen Ended earlier stalls of the unit end in finished work. Both are zero below level 7.
 	Primary cluster.NodeID
 	Ended   uint32
 	// AfterWork is set if the primary's disk, having stood still too, finished something as this one began. It needs level 7.
@@ -50,7 +50,7 @@ func ParseStall(header []byte) (s Stall, ok bool) {
 	return s, true
 }
 
-// MayFollow reports whether an earlier standstill can have ended in work before this one.
+// MayFollow reports whether an earlier stall can have ended in work before this one.
 // Their durations cannot show that: a pause of the primary shortens one, and so does a late delivery.
 // Another primary's count says nothing, so it must vouch for the work itself.
 func (s Stall) MayFollow(earlier Stall) bool {

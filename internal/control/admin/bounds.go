@@ -11,7 +11,7 @@ import (
 // what no command could use is turned away first.
 const (
 	maxText = 2048
-	// maxObjects leaves room for a risk for each unit.
+	// maxObjects leaves space for a risk for each unit.
 	maxObjects = placement.MaxUnits + 1
 )
 

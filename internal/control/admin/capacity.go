@@ -24,7 +24,7 @@ type CapacityOptions struct {
 	Reclaimable bool `json:"reclaimable"`
 }
 
-// Capacity is the cluster's room. Its bytes count every copy, and go by each server's last report.
+// Capacity is the cluster's space. Its bytes count every copy, and go by each server's last report.
 type Capacity struct {
 	Room
 	// Promised is what the volumes would take if they were written in full. It leaves out snapshots and the trash.
@@ -46,7 +46,7 @@ type Capacity struct {
 type Room struct {
 	Used     int64 `json:"used_bytes"`
 	Capacity int64 `json:"capacity_bytes"`
-	// Spare is what moves may still fill: the room below full-percent, on servers that take new copies.
+	// Spare is what moves may still fill: the space below full-percent, on servers that take new copies.
 	Spare int64 `json:"spare_bytes"`
 	// UseUnknown means that Used leaves out a server whose use is unknown.
 	UseUnknown bool `json:"use_unknown,omitempty"`
@@ -78,7 +78,7 @@ type RackRoom struct {
 	Short       int64 `json:"short_bytes"`
 }
 
-// Reclaimable is the part of the used room that deletions would free, as far as the servers that answered know.
+// Reclaimable is the part of the used space that deletions would free, as far as the servers that answered know.
 type Reclaimable struct {
 	Snapshots int64 `json:"snapshot_bytes"`
 	Trash     int64 `json:"trash_bytes"`
@@ -86,7 +86,7 @@ type Reclaimable struct {
 	Partial bool `json:"partial"`
 }
 
-// Capacity returns the room that is used and promised, and whether the loss of a rack would fit.
+// Capacity returns the space that is used and promised, and whether the loss of a rack would fit.
 func (c *Client) Capacity(ctx context.Context, o CapacityOptions) (Capacity, error) {
 	return do(ctx, c, opCapacity, o)
 }

@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// maxArgs leaves room to accept the loss of every unit that a cluster may have, as the Client words that.
+	// maxArgs leaves space to accept the loss of every unit that a cluster may have, as the Client words that.
 	maxArgs = 32 << 20
-	// maxSmallArgs bounds the calls of all but admins. It has room for the name of every server.
+	// maxSmallArgs bounds the calls of all but admins. It has space for the name of every server.
 	maxSmallArgs = 256 << 10
 	// argsWait and smallArgsWait bound the time that each may take to arrive.
 	argsWait, smallArgsWait = time.Minute, 10 * time.Second

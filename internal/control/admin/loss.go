@@ -37,13 +37,13 @@ type Recovery struct {
 	Parent string `json:"parent,omitempty"`
 }
 
-// Aside is the dry run of UseAside and DiscardAside: it lists the copies that
-// are set aside on the server, and what going back to each would lose.
+// Aside is the dry run of UseAside and DiscardAside: it lists the quarantined copies
+// on the server, and what going back to each would lose.
 func (c *Client) Aside(ctx context.Context, server string) ([]Risk, error) {
 	return do(ctx, c, opAside, named{server})
 }
 
-// UseAside goes back to copies that Aside listed, and sets aside those that
+// UseAside goes back to copies that Aside listed, and quarantines those that
 // have served since. It is refused while one of their volumes is in use.
 func (c *Client) UseAside(ctx context.Context, server string, risks []Risk) (Done, error) {
 	return do(ctx, c, opUseAside, acceptance{server, risks})

@@ -19,7 +19,7 @@ func (s *Service) setCopies(ctx context.Context, c Call, r recount) (Volume, err
 	return s.commitVolume(ctx, c, placement.Command{SetCopies: &placement.SetCopies{Name: r.Name, Copies: r.Copies}})
 }
 
-// checkFreeSpace refuses more copies than would fit. Volumes are thin, so status may still find later that one lacks room.
+// checkFreeSpace refuses more copies than would fit. Volumes are thin, so status may still find later that one lacks space.
 func (s *Service) checkFreeSpace(ctx context.Context, r recount) error {
 	var raised *cluster.Volume
 	s.manager.View(func(state *placement.State) {

@@ -86,7 +86,7 @@ func (s *Service) managersAtStake(ctx context.Context, r Revocation) []manager.P
 	return s.manager.Peers(ctx)
 }
 
-// keepsQuorum refuses a revocation that leaves too few managers that answer. With no leader, nothing could mend the cluster.
+// keepsQuorum refuses a revocation that leaves too few managers that answer. With no leader, nothing could repair the cluster.
 func (s *Service) keepsQuorum(managers []manager.Peer, earlier cluster.Revocations, r Revocation) error {
 	var voters, left int
 	var cut []string

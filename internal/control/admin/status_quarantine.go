@@ -16,7 +16,7 @@ import (
 // quarantinedDataWait is how long a status waits for those answers.
 const quarantinedDataWait = time.Second
 
-// quarantinedCopy names a copy that is set aside, for as long as it cannot change: another disk takes a Join, and another use a new epoch.
+// quarantinedCopy names a quarantined copy, for as long as it cannot change: another disk takes a Join, and another use a new epoch.
 type quarantinedCopy struct {
 	server cluster.NodeID
 	joined cluster.Epoch

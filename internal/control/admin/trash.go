@@ -134,7 +134,7 @@ func (s *Service) deleteVolume(ctx context.Context, c Call, d deletion) (Done, e
 	return Done{result.Epoch}, err
 }
 
-// noteTrash points an operator whose disks are full to the room that deleted volumes still take.
+// noteTrash points an operator whose disks are full to the space that deleted volumes still take.
 func (s *Status) noteTrash(state *placement.State) {
 	if !s.anyFull() {
 		return

@@ -33,7 +33,7 @@ type Node struct {
 	LastClients int `json:"last_clients"`
 	// Spares counts the only copies that have moved off a server, and that it keeps until their units have two again.
 	Spares int `json:"spares"`
-	// Aside counts the copies that are set aside on a server, other than spares.
+	// Aside counts the quarantined copies on a server, other than spares.
 	Aside int `json:"aside,omitempty"`
 	// Undecided counts those of them that keep the server from being removed.
 	Undecided int `json:"undecided,omitempty"`

@@ -26,7 +26,7 @@ type Snapshot struct {
 	// Name is empty for an attempt that failed, and is being deleted.
 	Name string             `json:"name"`
 	ID   cluster.SnapshotID `json:"id"`
-	// State is "ready", or "deleting" until its room is free.
+	// State is "ready", or "deleting" until its space is free.
 	State string `json:"state"`
 	// Export is its NBD export, and IQN its iSCSI target. IQN is empty if the names are too long for one.
 	Export string `json:"export"`
@@ -101,7 +101,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, s NewSnapshot) (Snapshot, e
 	return do(ctx, c, opCreateSnapshot, s)
 }
 
-// DeleteSnapshot destroys a snapshot that is not locked, even if it is open. Its room is freed in the background.
+// DeleteSnapshot destroys a snapshot that is not locked, even if it is open. Its space is freed in the background.
 func (c *Client) DeleteSnapshot(ctx context.Context, s SnapshotRef) (Done, error) {
 	return do(ctx, c, opDeleteSnapshot, s)
 }

@@ -84,7 +84,7 @@ type UnitCounts struct {
 	Unknown int `json:"unknown,omitempty"`
 	// Missing units have a copy that lacks blocks, or one that is kept for them. Only a Status counts these.
 	Missing int `json:"missing,omitempty"`
-	// Full units have a current copy on a full server, so writes that need room may get ENOSPC. Only a Volume counts these.
+	// Full units have a current copy on a full server, so writes that need space may get ENOSPC. Only a Volume counts these.
 	Full int `json:"full,omitempty"`
 	// Incomplete units lost data, or a parent's, when a loss was accepted. That gives errors until it is written. Only a Volume counts these.
 	Incomplete int `json:"incomplete,omitempty"`

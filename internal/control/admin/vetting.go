@@ -13,7 +13,7 @@ import (
 )
 
 // A manager whose credential is revoked can run on, and answer as a cluster of its own. It never says that it is revoked. So before a
-// client sends a manager anything, it looks in its own folder, and asks the other managers that it lists. One word against a manager
+// client sends a manager anything, it looks in its own directory, and asks the other managers that it lists. One word against a manager
 // is enough: a liar can thus stop commands, with an error that names it. vouching.go keeps it from having one succeed.
 
 const (
@@ -28,7 +28,7 @@ const (
 // vetting checks managers' credentials for a client.
 type vetting struct {
 	file   *config.Cluster
-	others []remote // as file.Managers; only the folder vets these
+	others []remote // as file.Managers; only the directory vets these
 	passed sync.Map // from a serial number to when it last did
 	// vouchedFor has the serial numbers of those that are believed.
 	vouchedFor sync.Map

@@ -1,4 +1,4 @@
-// Package capacity works out whether the other racks have room for a lost one's copies.
+// Package capacity works out whether the other racks have space for a lost one's copies.
 package capacity
 
 import (
@@ -17,7 +17,7 @@ func (l Loss) Add(bytes int64, one, other string) {
 	l[Beside{min(one, other), max(one, other)}] += bytes
 }
 
-// Shortfall returns how many bytes would find no room. spare has the room of each rack that is left, and can take copies.
+// Shortfall returns how many bytes would find no space. spare has the space of each rack that is left, and can take copies.
 // enoughRacks is false if some copy would have nowhere to go, however small it is.
 //
 // A copy may go to any rack but those Beside it. By Hall's theorem, the shortfall is the most by which some copies exceed the room

@@ -23,7 +23,7 @@ type pendingEntry struct {
 }
 
 // Settled reports whether the Machine has every entry about a subject that the log holds. It is CatchUp for that one subject,
-// but needs no working disk, and no vote. So it is wrong on a disk that was put back, until this manager finds that out.
+// but needs no working disk, and no vote. So it is wrong on a disk that was reverted, until this manager finds that out.
 //
 // One unapplied change of membership does no harm. It adds or removes one voter, so most of the old and most of the new have one in
 // common. That one's log has whichever was committed first: an entry about the subject, or a second change.

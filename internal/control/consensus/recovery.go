@@ -16,7 +16,7 @@ import (
 )
 
 // Raft is safe only if a manager remembers its votes and the entries that it acknowledged. A disk that was wiped,
-// or put back from an old copy, forgets both and cannot tell. So every start is treated as if the disk had
+// or reverted from an old copy, forgets both and cannot tell. So every start is treated as if the disk had
 // forgotten something. The manager ignores Raft until it has a recovery point: a log position that covers every
 // entry committed with its earlier processes' help, and a term that covers their votes. It then follows, but
 // never votes in that term or an earlier one, votes only for logs that reach the recovery point, and campaigns
@@ -30,7 +30,7 @@ import (
 // lacks it, and needs a vote from that quorum, so it cannot win. A deposed
 // leader that still holds a forgotten acknowledgement needs one from that quorum too.
 //
-// A census. Every other member answers, each after it has dropped what it held
+// A peer summary. Every other member answers, each after it has dropped what it held
 // from the earlier processes (see forget) and stopped listening to them. Each
 // forgotten vote went to one of them, so the highest term covers the votes.
 // The most up-to-date log holds every committed entry of which any copy is
@@ -38,7 +38,7 @@ import (
 // enough members to overlap each quorum would not do: with five, the one left
 // out may be a leader that holds a forgotten acknowledgement and commits on it later.
 //
-// A log is founded only after a census in which everyone is empty, so a wiped
+// A log is founded only after a peer summary in which everyone is empty, so a wiped
 // manager cannot start a second cluster while any member has the first.
 type recovery struct {
 	// heard holds answers from members that listen to this process alone. It is
@@ -50,7 +50,7 @@ type recovery struct {
 	done    bool // the log has reached the recovery point
 	// damaged is set from the finding of rot on this manager's disk until done.
 	damaged bool
-	// obstacle says why the census gives no recovery point.
+	// obstacle says why the peer summary gives no recovery point.
 	obstacle string
 	logged   string
 	// foreignLeader has been heard to lead another log, unless a leader of this one has been heard since.
@@ -165,7 +165,7 @@ func genesis(log cluster.Nonce, managers []cluster.Address, state []byte) *pb.Sn
 	return image{log, rosterOf(1, managers), wire.Compress(state)}.snapshot(position{Term: 1, Index: 1})
 }
 
-// Seed writes a new log that begins with the given state into an empty folder.
+// Seed writes a new log that begins with the given state into an empty directory.
 // The other managers must start empty, and then copy it.
 func Seed(fs disk.FS, managers []cluster.Address, state []byte) error {
 	return seedStore(fs, genesis(cluster.NewNonce(), managers, state))

@@ -103,7 +103,7 @@ func (n *Node) setRoster(r roster) {
 // Add makes a manager a member, or records a member's new address. If ctx ends first, calling again carries on.
 //
 // A new manager gets its vote only once it has caught up, so it cannot cost the quorum. And it is not listed at all
-// until it has answered, since a census waits for every member: a learner may have been given its vote since.
+// until it has answered, since a peer summary waits for every member: a learner may have been given its vote since.
 func (n *Node) Add(ctx context.Context, term Term, a cluster.Address) error {
 	asked := time.Now()
 	err := n.changeRoster(ctx, term, func() (pb.ConfChangeType, Member, error) {

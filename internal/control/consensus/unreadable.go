@@ -33,7 +33,7 @@ func readLog(directory disk.FS) ([]byte, error) {
 }
 
 // quarantineLog renames an unreadable log, and keeps it for good: if too many managers' logs are damaged, it may yet be read.
-// The log is marked as damaged first, so that a crash cannot make the folder pass for an empty one.
+// The log is marked as damaged first, so that a crash cannot make the directory pass for an empty one.
 func quarantineLog(directory disk.FS, readable []byte) error {
 	if err := disk.WriteFile(directory, damagedFile, readable); err != nil {
 		return err

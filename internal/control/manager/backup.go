@@ -23,8 +23,8 @@ func (m *Manager) Backup() (backup []byte, epoch cluster.Epoch) {
 	return append(backup, sum[:]...), epoch
 }
 
-// Restore writes a backup into the empty folder of one stopped manager. The
-// other managers must start on empty folders. The cluster then serves nothing
+// Restore writes a backup into the empty directory of one stopped manager. The
+// other managers must start on empty directories. The cluster then serves nothing
 // until every server has been restarted and FinishRestore has been called.
 func Restore(fs disk.FS, managers []cluster.Address, backup []byte) error {
 	end := len(backup) - sha256.Size

@@ -398,7 +398,7 @@ func TestServerThatAnswersAnybodyIsNotDown(t *testing.T) {
 	simulate(t, func(f *fleet) {
 		f.create("a", 48)
 		time.Sleep(time.Second)
-		asker := f.partnerOf("s1") // who is never a witness
+		asker := f.partnerOf("s1") // who is never a prober
 		for name, n := range f.nodes {
 			if name != asker {
 				link.Answer(n.link, wire.KindWitness, func(context.Context, cluster.Identity, wire.Witness) (wire.Witnessed, wire.Code) {

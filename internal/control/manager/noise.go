@@ -57,7 +57,7 @@ func newNoise() *noise {
 	return &noise{machines: machineHiccups, processes: processHiccups, queuedUntil: map[cluster.NodeID]time.Duration{}}
 }
 
-// patience is the least time for which witnesses must miss a server, given what its machine does.
+// patience is the least time for which probers must miss a server, given what its machine does.
 func (n *noise) patience(now time.Duration, machine wire.Machine) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()

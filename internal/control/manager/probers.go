@@ -14,10 +14,10 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// roundLimit ends a round in which the witnesses could not tell.
+// roundLimit ends a round in which the probers could not tell.
 const roundLimit = 3 * time.Second
 
-// round is one questioning of witnesses about a server. Everyone who asks to write without that server shares its outcome.
+// round is one questioning of probers about a server. Everyone who asks to write without that server shares its outcome.
 type round struct {
 	suspect cluster.NodeID
 	peer    *link.Peer       // the leader's link to it
@@ -148,10 +148,10 @@ const (
 	undecided outcome = iota
 	reached
 	convicted
-	ended // convicted without the witnesses: see hasEnded
+	ended // convicted without the probers: see hasEnded
 )
 
-// question has the witnesses probe the suspect again and again, until one reaches it or their testimony convicts it.
+// question has the probers probe the suspect again and again, until one reaches it or their testimony convicts it.
 func (l *leader) question(r *round, panel []witness, t *testimony) outcome {
 	ctx := r.ctx
 	defer r.end()
@@ -160,7 +160,7 @@ func (l *leader) question(r *round, panel []witness, t *testimony) outcome {
 		go l.hear(ctx, w, r.suspect, t.livePatience-t.screened, said)
 	}
 	go l.probeAsLeader(ctx, r, said)
-	// recalled is not nil while everybody is being asked. Meanwhile the witnesses go on, and may still speak for the suspect.
+	// recalled is not nil while everybody is being asked. Meanwhile the probers go on, and may still speak for the suspect.
 	var recalled <-chan recollection
 	var recallAt time.Duration
 	for {
@@ -221,7 +221,7 @@ func probeLength(age time.Duration) time.Duration {
 	return max(wire.WitnessProbe, (age-wire.WitnessWait)/2)
 }
 
-// hear passes on what one witness finds, until ctx ends. A witness that does not answer, or cannot tell, counts for neither side.
+// hear passes on what one prober finds, until ctx ends. A prober that does not answer, or cannot tell, counts for neither side.
 func (l *leader) hear(ctx context.Context, w witness, suspect cluster.NodeID, patience time.Duration, said chan<- statement) {
 	peer := l.cfg.Link.Peer(w.name, link.Main)
 	var soFar account

@@ -14,7 +14,7 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// A unit that can spare a copy drops an overdue one without witnesses. That helps only if its server is the odd one out.
+// A unit that can spare a copy drops an overdue one without probers. That helps only if its server is the odd one out.
 // In an overload every server is overdue in its turn, each drop adds a resync, and only the leader sees them all.
 // A request that is refused here is made again with another cause, and needs the evidence that two copies do.
 

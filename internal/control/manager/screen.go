@@ -11,9 +11,9 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// A round of witnesses costs some forty calls and connections. In a fleet that is short of CPU, sound servers are late, each
+// A round of probers costs some forty calls and connections. In a fleet that is short of CPU, sound servers are late, each
 // is accused, and the rounds make more of them late. So once many suspects have been acquitted, the leader looks alone first.
-// That costs a dead machine one tick. A process that has stopped loses nothing, since the look counts towards the witnesses' wait.
+// That costs a dead machine one tick. A process that has stopped loses nothing, since the look counts towards the probers' wait.
 
 // The leader screens suspects while more than manyAcquitted have been acquitted within acquittalLasts.
 const manyAcquitted, acquittalLasts = 8, timing.Memory

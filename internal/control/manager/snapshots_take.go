@@ -105,7 +105,7 @@ func (l *leader) changeSnapshots(ctx context.Context, entry placement.Command, c
 	return result, errors.Join(err, result.Err)
 }
 
-// check also refuses while a server is nearly full. After a snapshot every overwrite needs room, and no trim frees any.
+// check also refuses while a server is nearly full. After a snapshot every overwrite needs space, and no trim frees any.
 func (t *taker) check() (err error) {
 	t.withEvidence(func(s *placement.State) {
 		if err = s.CheckSnapshot(t.volume, &t.request); err != nil {

@@ -10,10 +10,10 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// minorityPatience is added if most witnesses have not missed the suspect. They may be dead, or as late as it is.
+// minorityPatience is added if most probers have not missed the suspect. They may be dead, or as late as it is.
 const minorityPatience = 2 * wire.WitnessWait
 
-// testimony is what a round's witnesses have said so far.
+// testimony is what a round's probers have said so far.
 type testimony struct {
 	panel int // how many were asked
 	// livePatience is how long they must miss a server whose machine accepts their connections. Its process may be
@@ -27,11 +27,11 @@ type testimony struct {
 	talkedAt time.Duration
 	// excuse is the longest silence that queues have explained in this round.
 	excuse time.Duration
-	// guiltyAt is its age when the witnesses had first waited long enough. The rest of a round is the recall.
+	// guiltyAt is its age when the probers had first waited long enough. The rest of a round is the recall.
 	guiltyAt time.Duration
 }
 
-// account is what one witness has said. Its time is counted in probes, so a leader that oversleeps adds none.
+// account is what one prober has said. Its time is counted in probes, so a leader that oversleeps adds none.
 type account struct {
 	missedFor time.Duration
 	waitedFor time.Duration // like missedFor, but with its wait before the round, which is long if a leader had to be elected first
@@ -40,7 +40,7 @@ type account struct {
 	excuses   bool          // by its last word, the suspect's recent delays explain the silence
 }
 
-// add takes the answer of a witness that did not reach the suspect.
+// add takes the answer of a prober that did not reach the suspect.
 func (t *testimony) add(from cluster.NodeID, w wire.Witnessed, probed time.Duration) {
 	t.probers[from] = t.probers[from].with(w, probed)
 }
@@ -65,7 +65,7 @@ func (t *testimony) machine() wire.Machine {
 	return best
 }
 
-// shut reports whether most witnesses' latest connections got no answer. The machine is then dead or deaf, or its port is full.
+// shut reports whether most probers' latest connections got no answer. The machine is then dead or deaf, or its port is full.
 func (t *testimony) shut() bool {
 	return 2*t.count(func(a account) bool { return a.shut }) > len(t.probers)
 }
@@ -80,7 +80,7 @@ func (t *testimony) convicts(least time.Duration) bool {
 	if t.machine() == wire.MachineAccepts {
 		patience = max(least, t.livePatience)
 	}
-	// A lone witness's earlier wait may be due to a cut of its own.
+	// A lone prober's earlier wait may be due to a cut of its own.
 	return 2*t.count(func(a account) bool {
 		probed, inRound := a.missedFor >= wire.WitnessProbe, t.screened+a.missedFor
 		return probed && inRound >= least && max(a.waitedFor, inRound) >= patience
@@ -97,7 +97,7 @@ func (t *testimony) count(says func(account) bool) (n int) {
 	return n
 }
 
-// missedBy returns the witnesses that tried and failed to reach the suspect.
+// missedBy returns the probers that tried and failed to reach the suspect.
 func (t *testimony) missedBy() []cluster.NodeID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.probers)), func(id cluster.NodeID) bool { return t.probers[id].missedFor == 0 })
 }

@@ -13,7 +13,7 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// Why a server that is put back, by however little, serves no old data.
+// Why a server that is reverted, by however little, serves no old data.
 //
 // Its partner and the writer's gateway know better, but may be silent, or put back too. So no copy acknowledges a write
 // until most managers have answered a call that it made after it had that write. The call leaves a signed count with each
@@ -43,7 +43,7 @@ type Patience uint8
 const (
 	// Briefly, or timing.QuorumRead, is for what another copy knows too.
 	Briefly Patience = iota
-	// Patiently, or timing.Retry, is for acting without a partner. It outlasts the mending of connections that a snapshot has broken.
+	// Patiently, or timing.Retry, is for acting without a partner. It outlasts the repairing of connections that a snapshot has broken.
 	Patiently
 	patiences
 )
@@ -130,7 +130,7 @@ func (w *CountRounds) NextRound() Round {
 // Answered reports whether most managers have answered that round, or a later one.
 func (w *CountRounds) Answered(round Round) bool { return w.managers.lastAnswered() >= round }
 
-// Run returns when ctx ends. What waits then is never done, since the process may be stopping for having been put back.
+// Run returns when ctx ends. What waits then is never done, since the process may be stopping for having been reverted.
 func (w *CountRounds) Run(ctx context.Context) {
 	for again := (<-chan time.Time)(nil); ; {
 		select {

@@ -260,7 +260,7 @@ type ResizeVolume struct {
 type Confirmed struct {
 	Volume cluster.VolumeID // for TrashVolume and DeleteVolume
 	Units  []Ref            // for DiskLost, from State.OnlyCopies
-	// KeepCopies, for DiskLost, sets the server's current copies aside. Entries before format 3 lack it.
+	// KeepCopies, for DiskLost, quarantines the server's current copies. Entries before format 3 lack it.
 	KeepCopies bool `cbor:",omitempty"`
 }
 
@@ -276,7 +276,7 @@ type Accept struct {
 	Server string
 	Units  []Ref
 	// Copies is what the server said that it holds, one for each of Units. Entries
-	// of formats 1 and 2 have none: they set nothing aside, and make nothing Incomplete.
+	// of formats 1 and 2 have none: they reserve nothing, and make nothing Incomplete.
 	Copies []wire.Holding `cbor:",omitempty"`
 	// Closed refuses it while one of the units' volumes is in use, and outdates all their clients so far.
 	Closed bool `cbor:",omitempty"`

@@ -35,7 +35,7 @@ func (s *State) doneWithout(u *Unit, id cluster.NodeID) bool {
 	return u.QuarantinedOn(id).Declared && !u.inDoubt() && u.Accepted <= s.Node(id).Declared
 }
 
-// Undecided counts the copies that are set aside on a server, and that keep it from being removed until an operator has chosen.
+// Undecided counts the quarantined copies on a server, and that keep it from being removed until an operator has chosen.
 func (s *State) Undecided(id cluster.NodeID) int {
 	return len(slices.DeleteFunc(s.QuarantinedUnits(id), func(u *Unit) bool { return u.QuarantinedOn(id).Spare || s.doneWithout(u, id) }))
 }

@@ -41,7 +41,7 @@ type restoration5 struct {
 	// gone names those servers, and wentOnWithout has the units that had set the copies of them all aside.
 	gone          []string
 	wentOnWithout map[cluster.UnitID]bool
-	// anyOld is set if some server's disk was put back to before its last start.
+	// anyOld is set if some server's disk was reverted to before its last start.
 	anyOld bool
 
 	copies     map[cluster.UnitID][]found5

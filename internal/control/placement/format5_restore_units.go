@@ -19,7 +19,7 @@ type found5 struct {
 	rival bool
 	// restored is the restore that the disk last ran under, if its catalog says.
 	restored cluster.Epoch
-	// outOfTouch is set if the disk was put back or its server was down, so that it may not have heard that it is stale.
+	// outOfTouch is set if the disk was reverted or its server was down, so that it may not have heard that it is stale.
 	outOfTouch bool
 }
 
@@ -40,7 +40,7 @@ func (c found5) heard() cluster.Epoch {
 	return max(c.Head.Epoch, c.Standing.Epoch)
 }
 
-// heedHead corrects the standing of a copy that was set aside, and has been written since.
+// heedHead corrects the standing of a quarantined copy, and has been written since.
 // An operator went back to it, so shortly before a crash that its catalog had yet to say so.
 func (c *found5) heedHead() {
 	if s := c.Standing; s != nil && s.Quarantined && c.Kept == wire.KeptForOperator && c.Head.Epoch > s.Epoch {
@@ -123,7 +123,7 @@ func keepUnplaced5(u *Unit, copies []found5) {
 	}
 }
 
-// dateQuarantined notes when each copy that is set aside was last written.
+// dateQuarantined notes when each quarantined copy was last written.
 func (r *restoration5) dateQuarantined(u *Unit) {
 	for _, c := range r.copies[u.ID] {
 		if quarantined := u.QuarantinedOn(c.server); quarantined != nil {
@@ -404,7 +404,7 @@ func (c found5) side() side5 {
 	return lastSide5
 }
 
-// offerable reports whether a copy has been filled, and its own side has not set it aside.
+// offerable reports whether a copy has been filled, and its own side has not quarantined it.
 func (c found5) offerable() bool {
 	return c.Head != cluster.Head{} && c.Standing != nil && !c.Standing.Quarantined
 }
@@ -542,7 +542,7 @@ func (r *restoration5) offerReturned(u *Unit) {
 	offer := *u.Side
 	for _, c := range r.copies[u.ID] {
 		switch name := r.Name(c.server); {
-		case c.Head.Compare(offer.Head) < 0: // its disk may have been put back since the choice
+		case c.Head.Compare(offer.Head) < 0: // its disk may have been reverted since the choice
 			offer.Servers = slices.DeleteFunc(slices.Clone(offer.Servers), func(listed string) bool { return listed == name })
 		case c.restored != offer.Restored || !c.offerable():
 		case c.Head.Compare(offer.Head) > 0:
@@ -554,7 +554,7 @@ func (r *restoration5) offerReturned(u *Unit) {
 	u.Side = &offer
 }
 
-// keepOffered sets aside an offered copy that has no place in the record, as one with no chunks may not.
+// keepOffered quarantines an offered copy that has no place in the record, as one with no chunks may not.
 func (r *restoration5) keepOffered(u *Unit) {
 	for _, c := range r.copies[u.ID] {
 		if u.Side != nil && slices.Contains(u.Side.Servers, r.Name(c.server)) && c.Head != (cluster.Head{}) && !u.Holds(c.server) {

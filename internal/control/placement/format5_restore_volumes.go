@@ -414,7 +414,7 @@ func (r *restoration5) rejoin(d wire.Described) {
 	r.accounted[v.ID], r.describedAt[v.ID] = max(r.accounted[v.ID], d.Accounted), min(r.describedAt[v.ID], r.catalog.Forked)
 }
 
-// merelyRepeated reports whether an epoch is of the log that was put back, and left its unit as it was at the fork.
+// merelyRepeated reports whether an epoch is of the log that was reverted, and left its unit as it was at the fork.
 // Such a record is no answer to what the lost history decided, though its epoch is higher.
 func (r *restoration5) merelyRepeated(e, accepted cluster.Epoch, head cluster.Head, doubts *wire.Doubts) bool {
 	fork := r.backup.p.Forked
@@ -422,7 +422,7 @@ func (r *restoration5) merelyRepeated(e, accepted cluster.Epoch, head cluster.He
 		(doubts == nil || !doubts.Lost && len(doubts.Declared)+len(doubts.Awaited) == 0)
 }
 
-// backdate corrects the standing of a copy that only the log that was put back has called current.
+// backdate corrects the standing of a copy that only the log that was reverted has called current.
 func (r *restoration5) backdate(c *found5) {
 	if s := c.Standing; s != nil && s.Current && r.merelyRepeated(s.Epoch, s.Accepted, c.Head, c.Doubts) {
 		c.Standing = new(*s)

@@ -64,7 +64,7 @@ func (t *txn) resume(r *Resume) error {
 	return nil
 }
 
-// setMayBeAhead tells the servers whether to wait for one that they have nominated (replica/pending_replicas.go).
+// setMayBeAhead tells the servers whether to wait for one of their pending replicas (replica/pending_replicas.go).
 func (t *txn) setMayBeAhead(n *Node, may bool) {
 	if n.MayBeAhead != may {
 		n.MayBeAhead = may

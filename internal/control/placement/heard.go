@@ -66,7 +66,7 @@ func (t *txn) mayOverlap(n *Node, j *wire.Join) bool {
 	if n.Role != cluster.Server || n.Boot == 0 || j.Stopped == n.Boot {
 		return false
 	}
-	if t.before(5) { // the same folder, machine and address passed for a reboot
+	if t.before(5) { // the same directory, machine and address passed for a reboot
 		return j.Directory != 0 && (j.Addr != n.Addr || n.Directory != 0 && n.Directory != j.Directory)
 	}
 	return true

@@ -65,7 +65,7 @@ func (s *State) presentLostAt(u *Unit, server cluster.NodeID) cluster.Epoch {
 	return cmp.Or(u.LostAt, u.Accepted)
 }
 
-// lostAt is for a copy with a Standing that a restore sets aside.
+// lostAt is for a copy with a Standing that a restore quarantines.
 func (c found) lostAt() cluster.Epoch {
 	switch s := c.Standing; {
 	case s.Quarantined:

@@ -11,7 +11,7 @@ import (
 // An operator who accepts one copy may be wrong about the others: a server that
 // looked dead comes back, with the only copy of what the accepted one lacks. So
 // the others are set aside as they are. Accepting one of them goes back to it,
-// and sets aside the copies that served meanwhile. Only Discard gives one up.
+// and quarantines the copies that served meanwhile. Only Discard gives one up.
 
 // Discard gives up a server's copies that were set aside. It is refused whole
 // if one of them has since been accepted, or set aside anew.
@@ -37,14 +37,14 @@ func QuarantineChoice(server string) string {
 // Incomplete returns the units whose absent chunks are errors, in the order of their IDs.
 func (s *State) Incomplete() []*Unit { return s.index.incomplete.sorted() }
 
-// passedOver lists the copies that an acceptance sets aside, and the accepted one. Every current copy is kept, since any may have a
+// passedOver lists the copies that an acceptance quarantines, and the accepted one. Every current copy is kept, since any may have a
 // bad block or lose its disk. So are the sources: the accepted copy may lack no blocks, and would release what the others still need.
 func (u *Unit) passedOver() []cluster.NodeID {
 	holders := slices.DeleteFunc(holdersOf(&u.Unit), func(id cluster.NodeID) bool { return slices.Contains(u.StandIns, id) })
 	return append(holders, u.Sources...)
 }
 
-// quarantineFor sets aside the copies that may have what the accepted server's lacks, and makes that server the primary.
+// quarantineFor quarantines the copies that may have what the accepted server's lacks, and makes that server the primary.
 // The unit is left with two copies, and gets any more as if its volume had just asked for them. It runs inside edit.
 func (t *txn) quarantineFor(u *Unit, accepted *Node, servers placer) {
 	passed := holdersOf(&u.Unit)

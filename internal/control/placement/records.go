@@ -25,7 +25,7 @@ type Node struct {
 	Reracked bool `cbor:",omitempty"`
 	// Over lists processes known to have ended.
 	Over []cluster.Nonce
-	// Directory is the running process's wire.Join.Folder, which only the entries of earlier formats read.
+	// Directory is the running process's wire.Join.Directory, which only the entries of earlier formats read.
 	Directory uint64 `cbor:"Folder,omitempty" json:"Folder"`
 	// Kernel and System are as in its wire.Join.
 	Kernel uint64 `cbor:"Machine,omitempty" json:"Machine"`
@@ -145,7 +145,7 @@ type Switches struct {
 	// work without them are in journal/design/cascading-moves.md.
 	Maintenance, MovesPaused bool
 	// Rebalancing left every server within 10% of the mean, by moving 1.3 times the bytes above it (journal/design/stalled-copies.md).
-	// It is off because those moves mend nothing. Turn it on after adding servers; it goes off by itself.
+	// It is off because those moves repair nothing. Turn it on after adding servers; it goes off by itself.
 	Rebalancing bool
 	// ApprovedRacks may evacuate, beyond the brakes. With 4 of 12 servers dead, nothing moves until then (journal/design/cascading-moves.md).
 	// None is approved, since a rack that is only cut off would move for nothing. Approve one that will not come back.

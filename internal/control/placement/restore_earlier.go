@@ -8,7 +8,7 @@ import (
 	"causeway/internal/control/fact"
 )
 
-// An earlier release's restores kept no surveys, and two of one backup could skip to the same epoch.
+// An earlier release's restores kept no restore histories, and two of one backup could skip to the same epoch.
 // So its rival histories are told apart by what they could not have in common.
 
 func (p *past) afterEarlyRestore() bool {

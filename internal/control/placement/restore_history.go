@@ -12,7 +12,7 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// A log can have more than one history. Managers that were put back go on from an old epoch until a server exposes
+// A log can have more than one history. Managers that were reverted go on from an old epoch until a server exposes
 // them (gap.go), and two restores may each give up the servers of the other. Epochs do not order two histories.
 //
 // A restore follows one history and merges none. It needs a past, on a disk or in the backup, that has every restore and
@@ -38,7 +38,7 @@ type past struct {
 
 func (p *past) isBackup() bool { return p.disk == nil }
 
-// early reports whether its catalog is of a release that kept no gaps, surveys or commands there.
+// early reports whether its catalog is of a release that kept no gaps, restore histories or commands there.
 func (p *past) early() bool { return !p.isBackup() && p.catalog.Members == nil }
 
 func pastOf(disk *Inventory, c *wire.Catalog) *past {
@@ -216,7 +216,7 @@ func (l *line) restoreHistory(gone []string) cluster.RestoreHistory {
 // fork is where the log has parted since its last restore. It is zero if it has not.
 type fork struct {
 	at cluster.Epoch
-	// gaps are those of the branch that was put back, which has no epoch beyond end. What it lacks is of the end that was lost.
+	// gaps are those of the branch that was reverted, which has no epoch beyond end. What it lacks is of the end that was lost.
 	gaps []cluster.Gap
 	end  cluster.Epoch
 }
@@ -255,7 +255,7 @@ func (f fork) rivals(copies []found) []found {
 	return []found{copies[lost], copies[since]}
 }
 
-// recordEpoch returns the epoch that a unit's record counts for. If the log that was put back left the unit as it
+// recordEpoch returns the epoch that a unit's record counts for. If the log that was reverted left the unit as it
 // was at the fork, its record is no answer to what the lost end decided, though its epoch is higher.
 func (f fork) recordEpoch(e, accepted cluster.Epoch, head cluster.Head, doubts *wire.Doubts) cluster.Epoch {
 	doubted := doubts != nil && (doubts.Lost || len(doubts.Declared)+len(doubts.Awaited) > 0)

@@ -39,7 +39,7 @@ type restoration struct {
 	// gone names the servers that are given up, and wentOnWithout has the units that had set the copies of them all aside.
 	gone          []string
 	wentOnWithout map[cluster.UnitID]bool
-	// anyOld is set if some server's disk was put back to before its last start.
+	// anyOld is set if some server's disk was reverted to before its last start.
 	anyOld bool
 	// earlyRivals is set if the catalogs may be of two restores by an earlier release.
 	earlyRivals bool

@@ -15,11 +15,11 @@ type found struct {
 	wire.Holding
 	// leftOut is set if an earlier restore did not see this disk.
 	leftOut bool
-	// afterEarlyRestore is set if the disk last ran under a restore that kept no survey.
+	// afterEarlyRestore is set if the disk last ran under a restore that kept no restore history.
 	afterEarlyRestore bool
 	// early and parted are as in the disk's past.
 	early, parted bool
-	// outOfTouch is set if the disk was put back or its server was down, so that it may not have heard that it is stale.
+	// outOfTouch is set if the disk was reverted or its server was down, so that it may not have heard that it is stale.
 	outOfTouch bool
 }
 
@@ -56,7 +56,7 @@ func (c found) mayHavePassedOver(other found) bool {
 	return termsUnknown || len(later) > 0 && other.Head.Compare(later[0].Inherited) > 0
 }
 
-// heedHead corrects the standing of a copy that was set aside, and has been written since.
+// heedHead corrects the standing of a quarantined copy, and has been written since.
 // An operator went back to it, so shortly before a crash that its catalog had yet to say so.
 func (c *found) heedHead() {
 	if s := c.Standing; s != nil && s.Quarantined && c.Kept == wire.KeptForOperator && c.Head.Epoch > s.Epoch {
@@ -127,7 +127,7 @@ func keepUnplaced(u *Unit, copies []found) {
 	}
 }
 
-// recallComparisons keeps the backup's advice on the copies that are set aside. The disks have none,
+// recallComparisons keeps the backup's advice on the quarantined copies. The disks have none,
 // so after a later acceptance any of them may be one that nobody has compared.
 func (r *restoration) recallComparisons(u *Unit, inBackup []cluster.QuarantinedCopy, accepted cluster.Epoch) {
 	for i := range u.Quarantined {
@@ -144,7 +144,7 @@ func (r *restoration) recallComparisons(u *Unit, inBackup []cluster.QuarantinedC
 	}
 }
 
-// dateQuarantined notes when each copy that is set aside was last written.
+// dateQuarantined notes when each quarantined copy was last written.
 func (r *restoration) dateQuarantined(u *Unit) {
 	for _, c := range r.copies[u.ID] {
 		if quarantined := u.QuarantinedOn(c.server); quarantined != nil {

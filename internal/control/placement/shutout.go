@@ -18,7 +18,7 @@ func (s *State) shutsOut(v *cluster.Volume, w cluster.Writer) bool {
 }
 
 // MayAnswer reports whether a server could have a say in a request to the unit: it has a current copy,
-// or is up and may be getting one. Any other gets the fence with its seal.
+// or is up and may be getting one. Any other gets the fence with its catch-up point.
 func (u *Unit) MayAnswer(n *Node) bool {
 	holds := u.HasCopy(n.ID) || n.ID == u.Target
 	return u.Current(n.ID) || holds && !n.Down

@@ -89,12 +89,12 @@ func (s *State) IsStray(c wire.Claim, server cluster.NodeID) bool {
 func (u *Unit) leavesOut(server cluster.NodeID) bool { return !u.Holds(server) && !u.MayDelete(server) }
 
 // hasUnknownUnits reports whether a disk has units that the log never had, as one that a restore did
-// not see may. There is no record in which to set those aside.
+// not see may. There is no record in which to quarantine those.
 func (s *State) hasUnknownUnits(j *Join) bool {
 	return slices.ContainsFunc(j.Strays, func(c Stray) bool { return s.Unit(c.Unit) == nil && !s.Destroyed(c.Unit.Volume()) })
 }
 
-// takeStrays sets aside what a running server has found itself left with. It
+// takeStrays quarantines what a running server has found itself left with. It
 // may have heard late, so the record decides whether each copy still is a stray.
 func (t *txn) takeStrays(c *Change) {
 	n := t.Node(c.From)
@@ -114,7 +114,7 @@ func (t *txn) quarantineStrays(n *Node, strays []Stray, weighBefore cluster.Epoc
 	for _, c := range strays {
 		u := t.Unit(c.Unit)
 		// A primary on another disk has lost its unit. Nothing touches its copy
-		// until an operator accepts one, which sets the others aside. But a restore makes any
+		// until an operator accepts one, which quarantines the others. But a restore makes any
 		// server the primary of a unit that waits, and must learn if that one has the newest copy.
 		if u == nil || u.Primary == n.ID && !u.LostInRestore() || u.Current(n.ID) {
 			continue

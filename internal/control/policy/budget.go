@@ -64,7 +64,7 @@ func (b *budget) spare(id cluster.NodeID) (int64, bool) {
 	return r.Status.Spare(b.settings.FullPercent), true
 }
 
-// OverFull reports whether a server has said that it has no room to spare.
+// OverFull reports whether a server has said that it has no space to spare.
 func (b *Planner) OverFull(id cluster.NodeID) bool {
 	spare, known := (&budget{Planner: b, settings: b.state.Settings()}).spare(id)
 	return known && spare <= 0
@@ -80,12 +80,12 @@ func (b *budget) reaches(u *placement.Unit, n *placement.Node) bool {
 	return u.QuarantinedOn(n.ID) == nil && b.inReach(u, n)
 }
 
-// inReach is reaches, but for a copy that is set aside on the server, and that a move there would replace.
+// inReach is reaches, but for a quarantined copy on the server, and that a move there would replace.
 func (b *budget) inReach(u *placement.Unit, n *placement.Node) bool {
 	return b.fit(n) && !b.matrix.NoRoute(u.Primary, n.ID) && !b.setbacks[copyID{u.ID, n.ID}].stalled
 }
 
-// receives reports whether reaches holds, and the server has room for
+// receives reports whether reaches holds, and the server has space for
 // the unit on top of all that it is being sent.
 func (b *budget) receives(u *placement.Unit, n *placement.Node) bool {
 	spare, known := b.spare(n.ID)
@@ -93,14 +93,14 @@ func (b *budget) receives(u *placement.Unit, n *placement.Node) bool {
 }
 
 // offered reports whether a server may be a new move's target. It is like receives, but a server that the unit
-// has lately filled gets no second try, though dropping that partial copy has made room again.
+// has lately filled gets no second try, though dropping that partial copy has made space again.
 func (b *budget) offered(u *placement.Unit, n *placement.Node) bool {
 	_, tried := b.setbacks[copyID{u.ID, n.ID}]
 	return !tried && b.receives(u, n)
 }
 
 // setback is a move's target that stalled or filled up. It is forgotten at
-// until, or when the server restarts, which is how most disks are mended.
+// until, or when the server restarts, which is how most disks are repaired.
 type setback struct {
 	stalled bool
 	until   time.Duration

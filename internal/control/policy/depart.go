@@ -20,7 +20,7 @@ type obstacles struct {
 	bytes   int64
 	// stalled has the targets that made no progress.
 	stalled []cluster.NodeID
-	// occupied counts the units whose only targets have a copy of them set aside, and keeper is one of those.
+	// occupied counts the units whose only targets have a quarantined copy of them, and occupiedServer is one of those.
 	occupied       int
 	occupiedServer cluster.NodeID
 }
@@ -76,7 +76,7 @@ func hasSpare(u *placement.Unit, leaving cluster.NodeID) bool {
 }
 
 // departAll starts the moves that are due. Volumes in the trash come last, and
-// wait while any other unit needs a turn, so that they do not take its room.
+// wait while any other unit needs a turn, so that they do not take its space.
 func (p *plan) departAll(departures []*departure) {
 	departures = slices.DeleteFunc(slices.Clone(departures), func(d *departure) bool { return !d.due })
 	blocked := make([]obstacles, len(departures))

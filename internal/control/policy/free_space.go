@@ -7,7 +7,7 @@ import (
 )
 
 // FreeSpaceFor returns how many more bytes a volume needs to have so many copies, and the most of that which the
-// servers could take. sizes has what each unit holds. A rack's room is of use only to the units with no copy there.
+// servers could take. sizes has what each unit holds. A rack's space is of use only to the units with no copy there.
 func (b *Planner) FreeSpaceFor(volume cluster.VolumeID, copies int, sizes map[cluster.UnitID]int64) (need, freeSpace int64) {
 	budget, spare, usable := b.newBudget(), map[string]int64{}, map[string]int64{}
 	for _, n := range b.nodes(cluster.Server) {
@@ -37,5 +37,5 @@ func (b *Planner) FreeSpaceFor(volume cluster.VolumeID, copies int, sizes map[cl
 	return need, min(freeSpace, need)
 }
 
-// Cramped returns the servers with stale copies that the last plan found no room to replace.
+// Cramped returns the servers with stale copies that the last plan found no space to replace.
 func (b *Planner) Cramped() []cluster.NodeID { return slices.Clone(b.cramped) }

@@ -26,7 +26,7 @@ type plan struct {
 	removed map[cluster.NodeID]int
 	// giving counts the moves that take a copy from each server.
 	giving map[cluster.NodeID]int
-	// yielding has, by turn, the moves that should run if earlier turns leave them room. The running ones come first.
+	// yielding has, by turn, the moves that should run if earlier turns leave them space. The running ones come first.
 	yielding  [turns][]*placement.Unit
 	reactions []placement.Reaction
 }
@@ -120,7 +120,7 @@ func (p *plan) reasonFor(u *placement.Unit) *departure {
 	return nil
 }
 
-// shelved reports whether a unit's move is kept only in case its cause returns. It may stay so for hours, and makes no room.
+// shelved reports whether a unit's move is kept only in case its cause returns. It may stay so for hours, and makes no space.
 func (p *plan) shelved(u *placement.Unit) bool { return u.Paused && p.reasonFor(u) == nil }
 
 // tend looks after the moves that exist: it counts those that should run, and
@@ -234,7 +234,7 @@ var whyYield = [turns]string{
 	trashTurn: "Moves of volumes in the trash pause, to leave the caps to volumes in use.",
 }
 
-// keepRunning counts a move that runs. One that yields keeps its room, and gets its place under the caps in tendYielding.
+// keepRunning counts a move that runs. One that yields keeps its space, and gets its place under the caps in tendYielding.
 func (p *plan) keepRunning(u *placement.Unit) {
 	its := p.turnOf(u, u.Leaving)
 	if !its.yields() {

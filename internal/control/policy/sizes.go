@@ -100,7 +100,7 @@ func (b *Planner) awaitsSizes(u *placement.Unit) bool {
 }
 
 // freesTarget reports whether a unit on one copy holds less than its move's target has of it, as after a snapshot's deletion.
-// Only the move itself gives that room back.
+// Only the move itself gives that space back.
 func (b *Planner) freesTarget(u *placement.Unit) bool {
 	if !u.Degraded {
 		return false

@@ -161,7 +161,7 @@ func (b *Planner) failedDisks() []placement.Reaction {
 }
 
 // ProbedDown returns the reaction to put in a command with the survivors'
-// Changes, once witnesses have failed to reach a node. It does nothing if the node is already down.
+// Changes, once probers have failed to reach a node. It does nothing if the node is already down.
 func (b *Planner) ProbedDown(down cluster.NodeID, askers, probers []cluster.NodeID) placement.Reaction {
 	return b.downOnRequest(down, askers, fmt.Sprintf("%s, asked on the spot, could not reach it either.", b.state.List(probers)))
 }

@@ -239,7 +239,7 @@ func (b *Planner) Stuck(server cluster.NodeID) []cluster.UnitID {
 	for _, w := range b.waits() {
 		for _, id := range w.Units {
 			// What is left of a lost unit on its primary may be newer than the stale
-			// copy, and so may a copy that is set aside. Any other server starts it afresh, so only if that copy is gone too.
+			// copy, and so may a quarantined copy. Any other server starts it afresh, so only if that copy is gone too.
 			u := b.state.Unit(id)
 			staleLeft := slices.ContainsFunc(u.StaleCopies(), func(id cluster.NodeID) bool { return !b.state.Node(id).DiskLost })
 			lastResort := u.Lost && (server == u.Primary || u.QuarantinedOn(server) != nil || !staleLeft || u.Side != nil && u.Stale(server))

@@ -34,7 +34,7 @@ func mostKept(r cluster.Retention) (most int) {
 	return most
 }
 
-// hasSpare reports whether one more snapshot would leave room for all of the schedule's, and the slack.
+// hasSpare reports whether one more snapshot would leave space for all of the schedule's, and the slack.
 func (s Set) hasSpare() bool {
 	unscheduled := 0
 	for _, p := range s.List {

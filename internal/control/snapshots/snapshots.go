@@ -37,7 +37,7 @@ type Request struct {
 	Periods []cluster.Period `cbor:",omitempty"`
 	// Due is the time of day for which the schedule asked, in Unix nanoseconds.
 	Due int64 `cbor:",omitempty"`
-	// OnlySpare keeps it out of the room that the schedule and backups need. It is for those who may not delete one.
+	// OnlySpare keeps it out of the space that the schedule and backups need. It is for those who may not delete one.
 	OnlySpare bool `cbor:",omitempty"`
 }
 

@@ -12,7 +12,7 @@ import (
 const (
 	// overdue is the age of a node's last report at which the next is late.
 	overdue = wire.ReportEvery * 5 / 4
-	// panelSize is how many witnesses are asked to look for a detour to a silent node. An idle link
+	// panelSize is how many probers are asked to look for a detour to a silent node. An idle link
 	// would not look by itself, and asking every node would cause a storm.
 	panelSize = 5
 	// panelEvery is how often they are asked. It is less than a link's probe lasts.
@@ -209,7 +209,7 @@ func (r *round) judgeLiveness(n *matrix.Node, missed bool) {
 	} else {
 		p.lost.on, p.panel = false, nil
 	}
-	// A manager may commit a server's verdict on witnesses' word while older
+	// A manager may commit a server's verdict on probers' word while older
 	// reports still look well, so signs of life must then outlast those reports.
 	p.wasGone = p.gone || p.wasGone && committed
 	p.back.set(committed && (!r.silent(n) || t.up > t.cut), r.now)

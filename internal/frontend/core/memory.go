@@ -213,7 +213,7 @@ func (m *Budget) countQueued(more int) {
 	m.queued += more
 }
 
-// Stage sets memory aside for the data of requests that must wait, if so much would still be spare. It is for
+// Stage reserves memory for the data of requests that must wait, if so much would still be spare. It is for
 // a protocol that has to read on meanwhile. Unstage gives it back.
 func (m *Budget) Stage(bytes, spare int64) bool { return m.takeLeaving(m.staging, bytes, spare) }
 

@@ -41,7 +41,7 @@ func keepToFirstCluster(settingsDir string, credentials *pki.Credentials, id clu
 		return unnoted(err)
 	}
 	if directory, err := os.Open(notes); err == nil {
-		_ = errors.Join(directory.Sync(), directory.Close()) // Windows syncs no folder
+		_ = errors.Join(directory.Sync(), directory.Close()) // Windows syncs no directory
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ func (o Options) listener() (opener, error) {
 	return o.port(o.Listen, "unix:PATH or a port on loopback, like 127.0.0.1:10809")
 }
 
-// tokenFile lies beside a Unix socket, and for a port in the user's cache folder.
+// tokenFile lies beside a Unix socket, and for a port in the user's cache directory.
 func tokenFile(listen string) (attach.TokenFile, error) {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {

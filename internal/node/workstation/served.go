@@ -22,7 +22,7 @@ type served struct {
 	Default   string `json:"default_export,omitempty"`
 }
 
-// servedFile keeps that across restarts of attach, and of the host if its folder does.
+// servedFile keeps that across restarts of attach, and of the host if its directory does.
 type servedFile struct {
 	store attach.Store // nil where the system has no place for it
 	path  string

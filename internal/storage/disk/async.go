@@ -11,7 +11,7 @@ import (
 	"causeway/internal/base/rawio"
 )
 
-// openLocked opens a file for asynchronous writes. One can outlive a killed process, and so the folder's
+// openLocked opens a file for asynchronous writes. One can outlive a killed process, and so the directory's
 // lock. It keeps its file open, and thereby this lock, until it has ended.
 func (d *osFS) openLocked(name string) (osDirect, error) {
 	f, err := d.openDirect(name)

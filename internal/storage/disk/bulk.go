@@ -9,13 +9,13 @@ import (
 )
 
 // osBulk is a Direct for several goroutines. Handing the processor to another thread costs a tenth of a large write,
-// so it takes none where Linux allows: on room that is allocated and not cached. See journal/design/disk-calls.md.
+// so it takes none where Linux allows: on space that is allocated and not cached. See journal/design/disk-calls.md.
 type osBulk struct {
 	osDirect
 	writers *bulkWriters
 }
 
-// bulkWriters serve all of a folder's files. There are as many as there have been writes at once.
+// bulkWriters serve all of a directory's files. There are as many as there have been writes at once.
 type bulkWriters struct {
 	disk submissions
 

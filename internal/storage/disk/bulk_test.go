@@ -12,7 +12,7 @@ import (
 	"causeway/internal/base/buf"
 )
 
-// Some of the writes can be asynchronous, and others must wait: to new room, and over cached pages.
+// Some of the writes can be asynchronous, and others must wait: to new space, and over cached pages.
 func TestBulkWritesAtOnceReachTheFile(t *testing.T) {
 	const writers, size = 8, 16 * Alignment
 	directory := OS(t.TempDir())

@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// OS returns a folder of the real file system. Its files are private to their owner.
+// OS returns a directory of the real file system. Its files are private to their owner.
 func OS(dir string) FS { return &osFS{dir: dir} }
 
-// osFS finds every name from the descriptor of the folder that it first locked. A path may come to
-// name another folder, by a mount or a rename. Some of a store's files would then be written there,
+// osFS finds every name from the descriptor of the directory that it first locked. A path may come to
+// name another directory, by a mount or a rename. Some of a store's files would then be written there,
 // over another store's, while those that are open stay here.
 type osFS struct {
 	dir string
@@ -122,7 +122,7 @@ func (d *osFS) bind() error {
 	if err := os.MkdirAll(d.dir, 0o700); err != nil {
 		return err
 	}
-	// The folder's own name must survive a power loss too.
+	// The directory's own name must survive a power loss too.
 	if err := d.withDirectory("..", syncDirectory); err != nil {
 		return err
 	}

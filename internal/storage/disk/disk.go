@@ -1,5 +1,5 @@
 // Package disk is the narrow view of a file system that Causeway's durable
-// state needs: one flat folder, on a real disk or in memory with faults.
+// state needs: one flat directory, on a real disk or in memory with faults.
 //
 // Nothing is durable until it is synced: a file's content and size by
 // File.Sync, and its name (Create, Rename, Exchange, Remove) by FS.SyncDir.
@@ -15,13 +15,13 @@ import (
 )
 
 var (
-	// ErrFull matches, with errors.Is, the error of a file system without room.
+	// ErrFull matches, with errors.Is, the error of a file system without space.
 	ErrFull error = syscall.ENOSPC
-	// ErrLocked means that another process or store has locked the folder.
+	// ErrLocked means that another process or store has locked the directory.
 	ErrLocked = errors.New("the folder is in use by another process: stop that process or choose another folder")
 )
 
-// FS is one folder. It is safe for concurrent use. A missing file gives an
+// FS is one directory. It is safe for concurrent use. A missing file gives an
 // error that matches fs.ErrNotExist.
 type FS interface {
 	// Open opens an existing file for reading and writing.
@@ -33,9 +33,9 @@ type FS interface {
 	OpenLog(name string) (Direct, error)
 	// OpenBulk is OpenLog for large writes, of which several may be under way.
 	OpenBulk(name string) (Direct, error)
-	// NewQueue returns a queue for reads of the folder's files. The governor may be nil.
+	// NewQueue returns a queue for reads of the directory's files. The governor may be nil.
 	NewQueue(*procs.Governor, *slog.Logger) Queue
-	// WriteEach makes many writes to the folder's files, in order, as WriteAt would.
+	// WriteEach makes many writes to the directory's files, in order, as WriteAt would.
 	WriteEach(writes []Write) error
 	// Create makes an empty file, or empties an existing one.
 	Create(name string) (File, error)
@@ -44,14 +44,14 @@ type FS interface {
 	// Exchange atomically swaps two names. Where b is missing, or the file system cannot swap, it is Rename.
 	Exchange(a, b string) error
 	Remove(name string) error
-	// List returns the names in the folder, sorted.
+	// List returns the names in the directory, sorted.
 	List() ([]string, error)
 	SyncDir() error
-	// Lock claims the folder, creating it if need be, until the result is
-	// closed or the process ends. It adds no name to the folder. From the first Lock on,
-	// the FS means that folder for good, wherever it is moved and whatever takes its place.
+	// Lock claims the directory, creating it if need be, until the result is
+	// closed or the process ends. It adds no name to the directory. From the first Lock on,
+	// the FS means that directory for good, wherever it is moved and whatever takes its place.
 	Lock() (io.Closer, error)
-	// Space returns the bytes that the file system has free and in all, within the quotas of a locked folder's user.
+	// Space returns the bytes that the file system has free and in all, within the quotas of a locked directory's user.
 	Space() (free, total int64, err error)
 }
 
@@ -71,9 +71,9 @@ type File interface {
 	Evict(off, length int64) error
 	Size() (int64, error)
 	Truncate(size int64) error
-	// Allocate reserves room for a range, and grows the file to cover it.
+	// Allocate reserves space for a range, and grows the file to cover it.
 	Allocate(off, length int64) error
-	// Punch gives a range's room back. The range then reads as zeros.
+	// Punch gives a range's space back. The range then reads as zeros.
 	Punch(off, length int64) error
 	// Shares looks at some hundreds of extents from an offset on, and reports whether another file has one of them too.
 	// The next look begins at next, which is from if there was no extent.

@@ -110,7 +110,7 @@ func TestWriteFileIsAtomic(t *testing.T) {
 	crashes(after)
 }
 
-// TestLogWritesReachTheFile makes writes that can be asynchronous, and others that must wait: to new room, and over cached pages.
+// TestLogWritesReachTheFile makes writes that can be asynchronous, and others that must wait: to new space, and over cached pages.
 func TestLogWritesReachTheFile(t *testing.T) {
 	directory := OS(t.TempDir())
 	f, err := directory.Create("a")

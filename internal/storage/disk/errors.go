@@ -24,7 +24,7 @@ func Unreadable(err error) bool {
 	return !failedSync && errors.Is(err, syscall.EIO)
 }
 
-// Passing reports whether err means only that the machine is short of room,
+// Passing reports whether err means only that the machine is short of space,
 // file descriptors or memory. The disk is sound, and the call may be repeated.
 //
 // A failed sync never passes. Linux reports it once, and may drop the data, so

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// SetCapacity sizes the file system. Whatever needs room beyond it gets ErrFull.
+// SetCapacity sizes the file system. Whatever needs space beyond it gets ErrFull.
 func (m *Mem) SetCapacity(bytes int64) { m.set(func() { m.capacity = bytes }) }
 
 // SetLatency makes each sync take a random time between half of d and d.

@@ -19,11 +19,11 @@ import (
 type Kind struct {
 	// Unfit, unless empty, names the file system and the promise that it cannot keep.
 	Unfit string
-	// CopyOnWrite means that an overwrite takes new room.
+	// CopyOnWrite means that an overwrite takes new space.
 	CopyOnWrite bool
 	// MayShare means that it does so only for blocks that a copy of the file shares.
 	MayShare bool
-	// AllocateFirst means that a write through the cache may find no room when it is written back, on a disk that has plenty.
+	// AllocateFirst means that a write through the cache may find no space when it is written back, on a disk that has plenty.
 	AllocateFirst bool
 }
 
@@ -69,7 +69,7 @@ func SameFileSystem(a, b string) bool {
 	return devices[0] == devices[1]
 }
 
-// nearest opens a folder, or the nearest above it that exists.
+// nearest opens a directory, or the nearest above it that exists.
 func nearest(path string) (*os.File, error) {
 	for {
 		dir, err := os.Open(path)
@@ -113,7 +113,7 @@ func examineExt4(dir *os.File) Kind {
 	return Kind{}
 }
 
-// syncTrialFile syncs a block to a file with no name, and returns the room that it took. That also provokes a fast
+// syncTrialFile syncs a block to a file with no name, and returns the space that it took. That also provokes a fast
 // commit: Linux does not say that the feature is on, but it counts its uses. A sync falls back to
 // a full commit after some kinds of change, such as making the file, so there are a few.
 // The error is that of reserving the block, as the store does.

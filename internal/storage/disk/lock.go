@@ -8,13 +8,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A folder's user holds its lock exclusively. Whoever only asks whether there is one shares the lock for a moment.
+// A directory's user holds its lock exclusively. Whoever only asks whether there is one shares the lock for a moment.
 // So a start can tell them apart: it is refused at once beside a user, and outwaits a question.
 
 // questionWait bounds that wait, since any program may share the lock for good.
 const questionWait = 5 * time.Second
 
-// IsLocked reports whether a process runs on a folder of the real file system.
+// IsLocked reports whether a process runs on a directory of the real file system.
 func IsLocked(dir string) bool {
 	f, err := os.Open(dir)
 	if err != nil {

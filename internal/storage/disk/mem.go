@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Mem is a folder in memory that knows what is synced, and injects faults.
+// Mem is a directory in memory that knows what is synced, and injects faults.
 type Mem struct {
 	mu        sync.Mutex
 	rand      *rand.Rand
@@ -28,7 +28,7 @@ type Mem struct {
 	observer  func()
 }
 
-// rename is one change to the folder. A creation has no from, a removal no to.
+// rename is one change to the directory. A creation has no from, a removal no to.
 type rename struct {
 	from, to string
 	node     *inode
@@ -48,7 +48,7 @@ func (r rename) apply(names map[string]*inode) {
 	}
 }
 
-// NewMem returns an empty folder of 1 PiB. The seed decides what crashes lose.
+// NewMem returns an empty directory of 1 PiB. The seed decides what crashes lose.
 func NewMem(seed uint64) *Mem {
 	return &Mem{
 		rand:     rand.New(rand.NewPCG(seed, 0)),
@@ -58,7 +58,7 @@ func NewMem(seed uint64) *Mem {
 	}
 }
 
-// Crash returns the folder as a power loss might leave it: all that was
+// Crash returns the directory as a power loss might leave it: all that was
 // synced, and any part of the rest, sector by sector. m is unchanged.
 // Like Clone's, the result is unlocked, and of m's faults keeps only the capacity.
 func (m *Mem) Crash() *Mem {
@@ -81,7 +81,7 @@ func (m *Mem) Crash() *Mem {
 	return c
 }
 
-// Clone returns the folder as a killed process would leave it: nothing is
+// Clone returns the directory as a killed process would leave it: nothing is
 // lost, and what was not synced is still not synced.
 func (m *Mem) Clone() *Mem {
 	m.mu.Lock()

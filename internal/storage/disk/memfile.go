@@ -18,7 +18,7 @@ const (
 // A page never changes once it is in an image, so images share pages.
 type page [pageSize]byte
 
-// zeroPage stands for room that is allocated but not written.
+// zeroPage stands for space that is allocated but not written.
 var zeroPage page
 
 type image struct {
@@ -272,7 +272,7 @@ func (f *memFile) holes(off, length int64) (missing []int64, err error) {
 	return missing, nil
 }
 
-// Holes counts the pages in a range of one of this disk's files that have no room yet.
+// Holes counts the pages in a range of one of this disk's files that have no space yet.
 func (m *Mem) Holes(f File, off, length int64) (int, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -75,7 +75,7 @@ func (f osDirect) WriteSync(p []byte, off int64) error {
 	return orFull(err)
 }
 
-// alignedRoom returns memory for a direct read or write. The caller releases room.
+// alignedRoom returns memory for a direct read or write. The caller releases space.
 func alignedRoom(size int) (room buf.Buf, aligned []byte) {
 	room = buf.Get(size + Alignment)
 	return room, room.B[(Alignment-misalignment(room.B))%Alignment:][:size]

@@ -35,7 +35,7 @@ func quotasAt(dirfd int) (quotas []quota) {
 	return quotas
 }
 
-// limit narrows a file system's room to the quota's. A soft limit counts, since it turns hard when its grace ends.
+// limit narrows a file system's space to the quota's. A soft limit counts, since it turns hard when its grace ends.
 func (q quota) limit(free, total int64) (int64, int64) {
 	for _, sectors := range [...]uint64{q.hardLimit, q.softLimit} {
 		if sectors > 0 && sectors < 1<<53 {

@@ -15,8 +15,8 @@ func OpenOrCreate(directory FS, name string) (File, error) {
 	return f, err
 }
 
-// SwapIn replaces a small file. It overwrites the spare, name+".tmp", and swaps the two, which needs no room once both exist.
-// The folder must be synced before the next call: until then a crash may undo the swap.
+// SwapIn replaces a small file. It overwrites the spare, name+".tmp", and swaps the two, which needs no space once both exist.
+// The directory must be synced before the next call: until then a crash may undo the swap.
 func SwapIn(directory FS, name string, data []byte) error {
 	spare := name + ".tmp"
 	f, err := OpenOrCreate(directory, spare)

@@ -23,7 +23,7 @@ import (
 	"causeway/internal/storage/disk"
 )
 
-// Guard watches over one node's data folder. Its paths are absolute.
+// Guard watches over one node's data directory. Its paths are absolute.
 type Guard struct {
 	dir string
 	// notes are the files in which the mount point may be noted, in order of preference.
@@ -41,7 +41,7 @@ const sharedNotes = "/var/lib/causeway-mounts"
 // NoteBeside returns the note that belongs to a settings file.
 func NoteBeside(settings string) string { return settings + ".mount" }
 
-// New returns the guard of the node with this name, settings file and data folder.
+// New returns the guard of the node with this name, settings file and data directory.
 func New(node, settings, dir string) (*Guard, error) {
 	settings, err := filepath.Abs(settings)
 	if err == nil {
@@ -58,7 +58,7 @@ func device(path string) (uint64, error) {
 	return info.Sys().(*syscall.Stat_t).Dev, nil
 }
 
-// note says where a folder's file system was mounted at the last start.
+// note says where a directory's file system was mounted at the last start.
 type note struct {
 	Dir        string `json:"dir"`
 	MountPoint string `json:"mount_point"`
@@ -68,7 +68,7 @@ type note struct {
 	Device uint64 `json:"device,omitempty"`
 }
 
-// read returns what a file notes for this folder, or the zero note.
+// read returns what a file notes for this directory, or the zero note.
 func (g *Guard) read(file string) note {
 	var n note
 	if text, err := os.ReadFile(file); err != nil || json.Unmarshal(text, &n) != nil || n.Dir != g.dir {
@@ -77,14 +77,14 @@ func (g *Guard) read(file string) note {
 	return n
 }
 
-// look returns the note for the folder as it is now, as far as that can be learnt.
+// look returns the note for the directory as it is now, as far as that can be learnt.
 func (g *Guard) look(mountPoint string) (note, error) {
 	source, noSource := g.source(mountPoint)
 	device, noDevice := g.device(mountPoint)
 	return note{Dir: g.dir, MountPoint: mountPoint, Source: source, Device: device}, errors.Join(noSource, noDevice)
 }
 
-// Check refuses a folder whose disk is missing. It changes nothing.
+// Check refuses a directory whose disk is missing. It changes nothing.
 func (g *Guard) Check() error {
 	now, err := g.mountPoint(g.dir)
 	if err != nil {
@@ -96,7 +96,7 @@ func (g *Guard) Check() error {
 				"mount that disk or its replacement, or if the data belongs there now, delete %s", was, now, file)
 		}
 	}
-	// A folder that has data was in use where it is, whatever fstab says.
+	// A directory that has data was in use where it is, whatever fstab says.
 	if names, _ := disk.OS(g.dir).List(); slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }) {
 		return nil
 	}
@@ -117,7 +117,7 @@ func (g *Guard) Check() error {
 	return nil
 }
 
-// Remember notes where the folder's file system is mounted, for later calls of Check.
+// Remember notes where the directory's file system is mounted, for later calls of Check.
 func (g *Guard) Remember() (err error) {
 	now, err := g.mountPoint(g.dir)
 	if err != nil {
@@ -127,7 +127,7 @@ func (g *Guard) Remember() (err error) {
 	if slices.ContainsFunc(g.notes, func(file string) bool { return g.read(file) == seen }) {
 		return unknown
 	}
-	// If the settings are on the folder's file system, no node can start without that.
+	// If the settings are on the directory's file system, no node can start without that.
 	if settings, err := g.mountPoint(filepath.Dir(g.notes[0])); err != nil || now == "/" || now == settings {
 		return err
 	}
@@ -143,8 +143,8 @@ func (g *Guard) Remember() (err error) {
 	return fmt.Errorf("%w: let this user write in %s or %s", err, filepath.Dir(g.notes[0]), sharedNotes)
 }
 
-// mountPoint returns the topmost folder above path that is on the same file system. It goes by
-// device numbers and not by the list of mounts, where a sandbox binds folders onto themselves.
+// mountPoint returns the topmost directory above path that is on the same file system. It goes by
+// device numbers and not by the list of mounts, where a sandbox binds directories onto themselves.
 func (g *Guard) mountPoint(path string) (string, error) {
 	path = resolve(path)
 	own, err := g.device(path)
@@ -173,7 +173,7 @@ func resolve(path string) string {
 	return filepath.Join(resolve(filepath.Dir(path)), filepath.Base(path))
 }
 
-// below reports whether path lies inside the folder above.
+// below reports whether path lies inside the directory above.
 func below(path, above string) bool {
 	return path != above && strings.HasPrefix(path, strings.TrimSuffix(above, "/")+"/")
 }

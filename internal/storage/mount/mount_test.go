@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// machine is a real folder in which some paths pass for mount points.
+// machine is a real directory in which some paths pass for mount points.
 type machine struct {
 	*testing.T
 	*Guard

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// source returns the path that an existing folder has within its own file system. Bind mounts do not change it.
+// source returns the path that an existing directory has within its own file system. Bind mounts do not change it.
 func source(path string) (string, error) {
 	var info unix.Statx_t
 	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &info); err != nil {
@@ -36,8 +36,8 @@ func unescape(field string) string {
 	return field
 }
 
-// uncovered reports whether a folder's source may have gone from a disk to a mount point that lay below it. It is then another
-// folder, of another file system. If that has the disk's number now, the old path may still show at the end of the new one.
+// uncovered reports whether a directory's source may have gone from a disk to a mount point that lay below it. It is then another
+// directory, of another file system. If that has the disk's number now, the old path may still show at the end of the new one.
 func uncovered(was, now note) bool {
 	if was.Source == "" || now.Source == "" || now.Source == was.Source {
 		return false

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// bind mounts a folder of some file system on the data folder, as a container's volume is.
+// bind mounts a directory of some file system on the data directory, as a container's volume is.
 func (m *machine) bind(device uint64, source string) {
 	m.mounted[m.dir] = device
 	m.source = func(string) (string, error) { return source, nil }
@@ -56,7 +56,7 @@ func TestSourceIsThePathWithinTheFileSystem(t *testing.T) {
 	}
 }
 
-// The host binds the disk's folder somewhere else first, so the bare mount point's path has nothing of the old one.
+// The host binds the disk's directory somewhere else first, so the bare mount point's path has nothing of the old one.
 func TestBindOfABindOfAMissingDiskIsRefused(t *testing.T) {
 	m := newMachine(t, "srv/my disk")
 	m.bind(1, "/store")

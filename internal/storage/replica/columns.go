@@ -45,7 +45,7 @@ func mustRealign(learner, primary cluster.LayerTable) bool {
 }
 
 // BeginRealigning has a learner that has missed the last rollback make up for it, as it would if it were accepted.
-// That frees the room of what was discarded before anything is added. The waiter is woken once the copies may be compared.
+// That frees the space of what was discarded before anything is added. The waiter is woken once the copies may be compared.
 func (l *Learner) BeginRealigning(waiter any) wire.Code {
 	table := *l.ownTable
 	if rollback := l.p.rec.Rollback; cluster.Epoch(table.Newest) < rollback.Epoch && !l.p.local.owesRollback() {

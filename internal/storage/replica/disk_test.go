@@ -150,7 +150,7 @@ func (d *disk) Backed(id cluster.UnitID, chunk int64) store.Mask {
 	return stored
 }
 
-// Growth says that a trim takes room if it hides something.
+// Growth says that a trim takes space if it hides something.
 func (d *disk) Growth(op store.Op) int64 {
 	if op.Leaves == store.Zeroed {
 		return cluster.BlockSize

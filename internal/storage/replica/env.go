@@ -37,7 +37,7 @@ type Host interface {
 	HearsLeader() bool
 	// QuorumTook is how long answers to an AskQuorum have lately taken.
 	QuorumTook() time.Duration
-	// HoldBack adds to the bytes that this server's copies keep for want of room, and reports whether they are too many.
+	// HoldBack adds to the bytes that this server's copies keep for want of space, and reports whether they are too many.
 	HoldBack(bytes int) (tooMany bool)
 	// HoldTail is the same for the bytes in their tails.
 	HoldTail(bytes int) (tooMany bool)
@@ -98,15 +98,15 @@ type Peer interface {
 	Progress() (acks uint64, work uint32)
 	// SaysSlow reports whether it has just found itself slow. The log's verdict takes over from that.
 	SaysSlow() bool
-	// Space is what it last said of its room.
+	// Space is what it last said of its space.
 	Space() Space
 }
 
 // Space says how full another server's disk is.
 type Space struct {
-	// Full means that it has no room for more data, and Spent none for overwrites either.
+	// Full means that it has no space for more data, and Spent none for overwrites either.
 	Full, Spent bool
-	// TrimsFit means that a disk that is Full still has room for trims that take some.
+	// TrimsFit means that a disk that is Full still has space for trims that take some.
 	TrimsFit bool
 	// Recent means that its last reply, full or not, came a moment ago.
 	Recent bool

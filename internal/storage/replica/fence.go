@@ -32,7 +32,7 @@ func (e *env) fence() *cluster.Fence {
 	return &e.passedFence
 }
 
-// CatchUpPointSent reports whether a learner has been given its seal, and may yet be counted. That seal may lack the newest fence.
+// CatchUpPointSent reports whether a learner has been given its catch-up point, and may yet be counted. That catch-up point may lack the newest fence.
 func (r *Replica) CatchUpPointSent() bool {
 	return slices.ContainsFunc(r.primary.followers, func(f *follower) bool { return f.required && f.learner != nil })
 }
@@ -60,7 +60,7 @@ func (c *clients) passFence(q *Request) bool {
 func (p *primary) roomForWriter(g cluster.Generation) bool {
 	table := &p.local.writers
 	if table.Crowds(g) && p.fence().Horizon > table.Horizon {
-		_ = p.orderFence(p.fence()) // if that fails, there is still no room
+		_ = p.orderFence(p.fence()) // if that fails, there is still no space
 	}
 	return !table.Crowds(g)
 }
@@ -102,7 +102,7 @@ func (p *primary) orderState(op store.Op, kind wire.ApplyOp, detail any) wire.Co
 	msg := wire.Apply{Op: kind, Head: op.Head, Unagreed: op.Unagreed, Detail: wire.Marshal(detail)}
 	p.local.remember(before, &msg, buf.Buf{})
 	for _, f := range p.followers {
-		if f.required && f.state == streaming { // any other gets the table with its seal, and the nominees after it
+		if f.required && f.state == streaming { // any other gets the table with its catch-up point, and the pending replicas after it
 			f.send(&msg, buf.Buf{}, p.lastOrdered, nil)
 		}
 	}

@@ -199,7 +199,7 @@ func (r *Replica) Refused(now time.Time, session wire.Session) {
 	if f == nil {
 		return
 	}
-	if f.state == replaying { // it may have no room, and would refuse again
+	if f.state == replaying { // it may have no space, and would refuse again
 		r.trust.setBehind(f.id, true)
 		f.openAt = now.Add(reopenLater)
 	}

@@ -11,7 +11,7 @@ import (
 	"causeway/internal/storage/store"
 )
 
-// Which of the ops that a primary orders go on to a learner before its seal. None may break the order of columns.go.
+// Which of the ops that a primary orders go on to a learner before its catch-up point. None may break the order of columns.go.
 
 // forwards reports whether an op should go to the learner. If not, its chunks will be copied instead.
 func (l *Learner) forwards(op *store.Op) bool {
@@ -29,7 +29,7 @@ func (l *Learner) forwards(op *store.Op) bool {
 		return l.forwardsZeroing(op)
 	case op.Length >= cluster.ChunkSize && op.Leaves == store.Holes:
 		return l.forwardsRemoval(op)
-	case op.Length == 0 && len(op.Data.B) == 0: // the seal will carry the head and the writers
+	case op.Length == 0 && len(op.Data.B) == 0: // the catch-up point will carry the head and the writers
 		return false
 	}
 	return l.forwardsBlocks(op)

@@ -7,7 +7,7 @@ import (
 	"causeway/internal/storage/store"
 )
 
-// A change that waits for room may meanwhile be sent again, be overtaken, or lose its session.
+// A change that waits for space may meanwhile be sent again, be overtaken, or lose its session.
 func TestSeedsWithDisksThatFill(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -149,7 +149,7 @@ func TestTheManagersConfirmNoHedgeWhileANomineeMayBeAhead(t *testing.T) {
 	}
 }
 
-// No gateway asks C. So if A had been put back, the managers' word alone would let it serve old data.
+// No gateway asks C. So if A had been reverted, the managers' word alone would let it serve old data.
 func TestTheManagersConfirmNoReadThatNeedsALearner(t *testing.T) {
 	for _, op := range []wire.IOOp{wire.Read, wire.ReadParallel} {
 		for _, ahead := range []bool{false, true} {
@@ -160,7 +160,7 @@ func TestTheManagersConfirmNoReadThatNeedsALearner(t *testing.T) {
 	}
 }
 
-// A has restarted, so C is a nominee but no learner. If the log has lost its end, C may have been counted there, and have gone on alone.
+// A has restarted, so C is a pending replica but no learner. If the log has lost its end, C may have been counted there, and have gone on alone.
 func TestTheManagersConfirmNoReadWhileANomineeMayBeAhead(t *testing.T) {
 	for word, ahead := range map[string]bool{"heard": false, "unheard": true} {
 		s := withSilentPendingReplica(t)

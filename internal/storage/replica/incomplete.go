@@ -11,7 +11,7 @@ import (
 
 // Once an operator has accepted a copy that was empty or partly filled, nobody
 // knows what its absent chunks held. So in an Incomplete unit an absent chunk
-// reads as an error, not as zeros. That takes no room however large the unit is,
+// reads as an error, not as zeros. That takes no space however large the unit is,
 // and a resync or a move carries it over by sending nothing. Two rules keep it so:
 //
 //   - Before its first write, a chunk is made present with every lost block bad. Each

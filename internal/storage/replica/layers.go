@@ -45,7 +45,7 @@ type layering struct {
 	commits  fifo.Queue[awaitedCommit]
 	// deleted has the snapshots that the last Prune named.
 	deleted []cluster.SnapshotID
-	// crowdedOut has the epoch in which each learner last refused a change for want of room.
+	// crowdedOut has the epoch in which each learner last refused a change for want of space.
 	crowdedOut map[cluster.NodeID]cluster.Epoch
 }
 

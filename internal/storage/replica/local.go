@@ -14,7 +14,7 @@ type opNumber uint64
 // local is the state of this server's copy, and the ops on their way to its disk.
 type local struct {
 	*env
-	// head, writers, terms, layers and nominees include every op submitted. durableHead includes those up to durable.
+	// head, writers, terms, layers and pending replicas include every op submitted. durableHead includes those up to durable.
 	head, durableHead  cluster.Head
 	writers            writers.Table
 	terms              cluster.Terms
@@ -29,7 +29,7 @@ type local struct {
 	logsChanges bool
 	// writingTerm is the term whose writes the copy takes, as primary or follower.
 	writingTerm cluster.Epoch
-	// tookLast is set if this process took the write at head, and did not find it on the disk or get it in a seal.
+	// tookLast is set if this process took the write at head, and did not find it on the disk or get it in a catch-up point.
 	tookLast bool
 	// stepped is set by the replica's first Step.
 	stepped bool

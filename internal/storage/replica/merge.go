@@ -30,7 +30,7 @@ func (r *Replica) MayMerge(terms MergeTerms, checked bool) bool {
 	return p.serving() && !awaitsStale && !p.realigns() && (!p.wantsFetch() || !mayBeSupplied)
 }
 
-// mayNeedMerge reports whether a stale copy, or the one that replaces it, may have to wait for the room that a merge frees.
+// mayNeedMerge reports whether a stale copy, or the one that replaces it, may have to wait for the space that a merge frees.
 func (r *Replica) mayNeedMerge(stale cluster.NodeID) bool {
 	e := r.clients.env
 	node := e.Host.Node(stale)
@@ -39,7 +39,7 @@ func (r *Replica) mayNeedMerge(stale cluster.NodeID) bool {
 	return keepsSpoils && (gone || r.clients.crowdedOut[stale] == e.rec.Epoch)
 }
 
-// RefusedForSpace is Refused for a follower that had no room for a change.
+// RefusedForSpace is Refused for a follower that had no space for a change.
 func (r *Replica) RefusedForSpace(now time.Time, session wire.Session) {
 	if f := r.primary.in(session); f != nil {
 		if r.clients.crowdedOut == nil {
@@ -74,7 +74,7 @@ func (r *Replica) AskForSpace(waiter any) wire.Code {
 	return wire.OK
 }
 
-// HasSpaceToCopy reports whether every required copy has room for so many bytes of a merge.
+// HasSpaceToCopy reports whether every required copy has space for so many bytes of a merge.
 // It asks for twice that, since another program may take some of the ballast that is cut for them.
 func (r *Replica) HasSpaceToCopy(bytes int) bool {
 	need, own := 2*int64(bytes), r.env.Store.Usage()
@@ -82,7 +82,7 @@ func (r *Replica) HasSpaceToCopy(bytes int) bool {
 	return !lacks(Space{Full: own.Full, Reserve: own.Reserve}) && !r.primary.anyRequired(lacks)
 }
 
-// MustClaim returns the sessions of the required followers that are to take a merge's room before it is ordered.
+// MustClaim returns the sessions of the required followers that are to take a merge's space before it is ordered.
 func (r *Replica) MustClaim() (sessions []wire.Session) {
 	if r.env.Host.Level() < 7 {
 		return nil

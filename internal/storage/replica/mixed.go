@@ -32,7 +32,7 @@ func (l *local) termsWhileFilled() *cluster.Terms {
 	return new(l.terms)
 }
 
-// claimable returns one of the primary's tables, or the learner's own, as the learner may have it before its seal.
+// claimable returns one of the primary's tables, or the learner's own, as the learner may have it before its catch-up point.
 func (l *Learner) claimable(table cluster.LayerTable) *cluster.LayerTable {
 	if !l.mixed {
 		return &table

@@ -13,7 +13,7 @@ import (
 // If the managers' disks are put back, the log loses its end (placement/gap.go). A learner may have been counted there,
 // and then have written alone, while the old copies were off or cut off and heard nothing. The log calls those current.
 //
-// So a primary first nominates the learner: it puts the name in the unit's order of writes, and asks the log only once
+// So a primary first makes the learner a pending replica: it puts the name in the unit's order of writes, and asks the log only once
 // every required copy has that on disk. This is a write-ahead record of the request. After a gap the log marks every
 // server as MayBeAhead, until it has checked that server's epochs or an operator has given it up. A copy neither serves
 // nor takes over without a nominee that is so marked. A server takes no record from after a gap before it has those
@@ -22,7 +22,7 @@ import (
 // A primary that may serve withdraws a name as soon as it goes on without that server. So a unit does not wait
 // for one that was merely being filled, or has long been dead. The name of a current copy has no effect, and is left.
 
-// reviewPendingReplicas nominates the learners that are ready to be counted, and withdraws those that have been let go.
+// reviewPendingReplicas lists the learners that are ready to be counted, and withdraws those that have been let go.
 func (p *primary) reviewPendingReplicas() {
 	var servers []cluster.NodeID
 	var unsaved []*Learner
@@ -62,7 +62,7 @@ func (l *Learner) pendingIsEverywhere() bool {
 	return l.pendingAt != 0 && committed >= l.pendingAt
 }
 
-// awaitedPendingReplica returns a nominee that may have later writes than this copy, or zero. It holds for a secondary too.
+// awaitedPendingReplica returns a pending replica that may have later writes than this copy, or zero. It holds for a secondary too.
 // One that is current, or still a required follower, is not waited for: nothing is answered without its consent.
 func (p *primary) awaitedPendingReplica() cluster.NodeID {
 	for _, id := range p.local.pendingReplicasAhead(p.Host.Node) {
@@ -73,7 +73,7 @@ func (p *primary) awaitedPendingReplica() cluster.NodeID {
 	return 0
 }
 
-// PendingReplicasAhead returns the nominees that this copy would wait for after a restart, given the log's word about each node.
+// PendingReplicasAhead returns the pending replicas that this copy would wait for after a restart, given the log's word about each node.
 // The server's catalog keeps them, because a restore ends every mark, and the record may no longer name them.
 func (r *Replica) PendingReplicasAhead(node func(cluster.NodeID) *cluster.Node) []cluster.NodeID {
 	return r.local.pendingReplicasAhead(node)

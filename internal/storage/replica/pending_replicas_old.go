@@ -8,8 +8,8 @@ import (
 	"causeway/internal/storage/store"
 )
 
-// A release from before nominees may have asked the log to count any learner. So a current copy
-// that such a release has left nominates them all, by itself, before it does anything else.
+// A release from before pending replicas may have asked the log to count any learner. So a current copy
+// that such a release has left lists them all as pending, by itself, before it does anything else.
 
 func (l *local) markOldLearnersPending() {
 	first := !l.stepped

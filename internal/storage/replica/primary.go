@@ -31,7 +31,7 @@ type primary struct {
 
 	term
 	followers []*follower
-	// complete is set while every secondary is among the followers, and no nominee is awaited.
+	// complete is set while every secondary is among the followers, and no pending replica is awaited.
 	// Without it nothing has enough consent.
 	complete bool
 	// alone is set while the primary uses its approval to acknowledge writes by itself.

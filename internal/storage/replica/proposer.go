@@ -36,7 +36,7 @@ func (p *pauses) of(t Topic) *time.Time {
 	return &p.notBefore
 }
 
-// slot is the topic's kind, except that a quick drop does not queue behind one that waits for witnesses.
+// slot is the topic's kind, except that a quick drop does not queue behind one that waits for probers.
 func (t Topic) slot() wire.ChangeKind {
 	if t.Cause == wire.Overdue {
 		return wire.Lead + 1

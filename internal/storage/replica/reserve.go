@@ -8,7 +8,7 @@ import (
 )
 
 // The first copy of three is dropped on little evidence, so it may well be sound. If a real fault then leaves one copy,
-// that first one is the unit's reserve. It has been trailing (trailing.go), and needs little to be sealed. So the primary
+// that first one is the unit's reserve. It has been trailing (trailing.go), and needs little to be given its catch-up point. So the primary
 // holds back its acknowledgements until it is, and a wrong drop puts no acknowledged write on one disk.
 //
 // Safety does not rest on the wait. The log has approved the single copy, and no failover can take these writes

@@ -9,7 +9,7 @@ import (
 
 // A restore, or declaring a disk lost, lets a unit go on without that disk's head. If the disk turns up, the
 // comparison is made after all: its copy puts its head into the record, and the primary weighs that
-// like a receipt. So a partner that had been put back stops serving, however late that is found out.
+// like a receipt. So a partner that had been reverted stops serving, however late that is found out.
 //
 // A head also counts writes that were never acknowledged, and no disk knows which those are.
 // The unit stops for them too, and only an operator can say that no disk was put back.

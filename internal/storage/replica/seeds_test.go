@@ -152,7 +152,7 @@ type run struct {
 	delayed []*message // until the next heal
 
 	saved [servers + 1]*content
-	// old is a server whose disk has been put back, until the log has dropped its copy.
+	// old is a server whose disk has been reverted, until the log has dropped its copy.
 	old cluster.NodeID
 }
 
@@ -183,7 +183,7 @@ func (r *run) play() {
 }
 
 // interruptRejoin delays the primary's request to the log, if a copy is stale, and cuts that copy off.
-// The moment in which a sealed learner can fail is so short that other faults seldom hit it.
+// The moment in which a caught-up learner can fail is so short that other faults seldom hit it.
 func (r *run) interruptRejoin() bool {
 	rec := r.log.record
 	i := slices.IndexFunc(r.messages, func(m *message) bool { return m.from == rec.Primary && m.to == theLog })
@@ -338,7 +338,7 @@ func (r *run) vouched(by []cluster.NodeID) *wire.Sessions {
 }
 
 // checkCopies checks that every current copy has on disk all that clients have been told
-// of, and that equal heads mean equal copies. Only a disk that was put back is excused.
+// of, and that equal heads mean equal copies. Only a disk that was reverted is excused.
 func (r *run) checkCopies() {
 	rec := r.log.record
 	if !rec.Current(r.old) {

@@ -7,11 +7,11 @@ import (
 )
 
 // A follower that cannot store a write is no longer equal to the primary, and the unit is on one copy
-// until a resync. So the primary refuses a write for which a follower has no room. Every reply says how
+// until a resync. So the primary refuses a write for which a follower has no space. Every reply says how
 // full the follower's disk is, but another program may have filled it since. So if there has been no
 // reply lately, the primary asks before any but a small write.
 
-// unaskedBytes is how much may be on its way to a follower that has not replied lately. Its ballast has that much room.
+// unaskedBytes is how much may be on its way to a follower that has not replied lately. Its ballast has that much space.
 const unaskedBytes = 256 << 10
 
 // demand is what a request asks of the disks.
@@ -20,14 +20,14 @@ type demand uint8
 const (
 	// storing data needs a disk that is not full. An overwrite needs less, since a file system on a full volume must be able to delete files.
 	storing demand = iota
-	// trimming takes room where it hides a snapshot's or a parent's blocks. It may use most of a full disk's margin,
+	// trimming takes space where it hides a snapshot's or a parent's blocks. It may use most of a full disk's margin,
 	// and so may the data at its edges. A trim that frees as much as it takes always goes on.
 	trimming
-	// fillingZeros takes room in the same way, and leaves the margin to the trims.
+	// fillingZeros takes space in the same way, and leaves the margin to the trims.
 	fillingZeros
 )
 
-// checkSpace says whether every required copy has room for a request, or that they must be asked.
+// checkSpace says whether every required copy has space for a request, or that they must be asked.
 func (p *primary) checkSpace(q *Request, d demand) (code wire.Code, ask bool) {
 	usesMargin := d == trimming || q.IO.Trims
 	roomy := func(full, trimsFit bool) bool { return !full || usesMargin && trimsFit }
@@ -52,7 +52,7 @@ func (p *primary) checkSpace(q *Request, d demand) (code wire.Code, ask bool) {
 	return wire.OK, ask
 }
 
-// fitsFullDisk reports whether a request needs no new room.
+// fitsFullDisk reports whether a request needs no new space.
 func (l *local) fitsFullDisk(q *Request, d demand, spent bool) bool {
 	if d == trimming {
 		return l.mayTake(q, d) <= 0
@@ -60,14 +60,14 @@ func (l *local) fitsFullDisk(q *Request, d demand, spent bool) bool {
 	return d == storing && !spent && l.overwrites(q.hold.from, q.hold.to)
 }
 
-// overwrites reports whether every block of a range within one chunk is sure to have its room, in the layer that a write would go to.
-// None of an Incomplete unit is: a lost block has no room, and what a store saved in format 4 does not say which are lost.
+// overwrites reports whether every block of a range within one chunk is sure to have its space, in the layer that a write would go to.
+// None of an Incomplete unit is: a lost block has no space, and what a store saved in format 4 does not say which are lost.
 func (l *local) overwrites(from, to int64) bool {
 	backed := l.Store.Backed(l.rec.ID, l.layerFor(from).At(from)/cluster.ChunkSize)
 	return !l.rec.Incomplete && blocksOf(from, to).Without(backed).Empty()
 }
 
-// mayTake returns about the most room that a request takes, less what it frees.
+// mayTake returns about the most space that a request takes, less what it frees.
 func (l *local) mayTake(q *Request, d demand) (bytes int64) {
 	from, to := q.hold.from, q.hold.to
 	if d != trimming {

@@ -36,7 +36,7 @@ func (e *env) longestHeld() time.Duration { return e.Host.Settings().Deadline / 
 // timing.LongestWait. One that cannot take even that gains nothing, and is replaced as stalled.
 const provenAfter, longestHeldIfProven = 30 * time.Second, 25 * time.Second
 
-// holdLimit is the longest that a write now waits for a learner, sealed or not.
+// holdLimit is the longest that a write now waits for a learner, caught up or not.
 func (p *primary) holdLimit() time.Duration {
 	proven := func(f *follower) bool { return f.learner != nil && f.learner.steadyFor() >= provenAfter }
 	if p.alone && slices.ContainsFunc(p.followers, proven) {
@@ -94,20 +94,20 @@ func (l *Learner) watchBacklog() {
 	}
 }
 
-// owesBacklog reports whether a sealed learner has yet to answer writes from before its seal, which went on the other connection.
+// owesBacklog reports whether a caught-up learner has yet to answer writes from before its catch-up point, which went on the other connection.
 func (l *Learner) owesBacklog() bool {
 	return l.f.unacked.Len() > 0 && l.f.unacked.Peek().index < l.catchUpIndex
 }
 
 func (l *Learner) owesData() bool { return l.owesBacklog() || l.f.required && l.f.backlog > 0 }
 
-// draining reports whether a sealed learner's writes are still arriving. On a narrow link they crowd out the main connection's answers.
+// draining reports whether a caught-up learner's writes are still arriving. On a narrow link they crowd out the main connection's answers.
 // Behind such a queue, an unusual silence proves nothing either.
 func (l *Learner) draining() bool {
 	return l.owesData() && (l.silences.usual(l.f.peer.BulkUnanswered(), throttleSilence) || l.f.peer.BehindQueue())
 }
 
-// noteOverflow takes a write for which the backlog has no room. Nobody waits for a target that has yet to show that it does not crawl.
+// noteOverflow takes a write for which the backlog has no space. Nobody waits for a target that has yet to show that it does not crawl.
 func (l *Learner) noteOverflow() {
 	took, part := l.stored+l.sent-l.sentThen, max(l.p.now.Sub(l.spanBegan), outrunSpan/3)
 	if took*int64(outrunSpan/time.Millisecond) >= leastTaken*part.Milliseconds() {

@@ -6,8 +6,8 @@ import (
 	"causeway/internal/cluster"
 )
 
-// From its seal on, clients wait for a learner, and first for all the writes that it has been sent and has not stored.
-// So one that has been filled trails until it keeps up: it is sealed only once its answers have lately been as prompt as
+// From its catch-up point on, clients wait for a learner, and first for all the writes that it has been sent and has not stored.
+// So one that has been filled trails until it keeps up: it is given its catch-up point only once its answers have lately been as prompt as
 // a current copy's must be. It gets every write meanwhile, and so is at hand if the unit needs it: see reserve.go.
 //
 // This only delays a seal, which may come at any time once every chunk has been sent. Safety does not rest on it.
@@ -17,11 +17,11 @@ const (
 	leewayShare = 4
 	// A silence is held against a learner for recallTimes its length.
 	recallTimes = 16
-	// No more of one is recalled, so a link that has been mended is soon trusted.
+	// No more of one is recalled, so a link that has been repaired is soon trusted.
 	longestRecalled = 2 * time.Second
 )
 
-// trailing is the state of a learner that has been filled, and not yet sealed.
+// trailing is the state of a learner that has been filled, and not yet given its catch-up point.
 type trailing struct {
 	trails  bool
 	trailed time.Duration
@@ -74,7 +74,7 @@ func (l *Learner) falters() bool { return l.silence >= l.p.Host.Settings().Stall
 
 func (l *Learner) steadyFor() time.Duration { return l.clock - l.falteredAt }
 
-// longestLag is the most that a learner is ever sealed with: what a secondary may be late by.
+// longestLag is the most that a learner may lag when it is given its catch-up point: what a secondary may be late by.
 func (l *Learner) longestLag() time.Duration {
 	return max(l.p.Host.LagPatience(l.f.id), l.p.Host.Settings().StallAfter)
 }

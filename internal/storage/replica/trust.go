@@ -115,7 +115,7 @@ func withMember(set []cluster.NodeID, id cluster.NodeID, member bool) []cluster.
 }
 
 // metAll reports whether no other current copy can have more than this one. Two restarted copies are not enough
-// beside a third: if both disks were put back, they would drop the only copy of a write, and then overwrite it.
+// beside a third: if both disks were reverted, they would drop the only copy of a write, and then overwrite it.
 func (t *trust) metAll() bool {
 	return !slices.ContainsFunc(t.rec.InSync, func(id cluster.NodeID) bool { return id != t.Self && !slices.Contains(t.met, id) })
 }

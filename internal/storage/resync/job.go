@@ -73,7 +73,7 @@ type Job struct {
 	Store  *store.Store
 	// Open is the message that starts the session.
 	Open wire.Open
-	// Peer is the bulk connection to the learner's server. All jobs to that server share its Window and Room.
+	// Peer is the bulk connection to the learner's server. All jobs to that server share its Window and Allowance.
 	Peer      *link.Peer
 	Window    *Window
 	Allowance *Allowance
@@ -89,7 +89,7 @@ type Job struct {
 	freeing roaring.Bitmap
 }
 
-// Run returns when the learner has been sealed, or the copy has failed. ctx must end with the session.
+// Run returns when the learner has been given its catch-up point, or the copy has failed. ctx must end with the session.
 func (j *Job) Run(ctx context.Context) error {
 	opened, err := link.Ask[wire.Open, wire.Opened](ctx, j.Peer, wire.KindOpen, j.Open)
 	if err != nil {
@@ -116,7 +116,7 @@ func (j *Job) Run(ctx context.Context) error {
 		return err
 	}
 	for {
-		// A pass ends when its chunks have landed. After the seal, clients would wait behind them.
+		// A pass ends when its chunks have landed. After the catch-up point, clients would wait behind them.
 		if err := j.pass(ctx, j.Source.Next); err != nil {
 			return err
 		}

@@ -31,12 +31,12 @@ type activeUnits struct {
 	stalls     resync.Stalls      // only the server's status uses it
 }
 
-// entry is what the census has of one unit. The unit's lock guards it.
+// entry is what the list of active units has of one unit. The unit's lock guards it.
 type entry struct {
 	active                 bool
 	record                 *replica.Record // nil once the copy has stopped
 	partners, dependencies []cluster.NodeID
-	// outdated is set by a change of the copy's origin or nominees.
+	// outdated is set by a change of the copy's origin or pending replicas.
 	outdated bool
 }
 

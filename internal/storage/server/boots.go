@@ -114,11 +114,11 @@ func outlastsCrash(fsys disk.FS, file string) bool {
 	return err == nil && wire.UnmarshalFile(data, new(boots))
 }
 
-// save needs no new file, since another program may keep the disk full. If there is no spare and no room for one, it
+// save needs no new file, since another program may keep the disk full. If there is no spare and no space for one, it
 // writes in place. A crash then leaves the other file, which at worst is behind.
 func (b *boots) save(fsys disk.FS) error {
 	err := b.saveInOrder(fsys, bootsFile, bootsCopy)
-	if errors.Is(err, disk.ErrFull) { // a damaged copy must be mended first
+	if errors.Is(err, disk.ErrFull) { // a damaged copy must be repaired first
 		return b.saveInOrder(fsys, bootsCopy, bootsFile)
 	}
 	return err

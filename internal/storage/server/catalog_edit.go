@@ -11,7 +11,7 @@ import (
 // Why an edit misses nothing.
 //
 // What the catalog says of a copy depends on its record, its origin, its nominees, and whether it has a replica, is a stray
-// or is gone. Each change to those is noted in the census, afterwards or under the lock that guards it, and a delta's are noted
+// or is gone. Each change to those is noted among the active units, afterwards or under the lock that guards it, and a delta's are noted
 // before the catalog takes its epoch. It also depends on the nodes' names and marks. When those change, the file is written anew.
 
 // nextEdit returns what to save, and forgets the volumes that have moved away. An edit that is whole needs none before it.

@@ -19,7 +19,7 @@ import (
 const (
 	catalogMagic = "causeway catalog"
 	// The file is written anew once its edits outweigh its first record and leastEdits. So all that is
-	// written is in proportion to the edits. It is also written anew after rewriteAfter, which mends any rot.
+	// written is in proportion to the edits. It is also written anew after rewriteAfter, which repairs any rot.
 	leastEdits   = 64 << 10
 	rewriteAfter = time.Hour
 )
@@ -93,7 +93,7 @@ func (w *catalogWriter) add(fsys disk.FS, record []byte) (err error) {
 	if _, err := f.ReadAt(found, 0); err != nil {
 		return err
 	}
-	if !bytes.Equal(found, last) { // the disk or the memory has been put back
+	if !bytes.Equal(found, last) { // the disk or the memory has been reverted
 		return errOtherCatalog
 	}
 	end := int64(len(last)) + int64(w.header.Length)

@@ -5,7 +5,7 @@ import "causeway/internal/storage/replica"
 // predatesPendingReplicas reports whether the last release to save a catalog here stored none (replica/pending_replicas_old.go).
 func (c *catalog) predatesPendingReplicas() bool { return c.found != nil && c.found.Version < 4 }
 
-// awaitOldPendingReplicas reports whether that catalog may be replaced: the copies have stored the nominees that it calls for.
+// awaitOldPendingReplicas reports whether that catalog may be replaced: the copies have stored the pending replicas that it calls for.
 func (s *Server) awaitOldPendingReplicas() bool {
 	if !s.catalog.predatesPendingReplicas() {
 		return true

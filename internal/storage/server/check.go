@@ -5,7 +5,7 @@ import (
 	"causeway/internal/storage/disk"
 )
 
-// CheckDirectory refuses another server's folder, as a start would. It only reads, so a server may be running on it.
+// CheckDirectory refuses another server's directory, as a start would. It only reads, so a server may be running on it.
 func CheckDirectory(fsys disk.FS, server string) (*wire.CheckedDisk, error) {
 	b, err := readBoots(fsys, "", server)
 	return &wire.CheckedDisk{Cluster: b.Cluster, Starts: b.Nonces}, err

@@ -11,8 +11,8 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// claimSpace has each required copy whose disk is full take the room for some blocks of a merge, before those are ordered.
-// It first goes by what they have said of their room, so that none takes any in vain.
+// claimSpace has each required copy whose disk is full take the space for some blocks of a merge, before those are ordered.
+// It first goes by what they have said of their space, so that none takes any in vain.
 func (u *unit) claimSpace(chunk int64, blocks store.Mask) error {
 	if blocks.Empty() {
 		return nil

@@ -142,7 +142,7 @@ func (s *Server) clearDamaged(cfg Config) {
 	for s.keepsDamaged.Load() {
 		select {
 		case <-time.After(time.Second):
-		case <-s.opened: // a stale copy is in doubt between sessions, and one that finds no room is over in a moment
+		case <-s.opened: // a stale copy is in doubt between sessions, and one that finds no space is over in a moment
 		case <-s.ctx.Done():
 			return
 		}
@@ -159,14 +159,14 @@ func (s *Server) clearDamaged(cfg Config) {
 			for _, name := range names {
 				err = errors.Join(err, cfg.FS.Remove(name))
 			}
-			err = errors.Join(err, cfg.FS.SyncDir()) // or a crash could bring them back after their room has been used
+			err = errors.Join(err, cfg.FS.SyncDir()) // or a crash could bring them back after their space has been used
 			s.log.Info("deleted the files "+damagedPrefix+"*, since every unit is whole without them", "error", err)
 		}
 	}
 }
 
 // mayNeedDamaged reports whether the files may have something that is not safe elsewhere. A refill that has only begun does
-// not make it so, since its source may yet be lost. But one that needs their room gets it: the product cannot read them.
+// not make it so, since its source may yet be lost. But one that needs their space gets it: the product cannot read them.
 func (s *Server) mayNeedDamaged() bool {
 	needsSpace := s.store.Usage().Full
 	return slices.ContainsFunc(s.allUnits(), func(u *unit) bool {

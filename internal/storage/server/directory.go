@@ -17,7 +17,7 @@ func ownName(name string) bool {
 	return store.Owns(name) || isDamaged(name) || slices.Contains([]string{bootsFile, bootsCopy, catalogFile, probeFile, burstFile}, name)
 }
 
-// checkDirectory refuses a folder in which files have such names, unless some file shows by its content that a server wrote them.
+// checkDirectory refuses a directory in which files have such names, unless some file shows by its content that a server wrote them.
 // The first that a server writes is the manifest, and by the time that it renames that, it has the others.
 func checkDirectory(fsys disk.FS) error {
 	names, err := fsys.List()

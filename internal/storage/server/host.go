@@ -55,8 +55,8 @@ func (h host) Fence(id cluster.VolumeID) *cluster.Fence {
 	return &noFence
 }
 
-// answerFence speaks for this server, and for every copy that it seals from now on. One that
-// is sealed already must first be counted or dropped, so that the asker knows whether to ask there too.
+// answerFence speaks for this server, and for every copy to which it sends a catch-up point from now on. One that
+// has one already must first be counted or dropped, so that the asker knows whether to ask there too.
 func (s *Server) answerFence(_ context.Context, _ cluster.Identity, id cluster.VolumeID) (cluster.Generation, wire.Code) {
 	horizon := host{s}.Fence(id).Horizon
 	for _, u := range s.activeUnits.unitsOf(id) {

@@ -36,7 +36,7 @@ const (
 	keptPrefix = "kept-"
 	// keptSuffix ends a file's name: the cluster, the unit, its history, the offset in it, the size, and a checksum of the content.
 	keptSuffix = ".%x-%x-%x-%x-%x-%x"
-	// keptWhenFull is how many files may take of the room that a full server has left.
+	// keptWhenFull is how many files may take of the space that a full server has left.
 	keptWhenFull   = 16
 	clearKeptEvery = 5 * time.Second
 )

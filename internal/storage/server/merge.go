@@ -46,7 +46,7 @@ func (u *unit) mergePass(id cluster.SnapshotID) error {
 	if i < 0 {
 		return nil
 	}
-	var passedOver error // the other chunks may free room
+	var passedOver error // the other chunks may free space
 	first := layers[i].Number.At(0) / cluster.ChunkSize
 	for chunk := range u.s.storedChunks(u.id, first) {
 		if chunk >= first+cluster.MaxUnitSize/cluster.ChunkSize {
@@ -155,8 +155,8 @@ func (u *unit) mergeInTurn(chunks []int64, checked bool) (read int, _ error) {
 	return u.mergeHeld(chunks, checked)
 }
 
-// awaitSpaceToMerge fails if a chunk's merge copies blocks for which some copy has no room. Where a disk is full,
-// this server's units take turns, so each chunk has freed its room, or shown that none comes back, before the next takes any.
+// awaitSpaceToMerge fails if a chunk's merge copies blocks for which some copy has no space. Where a disk is full,
+// this server's units take turns, so each chunk has freed its space, or shown that none comes back, before the next takes any.
 func (u *unit) awaitSpaceToMerge(chunk int64) (endTurn func(), _ error) {
 	endTurn = func() {}
 	m, err := u.s.store.PlanMerge(u.id, chunk, 0)

@@ -45,7 +45,7 @@ func (o openings) await(ctx context.Context) (end func(), _ error) {
 }
 
 // onlyOpens reports whether idle units' Opens may be all that the server has left unanswered. Its silence is then no
-// cause for suspicion. A new volume has thousands of pairs shake hands at once, and witnesses would only make them later.
+// cause for suspicion. A new volume has thousands of pairs shake hands at once, and probers would only make them later.
 func (p *partner) onlyOpens() bool {
 	return p.idleOpens.Load() > 0 && time.Since(p.origin)-time.Duration(p.awaitedAt.Load()) >= timing.Recent
 }

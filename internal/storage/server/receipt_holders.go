@@ -17,24 +17,24 @@ import (
 
 // An only copy has no partner to compare its head with after a restart, and the log hears of a
 // write a second later, or not at all without a leader. The writer's gateway alone would know
-// better than a disk that was put back. So the server also lodges each such write's receipt with
-// two gateways, its keepers, which a restarted copy asks like any other.
+// better than a disk that was reverted. So the server also stores each such write's receipt with
+// two gateways, its receipt holders, which a restarted copy asks like any other.
 //
 // No write waits for a keeper. A receipt is given only for what is on disk, so no power cut makes one false.
 
 const (
-	// holderWait is how long a keeper has to answer before the next gateway takes its place.
+	// holderWait is how long a receipt holder has to answer before the next gateway takes its place.
 	// Each change costs a handshake, so where gateways are late for want of CPU, changes would keep them late.
 	// The wait therefore doubles with each, up to longestHolderWait, until there has been none for holderCalm.
 	holderWait, longestHolderWait, holderCalm = 200 * time.Millisecond, 6400 * time.Millisecond, 10 * time.Second
-	// storeAgain is how often the receipts that the log lacks are repeated, since a keeper may have stopped.
+	// storeAgain is how often the receipts that the log lacks are repeated, since a receipt holder may have stopped.
 	storeAgain = time.Second
-	// reviewHolders is how often a server with nothing to lodge chooses them afresh. They are dialled then,
+	// reviewHolders is how often a server with nothing to store chooses them afresh. They are dialled then,
 	// or a rack's death would have all its partners shake hands while their clients wait.
 	reviewHolders = 5 * time.Second
 )
 
-// receiptHolders are the gateways with which a server lodges receipts.
+// receiptHolders are the gateways with which a server stores receipts.
 type receiptHolders struct {
 	order maphash.Seed
 	mu    sync.Mutex
@@ -54,7 +54,7 @@ func (ks *receiptHolders) init() {
 	}
 }
 
-// owe has a receipt sent to each keeper, at once unless a message is on its way there.
+// owe has a receipt sent to each receipt holder, at once unless a message is on its way there.
 func (ks *receiptHolders) owe(id cluster.UnitID, receipt wire.Receipt) {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
@@ -64,7 +64,7 @@ func (ks *receiptHolders) owe(id cluster.UnitID, receipt wire.Receipt) {
 	}
 }
 
-// take returns what a keeper is owed.
+// take returns what a receipt holder is owed.
 func (ks *receiptHolders) take(k *receiptHolder) (owed wire.Receipts) {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
@@ -72,7 +72,7 @@ func (ks *receiptHolders) take(k *receiptHolder) (owed wire.Receipts) {
 	return owed
 }
 
-// appoint gives a keeper's place to the gateway that comes next after another, or first after nil, and that
+// appoint gives a receipt holder's place to the gateway that comes next after another, or first after nil, and that
 // keeps nothing for this server. It returns that gateway or nil. Each server has an order of its own, to spread the work.
 func (ks *receiptHolders) appoint(k *receiptHolder, after *cluster.Node, gateways []*cluster.Node) *cluster.Node {
 	ks.mu.Lock()
@@ -101,7 +101,7 @@ func (s *Server) changeHolder(k *receiptHolder, was, after *cluster.Node, among 
 	return next
 }
 
-// storeReceipts keeps one keeper up to date, with one message in flight for all the units.
+// storeReceipts keeps one receipt holder up to date, with one message in flight for all the units.
 func (s *Server) storeReceipts(k *receiptHolder) {
 	var gateway *cluster.Node
 	var again <-chan time.Time
@@ -144,7 +144,7 @@ func (s *Server) storeReceipts(k *receiptHolder) {
 	}
 }
 
-// holderPatience is how long one keeper's place waits for an answer.
+// holderPatience is how long one receipt holder's place waits for an answer.
 type holderPatience struct {
 	last     time.Duration
 	failedAt time.Time

@@ -14,7 +14,7 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// A restarted copy for which no trusted copy vouches may be on a disk that was put back, and any one gateway may be
+// A restarted copy for which no trusted copy vouches may be on a disk that was reverted, and any one gateway may be
 // the last node that knows of the later writes. Silence shows nothing: that gateway may be paused or cut off, and a
 // firewall can refuse a connection as a dead process does. So the copy waits until each gateway has answered or
 // an operator has removed it. The durations here only pace the asking.

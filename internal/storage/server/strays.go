@@ -15,7 +15,7 @@ import (
 )
 
 // A copy with data that no record covers (origin.go) is a stray. It has no replica, so nothing can overwrite
-// it, and the log is asked to set it aside. That a record or a delta leaves it out is no reason to delete it.
+// it, and the log is asked to quarantine it. That a record or a delta leaves it out is no reason to delete it.
 //
 // A stray goes if the log has destroyed its volume, or if the record lets it and the unit's primary agrees.
 // The permission may be months old, and the copies that it rested on may have died since, unknown
@@ -104,8 +104,8 @@ func (s *Server) dropData(id cluster.UnitID) {
 	}
 }
 
-// settleStrays deletes each stray that is needless, and has the log set the
-// others aside. The record that says so gives the copy a replica again.
+// settleStrays deletes each stray that is needless, and has the log quarantine the others.
+// The record that says so gives the copy a replica again.
 func (s *Server) settleStrays() {
 	for ; s.ctx.Err() == nil; wait.Sleep(s.ctx, time.Second) {
 		select {

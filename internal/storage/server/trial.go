@@ -60,7 +60,7 @@ func (s *Server) panel(except cluster.NodeID) []*cluster.Node {
 	return chosen
 }
 
-// compare returns the finding, with its witnesses, if it is borne out. Most of the panel must pass. For a disk the first
+// compare returns the finding, with its probers, if it is borne out. Most of the panel must pass. For a disk the first
 // must not fail: it has the same writes, so if it is behind too, the cause is a hot volume. A process that has lately
 // been kept waiting for a processor is no judge, neither of itself nor of another.
 func (s *Server) compare(found wire.Slowness, panel []*cluster.Node, b *backoff) *wire.Slowness {
@@ -68,7 +68,7 @@ func (s *Server) compare(found wire.Slowness, panel []*cluster.Node, b *backoff)
 	if found.Link {
 		work.Steps *= wire.TrialDepth
 	}
-	// However little the doubtful server did, a witness must keep within the allowance. Against
+	// However little the doubtful server did, a prober must keep within the allowance. Against
 	// a short spell, which may be one checkpoint of a disk no worse than its own, it has only half.
 	stallAfter := s.settings().StallAfter
 	longest := wire.Allowance(wire.Work{Steps: wire.TrialSteps}, stallAfter)
@@ -204,7 +204,7 @@ func (s *Server) burst(ctx context.Context, trial wire.Trial, except cluster.Nod
 		step, err = s.echoes(ctx, data, !trial.OneWay, except)
 	} else {
 		var f disk.File
-		// A full disk must be able to show that it is quick again, so the room may come from the store's reserve.
+		// A full disk must be able to show that it is quick again, so the space may come from the store's reserve.
 		err = s.store.Reserved(ctx, func() (err error) {
 			f, err = s.speed.fs.Create(burstFile)
 			return err

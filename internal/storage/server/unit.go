@@ -31,7 +31,7 @@ type unit struct {
 	watched watchLists
 	inLine  bool  // it may be waiting its turn for a tick or an Open, as a unit that no client waits for
 	doubt   int   // the round of an AskGateways that has not begun, or zero
-	entry   entry // in the census
+	entry   entry // in the list of active units
 	merge   merge
 	origin  origin
 	tail    unitTail

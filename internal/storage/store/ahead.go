@@ -4,7 +4,7 @@ import "causeway/internal/storage/disk"
 
 // The journal grows in the background, so that no commit waits for filler to be written. It is the free
 // file that grows: a file system holds up all writes to a file while one of them extends it.
-// The current file is left as soon as its filled room is used up, if the free one has more.
+// The current file is left as soon as its filled space is used up, if the free one has more.
 
 // aheadStep bounds one write of filler, which a commit may find ahead of it in the disk's queue.
 const aheadStep = 512 << 10
@@ -17,7 +17,7 @@ type filling struct {
 }
 
 // fillAhead starts one step towards twice what this turn has written, if the free file is short of that.
-// A store that has written little gets no more room.
+// A store that has written little gets no more space.
 func (c *committer) fillAhead() {
 	j := c.journal
 	f := j.other()
@@ -62,7 +62,7 @@ func (c *committer) fill(end int64) error {
 	return c.blocks.upkeep.count(c.journal.fill(end))
 }
 
-// readierFile reports whether the journal should turn early, because only the free file has filled room up to end.
+// readierFile reports whether the journal should turn early, because only the free file has filled space up to end.
 func (c *committer) readierFile(end int64) bool {
 	j := c.journal
 	return end > max(j.current().filled, minJournalSize) && end < j.other().filled && c.checkpointed == nil && c.otherIsFree()

@@ -8,17 +8,17 @@ import (
 	"causeway/internal/storage/disk"
 )
 
-// Room that is merely free may be gone a moment later, if another program fills the disk. An op that was accepted
-// then waits, and holds up the others. A claim takes the room first, and is refused where an op would wait.
-// It changes no content, and a restart forgets it. Room that is never written goes with its slot.
+// Space that is merely free may be gone a moment later, if another program fills the disk. An op that was accepted
+// then waits, and holds up the others. A claim takes the space first, and is refused where an op would wait.
+// It changes no content, and a restart forgets it. Space that is never written goes with its slot.
 
-// claim is holes of one chunk that have their room already.
+// claim is holes of one chunk that have their space already.
 type claim struct {
 	place
 	blocks Mask
 }
 
-// Claim takes the room for a later write to some holes of a chunk, or returns ErrNoSpace. For a chunk with no slot it only checks.
+// Claim takes the space for a later write to some holes of a chunk, or returns ErrNoSpace. For a chunk with no slot it only checks.
 func (s *Store) Claim(id cluster.UnitID, number int64, blocks Mask) error {
 	c, _, err := s.beginRead(id, number*chunkSize, chunkSize) // which keeps the files open
 	if err != nil {

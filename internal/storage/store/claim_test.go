@@ -9,7 +9,7 @@ import (
 	"causeway/internal/storage/disk"
 )
 
-// nearlyFull has two chunks of one block each, and room for one more chunk.
+// nearlyFull has two chunks of one block each, and space for one more chunk.
 func nearlyFull(t *testing.T) (*disk.Mem, *Store) {
 	m := disk.NewMem(1)
 	s := open(t, m, Options{})

@@ -1,6 +1,6 @@
 package store
 
-// An op with no data still takes room: for entries of the index, and for the checksums of a slot. It also takes the committer's time.
+// An op with no data still takes space: for entries of the index, and for the checksums of a slot. It also takes the committer's time.
 // This file says how much of each. journal/design/room-for-the-index.md has the reasons.
 
 const (
@@ -56,7 +56,7 @@ func (x *index) recount(n int64, was, now tally) {
 
 // cost is about what a record with no data needs. It goes by the index as it is, without the ops that are still queued.
 type cost struct {
-	// takes and frees are bytes of room. charge is the part of takes that counts in Usage.Used.
+	// takes and frees are bytes of space. charge is the part of takes that counts in Usage.Used.
 	takes, frees, charge int64
 	// spreads is set if it adds a chunk, or changes a layer above layer 0.
 	spreads bool
@@ -70,7 +70,7 @@ func (c *cost) add(n int64, entries tally, runs bool) {
 	c.takes += max(entries.charge(n), indexCopies*entries.saved(runs))
 }
 
-// Growth returns how much more room an op with no data would take than it frees, which may be less than none.
+// Growth returns how much more space an op with no data would take than it frees, which may be less than none.
 // It leaves out the cutting of runs in layer 0, which the unit's size bounds. So a flattened clone is trimmed like any volume.
 func (s *Store) Growth(op Op) int64 {
 	r := record{Op: op}
@@ -100,7 +100,7 @@ func (s *Store) costOf(r *record) (c cost) {
 		for _, region := range u.regions {
 			c.effort += int64(len(region.entries))
 		}
-	case r.Kind == Relink: // it only moves an entry, and is how a full disk gets its room back
+	case r.Kind == Relink: // it only moves an entry, and is how a full disk gets its space back
 	case r.removes() || r.zeroesChunks():
 		for part := range regionParts(r.chunk(), r.chunk()+r.Length/chunkSize) {
 			c.addTrim(u, part, r.zeroesChunks(), s.hasRuns())

@@ -36,7 +36,7 @@ func TestStoreKeepsToTheFolderThatItOpened(t *testing.T) {
 	op := write(2, 0, 2, 200)
 	do(t, s, op)
 	must(t, s.Close())
-	// A server locks the folder again, to note that it has stopped.
+	// A server locks the directory again, to note that it has stopped.
 	lock, err := directory.Lock()
 	must(t, err)
 	must(t, disk.WriteFile(directory, "note", []byte("stopped")))

@@ -25,7 +25,7 @@
 //
 // A journal batch is whole blocks. Each 512-byte sector holds, little-endian: its
 // CRC-32C (4 bytes), the batch's number (8), length (4) and CRC-32C (4), and 492
-// bytes of records. Room is filled with sectors of batch 0 before it is used.
+// bytes of records. Space is filled with sectors of batch 0 before it is used.
 //
 // Each snapshot begins a layer. Layer n of a unit, from 0 to 255, is stored at the
 // unit's offsets plus n × 2 TiB. The layer table lists up to 128 above layer 0,

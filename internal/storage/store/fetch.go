@@ -168,7 +168,7 @@ func (c *fetchClass) add(f *fetch) {
 	c.dispatch()
 }
 
-// dispatch starts what there is room for.
+// dispatch starts what there is space for.
 func (c *fetchClass) dispatch() {
 	for f := c.take(); f != nil; f = c.take() {
 		f.start()

@@ -11,8 +11,8 @@ import (
 	"causeway/internal/storage/disk"
 )
 
-// storedOps is what commit 541eb71 did in each of two lives, to make the folders in testdata.
-// The first life ended with Close. The second ended with a kill in one folder, and a power loss in the other.
+// storedOps is what commit 541eb71 did in each of two lives, to make the directories in testdata.
+// The first life ended with Close. The second ended with a kill in one directory, and a power loss in the other.
 func storedOps() [2][]Op {
 	life := func(tag uint64) []Op {
 		table := &writers.Table{}

@@ -8,7 +8,7 @@ import (
 	"causeway/internal/storage/disk"
 )
 
-// A checkpoint that waits for room soon stops every op, and so also those that would free some. Two rules keep that from happening.
+// A checkpoint that waits for space soon stops every op, and so also those that would free some. Two rules keep that from happening.
 //
 // The room that the index may come to need is not available, so the store is full before the index outgrows the disk.
 //
@@ -25,12 +25,12 @@ const (
 	maxOvertime = 1 << 30
 )
 
-// indexReserve returns the room that the index may need beyond what its files have.
+// indexReserve returns the space that the index may need beyond what its files have.
 func (sp *space) indexReserve() int64 {
 	return indexCopies*sp.indexSize.Load() - sp.indexFile.Load() - sp.spareIndex.Load()
 }
 
-// left returns all the room that there is at this moment, promised or not.
+// left returns all the space that there is at this moment, promised or not.
 func (sp *space) left() int64 {
 	sp.expire()
 	sp.refresh()
@@ -53,7 +53,7 @@ func (c *committer) measureIndex() {
 	c.noteIndexSize()
 }
 
-// measureIndexFiles notes the room that they have. One that cannot be opened counts as having no more than is known.
+// measureIndexFiles notes the space that they have. One that cannot be opened counts as having no more than is known.
 func (s *Store) measureIndexFiles(m manifest) {
 	sizeOf := func(m manifest) int64 {
 		f, err := s.fs.Open(m.indexName())
@@ -69,7 +69,7 @@ func (s *Store) measureIndexFiles(m manifest) {
 	s.space.expire()
 }
 
-// freeIndexSpace runs at a start, and gives back what checkpoints that never ended have taken. That may be all the room there is.
+// freeIndexSpace runs at a start, and gives back what checkpoints that never ended have taken. That may be all the space there is.
 func (c *committer) freeIndexSpace() error {
 	defer c.measureIndexFiles(c.manifest)
 	if err := removeOldIndexes(c.fs, c.manifest); err != nil {
@@ -89,7 +89,7 @@ func (c *committer) freeIndexSpace() error {
 // indexSpaceFor returns the size of an index file with so much content.
 func indexSpaceFor(content int64) int64 { return (content/indexStep + 1) * indexStep }
 
-// checkpointFits reports whether the disk has room for one. No checkpoint is running.
+// checkpointFits reports whether the disk has space for one. No checkpoint is running.
 func (c *committer) checkpointFits() bool {
 	if time.Now().Before(c.starvedUntil) {
 		return false

@@ -26,7 +26,7 @@ func trimOfClone(off, length int64) Op {
 	return Op{Kind: Zero, Unit: cloneUnit, Offset: off, Length: length, Leaves: Zeroed, Version: Version(n), Head: cluster.Head{Seq: n}}
 }
 
-// promptly is try, in a bubble, for an op that must not wait for room.
+// promptly is try, in a bubble, for an op that must not wait for space.
 func promptly(t *testing.T, s *Store, op Op) error {
 	t.Helper()
 	done := make(chan error, 1)

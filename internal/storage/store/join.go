@@ -10,7 +10,7 @@ import (
 	"causeway/internal/cluster"
 )
 
-// A split chunk is joined in the background, so that no chunk lastingly takes more room, RAM or seeks. The slot with
+// A split chunk is joined in the background, so that no chunk lastingly takes more space, RAM or seeks. The slot with
 // more of its blocks stays, and the others are copied there. After a stream has passed, there is nothing to copy.
 // No join copies more than was redirected.
 //
@@ -22,7 +22,7 @@ const (
 	// A chunk with blocks to copy is joined once it has had no redirected write for joinAfter.
 	// While more than half of maxSplit are in use, joinLook is enough if most of it has been rewritten.
 	joinAfter = 2 * time.Second
-	// joinRetry is the pause after a join has failed, for bad blocks or a lack of room.
+	// joinRetry is the pause after a join has failed, for bad blocks or a lack of space.
 	joinRetry = time.Minute
 )
 
@@ -145,7 +145,7 @@ func (s *Store) planJoin(key chunkKey) *task {
 	switch {
 	case first.Empty():
 		stays, copied, patience = c.split.place, first, 0
-	case first.Count() < second.Count() && s.space.ample(): // only the first slot is sure to have its room already
+	case first.Count() < second.Count() && s.space.ample(): // only the first slot is sure to have its space already
 		stays, copied = c.split.place, first
 		if len(j.written) > maxSplit/2 {
 			patience = joinLook
@@ -173,7 +173,7 @@ func (s *Store) readForJoin(t *task) (buf.Buf, error) {
 }
 
 // admitJoin stages a join of one large run in a full chunk. Any other goes through the journal, and punches the holes.
-// A join into the first slot is an overwrite, so it goes on when the disk is full, which is when its room is wanted back.
+// A join into the first slot is an overwrite, so it goes on when the disk is full, which is when its space is wanted back.
 func (s *Store) admitJoin(t *task) error {
 	c, size := s.index.lookup(t.Unit, t.chunk()), int64(len(t.Data.B))
 	room := s.space.utmost()

@@ -9,7 +9,7 @@ import (
 	"causeway/internal/storage/disk"
 )
 
-// A resync's seal stores a whole writer table in one batch, which the journal's own room may not hold.
+// A resync's catch-up point stores a whole writer table in one batch, which the journal's own space may not hold.
 func TestALargeWriterTableHoldsUpNoOverwriteOnAFullDisk(t *testing.T) {
 	for name, numbers := range map[string]uint64{"a small table": 8, "4096 writers with 128 numbers each": 128} {
 		t.Run(name, func(t *testing.T) {

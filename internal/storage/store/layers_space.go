@@ -12,7 +12,7 @@ type SnapshotUsage struct {
 	Held, Own int64
 }
 
-// SnapshotSpace returns the room of each of a unit's snapshots. It locks the index for one region of one
+// SnapshotSpace returns the space of each of a unit's snapshots. It locks the index for one region of one
 // layer at a time, so that no write waits long. While the unit changes, its figures are therefore estimates.
 func (s *Store) SnapshotSpace(id cluster.UnitID) map[cluster.SnapshotID]SnapshotUsage {
 	var layers cluster.Layers

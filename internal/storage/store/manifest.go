@@ -13,7 +13,7 @@ import (
 const (
 	manifestName  = "manifest"
 	manifestMagic = "causeway store\n\x00"
-	// FormatVersion is the newest version of a store's folder. Version 2 added
+	// FormatVersion is the newest version of a store's directory. Version 2 added
 	// missing blocks to the index. Version 3 added the journal's filler, the manifest's phase, the mark
 	// of a lost block and the checksums of missing ones. Version 4 added layers.
 	// Version 5 added runs to the index, and to the journal a SetChunk that takes no slot.
@@ -24,7 +24,7 @@ const (
 	// An index file is frames: a length, a checksum that goes on from the last frame's, and whole items.
 	frameHeader = 8
 	frameTarget = 1 << 20
-	// An index file takes its room in steps, so that most checkpoints need none.
+	// An index file takes its space in steps, so that most checkpoints need none.
 	indexStep = 64 << 10
 )
 
@@ -45,7 +45,7 @@ type manifest struct {
 type phase uint64
 
 const (
-	// unfilled is a store that is being made, or of an older format. Zeros there are room that was never written.
+	// unfilled is a store that is being made, or of an older format. Zeros there are space that was never written.
 	unfilled phase = iota
 	// running means that they were filled. If they are zeros or unreadable now, a batch may be lost.
 	running
@@ -62,7 +62,7 @@ func (m manifest) write(directory disk.FS) error {
 	return directory.SyncDir()
 }
 
-// install needs no room. The folder must be synced before the next call.
+// install needs no space. The directory must be synced before the next call.
 func (m manifest) install(directory disk.FS) error {
 	b := le.AppendUint32([]byte(manifestMagic), m.version)
 	b = appendNumbers(b, m.generation, uint64(m.indexSize), uint64(m.indexSum),

@@ -34,11 +34,11 @@ var (
 	ErrInvalid = errors.New("invalid request to the store")
 	// ErrNoSnapshot means that a unit does not have a snapshot, or is deleting it.
 	ErrNoSnapshot = errors.New("no such snapshot")
-	// ErrDamaged is Open's refusal of a folder whose journal or index is not what was written.
+	// ErrDamaged is Open's refusal of a directory whose journal or index is not what was written.
 	ErrDamaged = errors.New("the store is damaged: check the disk")
 	// ErrUnreadable comes with the error of a read that Open cannot do without. That error may pass.
 	ErrUnreadable = errors.New("the store cannot be read")
-	// ErrFormat is Open's refusal of a folder in a format that it does not know.
+	// ErrFormat is Open's refusal of a directory in a format that it does not know.
 	ErrFormat = errors.New("unknown disk format: run the version of causeway that wrote this folder, or a newer one")
 )
 
@@ -64,15 +64,15 @@ type Usage struct {
 	Margin int64
 	// Full turns true a safe margin before Submit would return ErrNoSpace.
 	Full bool
-	// Spent means that the file system and the ballast have next to no room left,
+	// Spent means that the file system and the ballast have next to no space left,
 	// so that more overwrites would leave a checkpoint waiting for some.
-	// Where overwrites take new room, it comes with the file system's Full.
+	// Where overwrites take new space, it comes with the file system's Full.
 	Spent bool
-	// TrimsFit means that enough of the margin is left for trims that take more room than they free. Those that free more always fit.
+	// TrimsFit means that enough of the margin is left for trims that take more space than they free. Those that free more always fit.
 	TrimsFit bool
 	// Reserve is what a store that is Full or Spent can still take of ops that a primary has ordered, ballast included.
 	Reserve int64
-	// Waits means that some accepted op waits for room, or for another shortage to pass. Later ones may wait behind it.
+	// Waits means that some accepted op waits for space, or for another shortage to pass. Later ones may wait behind it.
 	Waits  bool
 	Failed bool
 }
@@ -161,7 +161,7 @@ type Op struct {
 
 	Leaves Remains
 	To     cluster.LayerNumber
-	// Copied marks a Zero that stands for a resync's SetChunk, and so gets no more room than that. It is not stored.
+	// Copied marks a Zero that stands for a resync's SetChunk, and so gets no more space than that. It is not stored.
 	Copied bool
 
 	Blocks, Bad, Zeroed, Changed Mask

@@ -14,7 +14,7 @@ import (
 	"causeway/internal/storage/disk"
 )
 
-// Open locks a folder and recovers the store in it, or makes one if there is
+// Open locks a directory and recovers the store in it, or makes one if there is
 // none. It reads the index and the journal, but no other data.
 func Open(directory disk.FS, o Options) (*Store, error) {
 	if o.Capacity < 0 {
@@ -61,7 +61,7 @@ func fixedNames() []string {
 	return names
 }
 
-// Owns reports whether a file in the folder is part of the store.
+// Owns reports whether a file in the directory is part of the store.
 func Owns(name string) bool {
 	return name == manifestName || isIndex(name) || slices.Contains(fixedNames(), name)
 }
@@ -290,7 +290,7 @@ func (c *committer) replay() error {
 	})
 }
 
-// forgetWriteError lets one restart do for all files, once a disk has been mended.
+// forgetWriteError lets one restart do for all files, once a disk has been repaired.
 //
 // Linux keeps each file's write error until a sync has reported it, even to a later
 // process. That error is about writes since the last checkpoint, all of which this start

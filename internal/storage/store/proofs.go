@@ -12,7 +12,7 @@ type Proof struct {
 	Blocks  Mask
 }
 
-// AppendProofs adds what some proofs say of some blocks, as far as there is room.
+// AppendProofs adds what some proofs say of some blocks, as far as there is space.
 func AppendProofs(to, proofs []Proof, of Mask) []Proof {
 	for _, p := range proofs {
 		p.Blocks = p.Blocks.And(of)

@@ -24,7 +24,7 @@ const (
 type task struct {
 	record
 	promised int64
-	// borrowed is the room that a staged overwrite takes beside what it replaces, or that the journal needs for a large table.
+	// borrowed is the space that a staged overwrite takes beside what it replaces, or that the journal needs for a large table.
 	// It is also what a task with no data adds to the index and the checksums.
 	borrowed int64
 	cost     cost // of a task with no data
@@ -139,16 +139,16 @@ func (s *Store) enqueueLocked(t *task) error {
 	return nil
 }
 
-// admit finds room for a task, and chooses between its two ways to the disk.
+// admit finds space for a task, and chooses between its two ways to the disk.
 // A whole chunk is staged: written once, to a free slot. So is a large write
 // that covers only holes, in its chunk's own slot, and a large overwrite, in a second one.
-// Anything else, and an overwrite where there is no room for a second copy, goes through the journal.
+// Anything else, and an overwrite where there is no space for a second copy, goes through the journal.
 func (s *Store) admit(t *task) error {
 	if t.Kind == join {
 		return s.admitJoin(t)
 	}
 	var placed bool
-	// A record that outgrows the journal's own room needs more. If it waited for that, so would every op behind it.
+	// A record that outgrows the journal's own space needs more. If it waited for that, so would every op behind it.
 	if t.tableSize > maxBatch {
 		t.borrowed = int64(framedSize(t.size())) + journalSlack
 		if t.borrowed > s.space.available() {

@@ -2,11 +2,11 @@ package store
 
 import "sync"
 
-// reachStep is how far a data file grows at a time. It takes no room.
+// reachStep is how far a data file grows at a time. It takes no space.
 const reachStep = 16 << 20
 
 // reach keeps a data file's end ahead of every write. When a write through the cache extends a file,
-// XFS allocates room beyond it, and the next slot's write would leave that room inside a hole for good.
+// XFS allocates space beyond it, and the next slot's write would leave that space inside a hole for good.
 type reach struct {
 	// mu keeps a truncation from cutting off what another write has added, so every write takes it.
 	mu   sync.Mutex

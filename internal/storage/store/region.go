@@ -45,7 +45,7 @@ type chunk struct {
 	place
 	blocks Mask // those that are stored
 	zeroed Mask // those that are not, and yet hide the layers below
-	// bad are those of blocks that were set with no data, and so have no room in the slot. Format 4 does not save them.
+	// bad are those of blocks that were set with no data, and so have no space in the slot. Format 4 does not save them.
 	bad   Mask
 	split *split // nil unless it has two slots
 }
@@ -55,7 +55,7 @@ const noSlot slot = math.MaxUint32
 
 func (c *chunk) hasSlot() bool { return c.version != 0 && c.slot != noSlot }
 
-// backed returns the blocks that have their room, so that a write needs no more.
+// backed returns the blocks that have their space, so that a write needs no more.
 func (c *chunk) backed() Mask { return c.blocks.Without(c.bad) }
 
 // blank reports whether all that the chunk does is to hide what is below. It then needs no masks.

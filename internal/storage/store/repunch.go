@@ -2,9 +2,9 @@ package store
 
 import "causeway/internal/storage/disk"
 
-// keptBlocks returns, for each slot that a replay changes, the blocks that keep their room once the index has taken all of it.
-// What the others contain is never read. A first slot keeps the room of blocks that are at home in the second, since a join on a full disk needs it.
-// A block that is trimmed and then made bad gets no room back.
+// keptBlocks returns, for each slot that a replay changes, the blocks that keep their space once the index has taken all of it.
+// What the others contain is never read. A first slot keeps the space of blocks that are at home in the second, since a join on a full disk needs it.
+// A block that is trimmed and then made bad gets no space back.
 func (x *index) keptBlocks(replayed []effect) map[slot]Mask {
 	changed, kept := changedSlots(replayed), map[slot]Mask{}
 	if len(changed) == 0 {
@@ -60,7 +60,7 @@ func (c *committer) punchAgain(replayed []effect, kept map[slot]Mask) error {
 	return nil
 }
 
-// punchBlocks frees some blocks of a slot. Splitting an extent can itself need room.
+// punchBlocks frees some blocks of a slot. Splitting an extent can itself need space.
 // A trim must not wait for that, and a hole is never read, so they then keep theirs.
 func (b *blockFiles) punchBlocks(s slot, blocks Mask) error {
 	for first, n := range blocks.Runs() {

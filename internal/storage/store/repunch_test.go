@@ -9,7 +9,7 @@ import (
 	"causeway/internal/storage/disk"
 )
 
-// The power loss may undo the punches, and keep the records of the writes that took their room.
+// The power loss may undo the punches, and keep the records of the writes that took their space.
 func TestAStoreThatWasJustTrimmedOutOfAFullDiskOpensAfterAPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const trimmed, sparse, piece = 16, 12, 8
@@ -33,7 +33,7 @@ func TestAStoreThatWasJustTrimmedOutOfAFullDiskOpensAfterAPowerLoss(t *testing.T
 		for range 20 {
 			cut := m.Crash()
 			cut.SetCapacity(cut.Used())
-			if stored := dataFileBytes(cut); stored < (trimmed-4)*chunkSize { // most punches have lasted, and another program has their room
+			if stored := dataFileBytes(cut); stored < (trimmed-4)*chunkSize { // most punches have lasted, and another program has their space
 				continue
 			}
 			again := open(t, cut, Options{})

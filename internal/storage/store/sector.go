@@ -7,7 +7,7 @@ import "causeway/internal/storage/disk"
 // was never finished, so nobody was told of it. A batch with no old sector but
 // a wrong one was finished and has rotted, even if it is the journal's last.
 //
-// Rot often reads as zeros, so those must not pass for an old sector. Room is
+// Rot often reads as zeros, so those must not pass for an old sector. Space is
 // therefore filled with sectors of no batch before a batch goes there, up to one
 // block past its end, where a restart will look for the next.
 const (
@@ -30,7 +30,7 @@ type label struct {
 	length, sum uint32
 }
 
-// framedSize returns the room that n bytes of records take. Whole disk blocks,
+// framedSize returns the space that n bytes of records take. Whole disk blocks,
 // so that no later write touches a block that holds an acknowledged batch.
 func framedSize(n int) int {
 	const perBlock = disk.Alignment / sectorSize * sectorPayload
@@ -93,7 +93,7 @@ func unframe(batch []byte, at position, read func(n int) ([]byte, error)) ([]byt
 	if data, err = read(size); err != nil {
 		return nil, err
 	}
-	whole := len(data) == size // the file's room is durable before a batch goes there
+	whole := len(data) == size // the file's space is durable before a batch goes there
 	for i := 0; i+sectorSize <= len(data); i += sectorSize {
 		l, sound := readLabel(data[i:], at.file, at.off+int64(i))
 		if sound && l != want {

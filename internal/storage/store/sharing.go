@@ -6,7 +6,7 @@ import "time"
 const sharingRest = time.Second
 
 // watchSharing keeps space.copyOnWrite set while the data files share blocks with another file. XFS makes a
-// copy that way, and an overwrite of such a block then takes new room.
+// copy that way, and an overwrite of such a block then takes new space.
 //
 // A copy shares all of a file, so a look at any part finds it. The looks go round the files, a few
 // hundred extents at a time. Overwrites end the sharing bit by bit, so only a whole lap shows

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// spareSlots freed slots keep their room for up to twice spareTime, since
-	// overwriting room is cheaper than giving it back and allocating it again.
+	// spareSlots freed slots keep their space for up to twice spareTime, since
+	// overwriting space is cheaper than giving it back and allocating it again.
 	spareSlots = 128
 	spareTime  = time.Second
 	// punchSlots bounds how long one punch keeps a data file locked.
@@ -22,8 +22,8 @@ const (
 // no state that a crash can leave still refers to it, and it may be reused at once.
 type allocator struct {
 	mu    sync.Mutex
-	clean []slot // take no room
-	stale []slot // may still take room
+	clean []slot // take no space
+	stale []slot // may still take space
 	next  slot   // this and all above it are clean
 	salt  uint16
 	// reused says that a stale slot was taken since the reclaimer last asked.
@@ -119,7 +119,7 @@ func (a *allocator) wasReused() (reused bool) {
 	return reused
 }
 
-// reclaim gives the room of freed slots back to the file system, until Close.
+// reclaim gives the space of freed slots back to the file system, until Close.
 func (s *Store) reclaim() {
 	var expiry <-chan time.Time
 	for keep := 0; ; {
@@ -169,7 +169,7 @@ func (s *Store) punch(slots []slot) error {
 		for n < min(len(rest), punchSlots) && rest[n] == rest[0]+slot(n) {
 			n++
 		}
-		// Splitting an extent can itself need room. The slot then keeps its room until reused.
+		// Splitting an extent can itself need space. The slot then keeps its space until reused.
 		if err := s.blocks.punch(rest[0], n); err != nil && !disk.Passing(err) {
 			return err
 		}

@@ -120,7 +120,7 @@ const (
 	writtenItem
 	// layersItem replaces the layer table.
 	layersItem
-	// pendingReplicasItem has the nominees, if there are any.
+	// pendingReplicasItem has the pending replicas, if there are any.
 	pendingReplicasItem
 	// fencedItem has the numbers of fenced writers, if they are kept.
 	fencedItem

@@ -18,13 +18,13 @@ const (
 	indexShare = 8192
 	// ballastStep is the least that is cut off the ballast at a time.
 	ballastStep = 128 << 10
-	// maxHeadroom bounds the free room that is kept back: new data is refused before it would use that.
+	// maxHeadroom bounds the free space that is kept back: new data is refused before it would use that.
 	maxHeadroom = 64 << 20
 	// lastSpace is kept for the checkpoints of the ops that were accepted.
 	lastSpace = 256 << 10
 	// maxMargin is how long before the first refusal Usage says Full.
 	maxMargin = 256 << 20
-	// Trims leave the margin divided by mergeShare to the merges that free room.
+	// Trims leave the margin divided by mergeShare to the merges that free space.
 	mergeShare = 4
 	// spaceAge bounds the age of the file system's figures.
 	spaceAge = 100 * time.Millisecond
@@ -32,7 +32,7 @@ const (
 	shortageRetry = 100 * time.Millisecond
 )
 
-// space decides whether there is room, on a file system that others share.
+// space decides whether there is space, on a file system that others share.
 //
 // An op that was accepted has to finish. So Submit refuses data while the
 // file system still has some headroom. Someone else may take that too,
@@ -46,7 +46,7 @@ type space struct {
 	fs       disk.FS
 	capacity int64 // zero: no limit
 	start    time.Time
-	// copyOnWrite means that overwrites do take room. They end early, and leave the margin and the headroom to trims.
+	// copyOnWrite means that overwrites do take space. They end early, and leave the margin and the headroom to trims.
 	copyOnWrite atomic.Bool
 
 	free, total atomic.Int64
@@ -58,7 +58,7 @@ type space struct {
 
 	// indexSize is about what the index would take if it were written anew. indexFile and spareIndex are the sizes of its files.
 	indexSize, indexFile, spareIndex atomic.Int64
-	// starved means that a checkpoint has been put off for want of room.
+	// starved means that a checkpoint has been put off for want of space.
 	starved atomic.Bool
 	// waiting counts the steps that wait for a shortage to pass.
 	waiting atomic.Int32
@@ -82,22 +82,22 @@ func (sp *space) refresh() {
 	}
 }
 
-// unpromised returns the file system's room that is not promised.
+// unpromised returns the file system's space that is not promised.
 func (sp *space) unpromised() int64 {
 	sp.refresh()
 	return sp.free.Load() - sp.promised.Load() - sp.borrowed.Load()
 }
 
-// available returns the room above the headroom, and above what is kept for the index.
+// available returns the space above the headroom, and above what is kept for the index.
 func (sp *space) available() int64 {
 	room := sp.unpromised()
 	return room - min(maxHeadroom, sp.total.Load()/16) - max(sp.indexReserve()-sp.ballastSize.Load(), 0)
 }
 
-// utmost returns all the room that could be had, by using the headroom and the ballast too, less lastSpace.
+// utmost returns all the space that could be had, by using the headroom and the ballast too, less lastSpace.
 func (sp *space) utmost() int64 { return sp.unpromised() + sp.ballastSize.Load() - lastSpace }
 
-// ample reports whether the file system has so much room that some may be spent on speed.
+// ample reports whether the file system has so much space that some may be spent on speed.
 func (sp *space) ample() bool { return sp.aboveMargin() > 0 }
 
 func (sp *space) aboveMargin() int64 { return sp.available() - min(maxMargin, sp.total.Load()/8) }
@@ -109,7 +109,7 @@ func (sp *space) lends(size int64) bool { return sp.aboveMargin() > sp.borrowed.
 // admits reports whether an op may add growth bytes to the data. An ordered op is one that a primary has
 // already put in a unit's order. The other copy may have applied it, so a refusal would leave the two
 // unequal. It may therefore use the headroom, and all the ballast that overwrites do not need. Primaries
-// order no more such ops once they hear of Usage.Full. claimed is the part of growth that has its room already.
+// order no more such ops once they hear of Usage.Full. claimed is the part of growth that has its space already.
 func (sp *space) admits(used, growth, claimed int64, ordered bool) bool {
 	switch {
 	case growth == 0:
@@ -163,7 +163,7 @@ func (sp *space) usage(used int64) Usage {
 	}
 }
 
-// trimBallast keeps the ballast in proportion to the data and the index, where there is room.
+// trimBallast keeps the ballast in proportion to the data and the index, where there is space.
 func (sp *space) trimBallast(used int64) error {
 	want, have := max(min(used/64, maxBallast), minBallast, used/indexShare, 2*sp.indexSize.Load())/blockSize*blockSize, sp.ballastSize.Load()
 	if have > want/2 && have < want*2 || have < want && sp.unpromised() < 2*want {
@@ -234,8 +234,8 @@ func (s *Store) withSpace(step func() error) error {
 	}
 }
 
-// Reserved runs a small write to another file in the store's folder. If the
-// file system is full, it makes room from the ballast, and waits for more until ctx ends.
+// Reserved runs a small write to another file in the store's directory. If the
+// file system is full, it makes space from the ballast, and waits for more until ctx ends.
 func (s *Store) Reserved(ctx context.Context, write func() error) error {
 	return s.withSpace(func() error {
 		if err := ctx.Err(); err != nil {

@@ -13,7 +13,7 @@ import (
 //
 // A chunk is split only for a while: see join.go.
 
-// maxSplit bounds the chunks that are split, and so the room that they borrow.
+// maxSplit bounds the chunks that are split, and so the space that they borrow.
 const maxSplit = 256
 
 // split is a chunk's second place. It never changes.

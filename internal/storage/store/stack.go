@@ -113,7 +113,7 @@ func (u *unit) restack(number int64, had, has Mask) {
 	st.setOwners(number, o)
 }
 
-// fewLayers is how many regions a caller of below keeps room for without allocating.
+// fewLayers is how many regions a caller of below keeps space for without allocating.
 const fewLayers = 8
 
 // layerRegion is a region, and the layer that has it.

@@ -46,7 +46,7 @@ func TestLaterOverwritesLeaveRoomForTheOneThatTheyWaitFor(t *testing.T) {
 		op := write(1, 0, ChunkBlocks, 2)
 		do(t, s, op)
 		d.armed.Store(true)
-		d.SetLatency(time.Millisecond) // so that all are accepted before any has taken room
+		d.SetLatency(time.Millisecond) // so that all are accepted before any has taken space
 		settle()
 		var done atomic.Int32
 		op.Done = func(err error) { done.Add(int32(bit(err == nil))) }

@@ -55,7 +55,7 @@ type Store struct {
 	shut         bool // under index.mu: no more readers
 }
 
-// Close finishes the ops that were submitted and unlocks the folder. It
+// Close finishes the ops that were submitted and unlocks the directory. It
 // returns the store's failure, if any. Done must not call it.
 func (s *Store) Close() error {
 	s.queue.mu.Lock()
@@ -215,7 +215,7 @@ func (s *Store) Terms(id cluster.UnitID) (terms cluster.Terms) {
 	return terms
 }
 
-// PendingReplicas returns the nominees that a unit was last given.
+// PendingReplicas returns the pending replicas that a unit was last given.
 func (s *Store) PendingReplicas(id cluster.UnitID) (pendingReplicas cluster.PendingReplicas) {
 	s.index.inspect(id, func(u *unit) { pendingReplicas = u.pendingReplicas })
 	return pendingReplicas

@@ -2,7 +2,7 @@ package store
 
 import "causeway/internal/cluster"
 
-// Backed returns the blocks of a chunk that a write needs no new room for.
+// Backed returns the blocks of a chunk that a write needs no new space for.
 func (s *Store) Backed(id cluster.UnitID, chunk int64) Mask {
 	c := s.index.lookup(id, chunk)
 	return c.backed()

@@ -31,8 +31,8 @@ type Cluster struct {
 	Gateways []lab.Node
 }
 
-// Start brings a lab up in a new folder inside o.Dir, or inside the system's
-// temporary folder if that is empty.
+// Start brings a lab up in a new directory inside o.Dir, or inside the system's
+// temporary directory if that is empty.
 func Start(ctx context.Context, o lab.Options, mode history.Mode) (*Cluster, error) {
 	dir, err := os.MkdirTemp(o.Dir, "causeway-")
 	if err != nil {
@@ -58,7 +58,7 @@ func (c *Cluster) connect() (err error) {
 	return err
 }
 
-// Close stops the lab and deletes its folder.
+// Close stops the lab and deletes its directory.
 func (c *Cluster) Close() error { return errors.Join(c.Lab.Down(), os.RemoveAll(c.Lab.Dir())) }
 
 // CreateVolume makes a volume, and starts its history.

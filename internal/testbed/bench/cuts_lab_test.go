@@ -17,7 +17,7 @@ func TestCutsPlaysATrialInARealLabAndRemovesIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// No approval comes before the survivor and then the witnesses have waited, so a shorter stall was not measured.
+	// No approval comes before the survivor and then the probers have waited, so a shorter stall was not measured.
 	got := result.Rows[0].Worst
 	if got.Failure != "" || got.Errors > 0 || got.Stall < 30 || got.OneCopy == 0 || got.DegradedWrites == 0 || !slices.Contains(got.Verdicts, "down") {
 		t.Errorf("got %+v", got)

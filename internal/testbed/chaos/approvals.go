@@ -11,7 +11,7 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// replacement is a server's disk that was emptied or put back, and the epoch at
+// replacement is a server's disk that was emptied or reverted, and the epoch at
 // which the log counted no only copy on it.
 type replacement struct {
 	server string

@@ -45,7 +45,7 @@ type GreyTarget interface {
 	Impair(pairs [][2]string, kind Kind, on bool) error
 }
 
-// Outcome says what became of the disks that a schedule meant to empty or put back.
+// Outcome says what became of the disks that a schedule meant to empty or revert.
 type Outcome struct {
 	// Spared counts those that were left alone because they may have held an only copy.
 	Spared   int

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// rebuildAfter replaces the setting while a fault lasts, and mending bounds the wait for what comes of it.
+	// rebuildAfter replaces the setting while a fault lasts, and repairing bounds the wait for what comes of it.
 	rebuildAfter = 10 * time.Second
 	repairing    = 3 * time.Minute
 	// steady is for how many seconds a note must stand, with nothing being copied, to count as the answer.

@@ -15,7 +15,7 @@ import (
 	"causeway/internal/cluster/pki"
 )
 
-// The last release must still be able to start on the folder, if the managers turn out to run that.
+// The last release must still be able to start on the directory, if the managers turn out to run that.
 func TestAServerConvertsNothingBeforeTheManagersAcceptIt(t *testing.T) {
 	build(t)
 	r, dir, before := &rig{T: t}, t.TempDir(), t.TempDir()

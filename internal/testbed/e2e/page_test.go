@@ -17,7 +17,7 @@ import (
 	"causeway/internal/testbed/nbdclient"
 )
 
-// openAsViewer shows the page of a `causeway web` whose folder has only a viewer's credential.
+// openAsViewer shows the page of a `causeway web` whose directory has only a viewer's credential.
 func (r *rig) openAsViewer() *browser.Tab {
 	return browser.Open(r.T, r.serveWeb("--dir", r.viewersDirectory()))
 }

@@ -14,7 +14,7 @@ import (
 	"causeway/internal/testbed/nbdclient"
 )
 
-// otherOperator returns a second folder for the cluster, with its authority and an operator of its own.
+// otherOperator returns a second directory for the cluster, with its authority and an operator of its own.
 func (r *rig) otherOperator() string {
 	r.Helper()
 	r.do("credential issue admin other")
@@ -86,17 +86,17 @@ func TestRevokingANameRevokesAllThatItHeld(t *testing.T) {
 	revoke("credential revoke edit1", first, r.credential(here, "edit1"), r.credential(there, "edit1"))
 	r.must(bystander.Write(stamp("edit2", 2), 0))
 
-	// The name can be issued again from either folder, and revoked again.
+	// The name can be issued again from either directory, and revoked again.
 	r.do("credential issue client edit1")
 	r.refused("credential issue client edit1", "already has")
 	r.run(binary, "credential", "renew", "edit1", "--dir", there)
 	revoke("credential revoke edit1", r.credential(here, "edit1"), r.credential(there, "edit1"))
 
-	// A name that this folder does not know may be misspelt.
+	// A name that this directory does not know may be misspelt.
 	r.refused("credential revoke edit3", "check the spelling")
 	revoke("credential revoke edit3 --yes", r.credential(there, "edit3"))
 
-	// The folder that revoked a name needs no manager to issue it again.
+	// The directory that revoked a name needs no manager to issue it again.
 	r.do("lab stop managers")
 	r.do("credential renew edit1")
 	r.do("lab start managers")
@@ -113,7 +113,7 @@ func TestRevokingTheNameOfAServerOrAnOperator(t *testing.T) {
 	other, err := admin.Open(there)
 	r.must(err)
 
-	// That folder has never seen the credential that the server runs on.
+	// That directory has never seen the credential that the server runs on.
 	r.run(binary, "credential", "revoke", "s1", "--yes", "--dir", there)
 	r.awaitVerdict(cluster.VerdictDown)
 	r.do("credential renew s1")

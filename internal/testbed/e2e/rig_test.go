@@ -145,7 +145,7 @@ func (r *rig) must(err error) {
 	}
 }
 
-// run runs a program in the lab's folder, and returns its standard output.
+// run runs a program in the lab's directory, and returns its standard output.
 func (r *rig) run(program string, args ...string) []byte {
 	r.Helper()
 	ctx, cancel := context.WithTimeout(r.Context(), patience)

@@ -16,7 +16,7 @@ func (r *rig) uri(gateway int, volume string) string {
 	return fmt.Sprintf("nbd://%s/%s", r.Gateway(gateway).NBD, volume)
 }
 
-// image writes a sparse file of 32 MiB into the lab's folder, and returns its content.
+// image writes a sparse file of 32 MiB into the lab's directory, and returns its content.
 func (r *rig) image(name string, seed byte) []byte {
 	content, random := make([]byte, 32<<20), rand.NewChaCha8([32]byte{seed})
 	f, err := os.Create(filepath.Join(r.Lab.Dir(), name))
@@ -121,7 +121,7 @@ func TestFioThroughEveryGateway(t *testing.T) {
 	}
 }
 
-// occupied returns the bytes that the servers' folders take on the real disk.
+// occupied returns the bytes that the servers' directories take on the real disk.
 func (r *rig) occupied() (total int64) {
 	servers, err := r.Lab.Select("servers")
 	r.must(err)
@@ -162,7 +162,7 @@ func TestHugeUnitTakesNoSpaceUntilWritten(t *testing.T) {
 	if !bytes.Equal(got, stamp("last", 0)) {
 		t.Error("the last block was lost")
 	}
-	// The first write also makes each of the two servers set some room aside.
+	// The first write also makes each of the two servers reserve some room.
 	if grown := r.occupied() - before; grown > 256<<20 {
 		t.Errorf("one block took %d bytes", grown)
 	}

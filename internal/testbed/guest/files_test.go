@@ -26,7 +26,7 @@ type archive struct {
 	takes []take
 }
 
-// take is a run of files in one folder. Its log lists each file that was
+// take is a run of files in one directory. Its log lists each file that was
 // saved, by its name and by its first page and length in the footage.
 type take struct {
 	volume
@@ -117,7 +117,7 @@ func (a *archive) stopEditing() {
 	}
 }
 
-// sums lists the files that have been saved on a volume so far, for md5sum to check in a folder.
+// sums lists the files that have been saved on a volume so far, for md5sum to check in a directory.
 func (a *archive) sums(v volume, directory string) string {
 	a.Helper()
 	var sums strings.Builder

@@ -24,7 +24,7 @@ type machine struct {
 	t     *testing.T
 	name  string
 	image image
-	// shared is the host's folder that the guest sees as /job.
+	// shared is the host's directory that the guest sees as /job.
 	shared string
 	// forwards are QEMU's guestfwd options: all that the guest can reach.
 	forwards string
@@ -34,7 +34,7 @@ type machine struct {
 	answers chan string // closed when QEMU ends
 }
 
-// keptOnFailure returns a folder that is removed if the test passes.
+// keptOnFailure returns a directory that is removed if the test passes.
 func keptOnFailure(t *testing.T, what string) string {
 	dir, err := os.MkdirTemp("", "causeway-guest-")
 	must(t, err)

@@ -169,7 +169,7 @@ func (d *day) secondMount() {
 }
 
 // unmounted tries what could hit something else while a volume is not mounted: the recipes that freeze
-// its folder, and stopping its unit after a disconnect by hand, when another connection has its device.
+// its directory, and stopping its unit after a disconnect by hand, when another connection has its device.
 func (d *day) unmounted(w *workstation) {
 	d.Helper()
 	if d.way != plain {

@@ -16,7 +16,7 @@ import (
 	"causeway/internal/cluster"
 )
 
-// Lab is a handle on the lab in one folder. It is safe for concurrent use.
+// Lab is a handle on the lab in one directory. It is safe for concurrent use.
 type Lab struct {
 	dir directory
 }
@@ -90,7 +90,7 @@ type Cut struct {
 // ErrNotRunning is the cause of any failure to act on a lab that is down.
 var ErrNotRunning = errors.New("is not running: start it with `causeway up`")
 
-// Open returns a handle on the lab in a folder, running or not.
+// Open returns a handle on the lab in a directory, running or not.
 func Open(dir string) (*Lab, error) {
 	abs, err := filepath.Abs(dir)
 	if err != nil {
@@ -102,7 +102,7 @@ func Open(dir string) (*Lab, error) {
 	return &Lab{directory(abs)}, nil
 }
 
-// Dir returns the lab's folder, as an absolute path. It serves as any command's --dir.
+// Dir returns the lab's directory, as an absolute path. It serves as any command's --dir.
 func (l *Lab) Dir() string { return string(l.dir) }
 
 // Info describes the lab, running or not.
@@ -162,11 +162,11 @@ func (l *Lab) Pause(nodes string) error { return l.do(request{Op: opPause, Nodes
 // Resume wakes paused nodes.
 func (l *Lab) Resume(nodes string) error { return l.do(request{Op: opResume, Nodes: nodes}) }
 
-// Start starts those of the nodes that are stopped, on whatever their folders
+// Start starts those of the nodes that are stopped, on whatever their directories
 // hold. It does not wait for them to join; see WaitJoined.
 func (l *Lab) Start(nodes string) error { return l.do(request{Op: opStart, Nodes: nodes}) }
 
-// Wipe kills nodes and empties their folders. They stay stopped.
+// Wipe kills nodes and empties their directories. They stay stopped.
 func (l *Lab) Wipe(nodes string) error { return l.do(request{Op: opWipe, Nodes: nodes}) }
 
 // Throttle caps the bytes a second that each of the nodes' machines exchanges with the others. Zero lifts the cap.
@@ -190,7 +190,7 @@ func (l *Lab) AddOn(role cluster.Role, rack, machine string) (Node, error) {
 	return info.Nodes[0], nil
 }
 
-// Remove stops nodes and leaves them out of the lab from now on. Their folders stay.
+// Remove stops nodes and leaves them out of the lab from now on. Their directories stay.
 func (l *Lab) Remove(nodes string) error { return l.do(request{Op: opRemove, Nodes: nodes}) }
 
 // Down stops every process of the lab and keeps the data. A lab that is already down is no error.

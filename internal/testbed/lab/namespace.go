@@ -18,7 +18,7 @@ const loopbackMTU = 65536
 
 // userNamespaces lists the ways to start the supervisor, best first. Being root
 // in a user namespace is what lets it make a network. Real root takes every ID
-// along, or it would lose its way through other users' folders. With no user
+// along, or it would lose its way through other users' directories. With no user
 // namespace at all, the lab still serves.
 func userNamespaces() (ways []*syscall.SysProcAttr) {
 	mapping := func(count int) *syscall.SysProcAttr {

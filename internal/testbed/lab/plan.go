@@ -142,7 +142,7 @@ func (p *plan) describeNode(dir directory, n *planned) Node {
 	}
 }
 
-// ErrNoLab is the cause of a failure to open a folder where no lab was ever made.
+// ErrNoLab is the cause of a failure to open a directory where no lab was ever made.
 var ErrNoLab = errors.New("holds no lab: start one with `causeway up`, or point --dir at one")
 
 func loadPlan(dir directory) (*plan, error) {

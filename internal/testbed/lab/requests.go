@@ -151,7 +151,7 @@ func (s *supervisor) restart(members []*member) error {
 	return nil
 }
 
-// wipe keeps each folder itself, which may be a mount point. A wiped node starts whether or not it still is one.
+// wipe keeps each directory itself, which may be a mount point. A wiped node starts whether or not it still is one.
 func (s *supervisor) wipe(members []*member) error {
 	if err := kill(members); err != nil {
 		return err

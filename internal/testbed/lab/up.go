@@ -22,7 +22,7 @@ import (
 // maxNodes keeps a mistyped count from exhausting the machine.
 const maxNodes = 2000
 
-// Options say which lab to start. A folder that already holds a lab keeps its own shape.
+// Options say which lab to start. A directory that already holds a lab keeps its own shape.
 type Options struct {
 	Dir string
 	// Binary is the causeway program. The default is the running one.
@@ -119,7 +119,7 @@ func (l *Lab) startAll(ctx context.Context) error {
 	return nil
 }
 
-// ensurePlan makes the folder a lab, unless it is one, and reports whether it is new.
+// ensurePlan makes the directory a lab, unless it is one, and reports whether it is new.
 func (o Options) ensurePlan(dir directory) (fresh bool, err error) {
 	p, err := loadPlan(dir)
 	if errors.Is(err, ErrNoLab) {

@@ -50,7 +50,7 @@ func (l *Lab) WaitDown(ctx context.Context) {
 }
 
 // waitServing is strict with a new lab. A used one may hold faults that only
-// an operator can mend, so it stays up for as long as some gateway has joined.
+// an operator can repair, so it stays up for as long as some gateway has joined.
 func (l *Lab) waitServing(ctx context.Context, fresh bool, warn func(string)) error {
 	info, err := l.Info()
 	if err != nil {

@@ -37,7 +37,7 @@ func (t *Target) Impair(pairs [][2]string, kind chaos.Kind, on bool) error {
 	case on:
 		return t.lab.CutPairs(links, fault)
 	}
-	// The lab heals a link of every fault, both ways, so those that should stay are put back.
+	// The lab heals a link of every fault, both ways, so those that should stay are injected again.
 	err := t.lab.HealPairs(links)
 	for fault, counts := range t.cuts {
 		var staying []lab.Pair

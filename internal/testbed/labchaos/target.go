@@ -1,5 +1,5 @@
 // Package labchaos lets package chaos inflict its faults on a lab's real
-// processes, packets and folders.
+// processes, packets and directories.
 package labchaos
 
 import (

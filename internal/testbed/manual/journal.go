@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// journalLists returns the README of each of the journal's folders, with its entries' titles.
+// journalLists returns the README of each of the journal's directories, with its entries' titles.
 // No test asks that these be current, so that a new entry needs no other change.
 func journalLists() (files, error) {
 	areas, err := filepath.Glob("journal/bugs/*/README.md")

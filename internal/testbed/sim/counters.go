@@ -55,7 +55,7 @@ func counter(of prometheus.Collector, name string) (n int64, found bool) {
 	return 0, false
 }
 
-// ProbeRounds returns how often the leader has asked witnesses about a server.
+// ProbeRounds returns how often the leader has asked probers about a server.
 func (c *Cluster) ProbeRounds() (sum int64) {
 	for _, p := range c.RunningManagers() {
 		n, _ := counter(p.Manager.Collector(), "causeway_manager_witness_rounds_total")

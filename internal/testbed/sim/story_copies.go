@@ -269,7 +269,7 @@ func (s *Story) Record() (u placement.Unit) {
 func (s *Story) Floor() cluster.Head { return s.Record().Floor }
 
 // GoOnWithAnOldDisk cuts the power just after '2' was written over '1', unheard by the managers. One copy is
-// put back to before that, and the other stays away and is declared lost.
+// reverted to before that, and the other stays away and is declared lost.
 func (s *Story) GoOnWithAnOldDisk(old, away string) {
 	c := s.Connect("w1", "g1")
 	s.Write(c, '1')

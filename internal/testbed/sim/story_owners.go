@@ -283,7 +283,7 @@ func (s *Story) Unplug(on bool, workstation string) {
 	s.Must(s.Cut(pairs, on))
 }
 
-// ForkHistory leaves '2' in the volume, and '1' in a copy that is set aside on s.a.
+// ForkHistory leaves '2' in the volume, and '1' in a quarantined copy on s.a.
 func (s *Story) ForkHistory() {
 	first := s.LoseDuringRefill()
 	s.AcceptLoss(s.B)

@@ -1,5 +1,5 @@
-// Package slowdisk puts a folder on a disk whose speed can be capped. It is a FUSE file system
-// that passes everything on to the real folder, so it needs a mount namespace and no root.
+// Package slowdisk puts a directory on a disk whose speed can be capped. It is a FUSE file system
+// that passes everything on to the real directory, so it needs a mount namespace and no root.
 package slowdisk
 
 import (
@@ -32,7 +32,7 @@ type Disk struct {
 	dirty  map[uint64]int // operations, by file
 }
 
-// Mount puts a folder's files on a new Disk, with no cap. They stay in a folder beside it.
+// Mount puts a directory's files on a new Disk, with no cap. They stay in a directory beside it.
 func Mount(dir string) (*Disk, error) {
 	beneath := dir + ".disk"
 	if err := os.Rename(dir, beneath); err != nil {

@@ -36,7 +36,7 @@ type Host interface {
 	Echoed(from string, lane uint8, id uint64, paired, behind bool)
 	// Behind reports whether it is this process that keeps a node waiting, and not the network. The node's echo says so.
 	Behind(origin string, lane uint8) bool
-	// Queried answers a Query, and Surveyed takes that answer. Any node on the path could have made up either.
+	// Queried answers a Query, and PathSearched takes that answer. Any node on the path could have made up either.
 	Queried(from string, body []byte) (answer []byte)
 	PathSearched(from string, relays []string, answer []byte)
 	// Accept takes a stream that another node has opened, and must close it in the end.

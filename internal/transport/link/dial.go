@@ -39,7 +39,7 @@ type dialer struct {
 	unhurried   bool // dialAt was set while nobody waited
 	queued      bool // dialAt is its turn for a handshake
 	invited     bool // the peer has dialled us or is back, so the cut has most likely healed
-	needed      bool // by a survey, so the old connection is not worth waiting for
+	needed      bool // by a path search, so the old connection is not worth waiting for
 	// resendGap is the longest between TCP's retransmissions on the old connection, or zero if they back off.
 	resendGap time.Duration
 

@@ -57,7 +57,7 @@ func (n *Node) runPathSearch() {
 const maxDown = 2
 
 // fewDown keeps only a random few of the nodes that are down, or a lost rack would have the whole fleet
-// dialling it. One that lives dials all the others itself, when its own survey finds them missing.
+// dialling it. One that lives dials all the others itself, when its own path search finds them missing.
 func (n *Node) fewDown(missing []string) (names []string) {
 	var down int
 	for _, i := range rand.Perm(len(missing)) {
@@ -88,7 +88,7 @@ func (n *Node) trustsDown() (yes bool) {
 	return yes
 }
 
-// queried answers another node's survey.
+// queried answers another node's path search.
 func (n *Node) queried(_ string, body []byte) (answer []byte) {
 	return encodeNames(n.listLinks(decodeNames(body)))
 }

@@ -15,7 +15,7 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// A process that was put back with its memory learns of that from the counts that its peers show it (seal/counts.go).
+// A process that was reverted with its memory learns of that from the counts that its peers show it (seal/counts.go).
 // It sees them before it can act on, or through, a peer that remembers:
 //
 //   - A hello, a welcome and an echo each show one. So no call is sent on a new connection or detour.

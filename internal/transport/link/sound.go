@@ -11,8 +11,8 @@ import (
 )
 
 // A search takes the first path that echoes. TCP lets a lossy path do that, and a path that drops only large packets does it at once.
-// So when one detour after another goes wrong, the node also surveys the links that are sound: they have not lately held up a packet by losing it.
-// The calls keep whatever route they have meanwhile, and move to the path that the survey finds.
+// So when one detour after another goes wrong, the node also searches the links that are sound: they have not lately held up a packet by losing it.
+// The calls keep whatever route they have meanwhile, and move to the path that the path search finds.
 
 // soundRoute is a Peer's search for a sound path. It needs the Peer's lock.
 type soundRoute struct {
@@ -26,7 +26,7 @@ type soundRoute struct {
 	// path is the last such finding that was believed, if any. It is given until tryUntil to take the calls, and searches begin with it until preferUntil.
 	path                  route.Path
 	tryUntil, preferUntil time.Duration
-	confirmed             bool // the survey before found it too
+	confirmed             bool // the path search before found it too
 	settled               bool // the calls have had no fault since they took it
 	// narrowUntil is how long a slow round trip along the path counts as a queue.
 	narrowUntil time.Duration
@@ -48,7 +48,7 @@ func (m *soundRoute) recent(now time.Duration) int {
 }
 
 // leave notes that the sound path has failed. Large calls that meet its queue may leave before any round trip has timed that.
-// So a path that keeps failing under them, and that the surveys keep finding sound, is taken to be narrow.
+// So a path that keeps failing under them, and that the path searches keep finding sound, is taken to be narrow.
 func (m *soundRoute) leave(now time.Duration, bulky bool) {
 	m.left++
 	if bulky && m.confirmed && m.left >= manyFailures {
@@ -56,7 +56,7 @@ func (m *soundRoute) leave(now time.Duration, bulky bool) {
 	}
 }
 
-// soughtInVain reports whether faults go on, though the survey has had its time.
+// soughtInVain reports whether faults go on, though the path search has had its time.
 func (m *soundRoute) soughtInVain(now time.Duration) bool {
 	return m.recent(now) >= manyFailures && !m.settled && m.lastAt-m.firstAt >= timing.PathSearch
 }
@@ -65,7 +65,7 @@ func (m *soundRoute) uses(c *conn) bool {
 	return c != nil && c.relayed && slices.Equal(c.relays, m.path)
 }
 
-// seekSound keeps the survey running while it is needed, and returns when to look again.
+// seekSound keeps the path search running while it is needed, and returns when to look again.
 func (s *steering) seekSound() time.Duration {
 	p, m := s.peer, &s.soundRoute
 	c := p.carrier
@@ -97,8 +97,8 @@ func (s *steering) seekSound() time.Duration {
 	return timing.Retry
 }
 
-// foundSound takes a survey's path. A link that has been idle passes for sound until the survey's own test
-// of it has ended. So a narrow path, which is surveyed again and again, yields only to one that is found twice running.
+// foundSound takes a path search's path. A link that has been idle passes for sound until the path search's own test
+// of it has ended. So a narrow path, which is searched for again and again, yields only to one that is found twice running.
 func (s *steering) foundSound(found route.Path, silent bool) {
 	p, m := s.peer, &s.soundRoute
 	again := slices.Equal(found, m.lastFound)
@@ -124,7 +124,7 @@ func (s *steering) offerSound(path route.Path) {
 	p.node.routing(func(*route.Router, time.Duration) { s.search.core.Offer(path) })
 }
 
-// silentDespitePackets reports whether the calls wait on a silent route although packets get through. A peer that is dead or cut off needs no such survey.
+// silentDespitePackets reports whether the calls wait on a silent route although packets get through. A peer that is dead or cut off needs no such path search.
 func (s *steering) silentDespitePackets() bool {
 	p := s.peer
 	c, m := p.carrier, &s.soundRoute
@@ -182,7 +182,7 @@ func (p *Peer) Sound() bool {
 
 // soundLeeway is the extra patience with the sound path. It may be narrow, and the paths that would echo sooner are known to be worse.
 // Calls that leave it start again from their first byte, so the patience then doubles.
-// The survey may be wrong about the path, so the next one begins at once, or halfway if the path is confirmed:
+// The path search may be wrong about the path, so the next one begins at once, or halfway if the path is confirmed:
 // in time to find another before this one is taken again.
 // A path that has shown no queue, itself or on the direct link with which it shares two ports, is not narrow,
 // so its silence is a cut like any other.
@@ -194,7 +194,7 @@ func (s *steering) soundLeeway() time.Duration {
 }
 
 // awaitsNarrowPath reports whether the calls are on the sound path, and its queue explains any silence so far.
-// That silence counts as faults, to have the path surveyed again. But it is no reason to leave.
+// That silence counts as faults, to have the path searched for again. But it is no reason to leave.
 // Heavy loss can pass for a queue, so some node must also have timed one that loss does not explain.
 func (s *steering) awaitsNarrowPath() bool {
 	p := s.peer

@@ -12,7 +12,7 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// A survey may name a path that has just been cut, and a young search must lose no time by that.
+// A path search may name a path that has just been cut, and a young search must lose no time by that.
 // An old one begins again, so that the late echoes of lossy paths do not win.
 func TestASoundPathJoinsAYoungSearchAndEndsAnOldOne(t *testing.T) {
 	for age, goesOn := range map[time.Duration]bool{timing.Stall: true, 2 * timing.Cut: false} {

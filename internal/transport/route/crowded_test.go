@@ -11,7 +11,7 @@ import (
 // routes round those that are only late, which makes more of them late. See journal/bugs/overload/starved-fleet.md.
 func TestSurveysYieldInAStarvedFleet(t *testing.T) {
 	const gateways, lasting, trip = 120, 20 * time.Second, 200 * time.Millisecond
-	const fleetBudget = 1500 // queries a second, which surveys keep to while no call waits
+	const fleetBudget = 1500 // queries a second, which path searches keep to while no call waits
 	n := newNetwork("g1", 3, gateways, 400, 1)
 	n.isCut = func(a, b string) bool { return a == "s400" || b == "s400" }
 	n.router.NoteTrip(n.now, hopTrip)

@@ -10,7 +10,7 @@ import (
 )
 
 // relayLog is how each node has lately done as the first relay of a path, to any
-// target. One fault tends to stall several links, and the same relays to mend them.
+// target. One fault tends to stall several links, and the same relays to repair them.
 type relayLog map[string]relayRecord
 
 type relayRecord struct {

@@ -79,7 +79,7 @@ func (r *Router) pathSearchOf(sound bool) *pathSearch {
 	return &r.pathSearch
 }
 
-// Queries returns those that are due. While Surveying, call it again after the wait, and after each answer.
+// Queries returns those that are due. While SearchingPaths, call it again after the wait, and after each answer.
 func (r *Router) Queries(now time.Duration) (queries []Query, wait time.Duration) {
 	wait = timing.Retry
 	for _, sound := range []bool{r.soundFirst, !r.soundFirst} {

@@ -41,12 +41,12 @@ type Router struct {
 	trips  tripLog
 	relays relayLog
 	probes probeLog
-	// These are the budgets of guesses, of broadcasts, and of both surveys.
+	// These are the budgets of guesses, of broadcasts, and of both path searches.
 	budget, broadcast, queries Bucket
 	early                      Bucket // of searches; see MayStartEarly
 	late                       Bucket // of guesses for a Late need
 
-	// One survey walks all the links that work at all, and the other only those that are sound.
+	// One path search walks all the links that work at all, and the other only those that are sound.
 	pathSearch, soundPathSearch pathSearch
 	soundFirst                  bool // they take turns
 

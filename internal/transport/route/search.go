@@ -129,7 +129,7 @@ func (s *Search) Won() {
 	s.End()
 }
 
-// End stops the survey's work for this search.
+// End stops the path search's work for this search.
 func (s *Search) End() {
 	s.router.pathSearch.leave(s)
 	s.router.soundPathSearch.leave(s)
@@ -143,14 +143,14 @@ func (s *Search) Prefer(path Path) {
 	s.began, s.wavesBegan = s.nextAt, s.nextAt
 }
 
-// SeekSound returns a search for a path of sound links. It takes no steps, and only waits until a survey has Found one.
+// SeekSound returns a search for a path of sound links. It takes no steps, and only waits until a path search has Found one.
 func (r *Router) SeekSound(now time.Duration, target string) *Search {
 	s := r.Search(now, target, Sought)
 	r.soundPathSearch.join(now, s)
 	return s
 }
 
-// Found returns the first path that a survey has offered, or nil.
+// Found returns the first path that a path search has offered, or nil.
 func (s *Search) Found() Path {
 	if len(s.offers) == 0 {
 		return nil
@@ -184,8 +184,8 @@ func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.D
 		bare, next := s.broadcastStep(now)
 		probes, wait = append(probes, bare...), min(wait, next)
 	}
-	// A survey is dear in a large fleet, and needless for a peer that turns out to be dead.
-	// In a crowded fleet the echoes may merely be late, and a survey would crowd it more.
+	// A path search is dear in a large fleet, and needless for a peer that turns out to be dead.
+	// In a crowded fleet the echoes may merely be late, and a path search would crowd it more.
 	pathSearchAt := s.began + 10*r.Trips(now).Patience(2) + 2*r.fleet.Spread()
 	// While a leader answers, nothing is lost if another manager, or a node that is down, is not found.
 	led := s.began < r.ledAt && r.Led(now)

@@ -20,7 +20,7 @@ func NewBodyKey(body []byte) BodyKey {
 	return drawn.boundTo(body)
 }
 
-// boundTo gives different bodies different keys, even if a process that was put back draws the same again.
+// boundTo gives different bodies different keys, even if a process that was reverted draws the same again.
 // The body's GMAC under the drawn key stands for the body. Nobody sees either.
 func (k *BodyKey) boundTo(body []byte) BodyKey {
 	drawn := k.Cipher()

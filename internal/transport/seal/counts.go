@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// A process that is put back to a snapshot of its memory never starts again, so nothing in it shows that it has
+// A process that is reverted to a snapshot of its memory never starts again, so nothing in it shows that it has
 // forgotten what it did since. Only its peers know. So it counts what it sends to each peer, and signs the count.
 // The peer keeps the highest, and shows it back. A count that bears the process's signature, and that it
 // has not issued, proves that it has another history.
@@ -164,7 +164,7 @@ func (c *Contact) Next(shown *Mark, space []Count) (ours Count, theirs []Count) 
 	defer c.mu.Unlock()
 	if c.issued < c.shown+countWindow {
 		c.issued++
-		c.salts[c.issued%keptSalts] = rand.Uint32() ^ uint32(time.Since(c.born)) // the generator is put back too
+		c.salts[c.issued%keptSalts] = rand.Uint32() ^ uint32(time.Since(c.born)) // the generator is reverted too
 	}
 	theirs = space[:0]
 	for _, kept := range c.theirs[:max(len(c.theirs)-1, 0)] {
@@ -200,7 +200,7 @@ func (c *Contact) Keep(theirs Count, follows uint64) {
 }
 
 // Check takes a count that the other process shows back. If that proves this one
-// to have been put back, it tells the keyring's owner, and returns false.
+// to have been reverted, it tells the keyring's owner, and returns false.
 func (c *Contact) Check(ours Count) (ok bool) {
 	if !c.forgot(ours) {
 		return true

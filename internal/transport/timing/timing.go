@@ -18,7 +18,7 @@ const (
 	Routine = 200 * time.Millisecond
 	// PerNode, times the fleet's size, spreads work that every node may want to start at the same moment.
 	PerNode = 2 * time.Millisecond
-	// PathSearch is the longest that asking every node for its links takes. The hardest path needs about four surveys, and P4 allows 30 s.
+	// PathSearch is the longest that asking every node for its links takes. The hardest path needs about four path searches, and P4 allows 30 s.
 	PathSearch = 3 * time.Second
 	// Retry is the longest gap between attempts at anything that somebody waits for.
 	Retry = time.Second

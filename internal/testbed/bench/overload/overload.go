@@ -160,7 +160,7 @@ func (t *trial) throttle(nodes []string, rate int64) error {
 	return nil
 }
 
-// readBack waits for any copies to be mended, since a unit may have none that serves just after an overload.
+// readBack waits for any copies to be repaired, since a unit may have none that serves just after an overload.
 func (t *trial) readBack(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

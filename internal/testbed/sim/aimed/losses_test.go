@@ -63,7 +63,7 @@ func (r *run) discardAside() (all bool) {
 	return all
 }
 
-// clearQuarantine gives up the clones if they keep a copy aside, so that no round begins with an old one.
+// clearQuarantine gives up the clones if they keep a copy in quarantine, so that no round begins with an old one.
 func (r *round) clearQuarantine() {
 	if !r.discardAside() {
 		r.thinOut(1)

@@ -69,7 +69,7 @@ func (r *round) allowForBadBlocks() {
 	}
 }
 
-// awaitRest changes to a copy that was set aside up to so many times, and discards the others.
+// awaitRest changes to a quarantined copy up to so many times, and discards the others.
 func (r *round) awaitRest(comparisons int) {
 	const patience = 30 * time.Second // of the operator, before a loss is accepted
 	began := time.Now()

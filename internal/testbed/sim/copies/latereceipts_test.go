@@ -16,7 +16,7 @@ func cutWorkstation(s *sim.Story, on bool, workstation string) {
 	}
 }
 
-// revertUnseen puts some servers back while w1 is cut off and every gateway restarts. Then only w1's attach knows better.
+// revertUnseen reverts some servers while w1 is cut off and every gateway restarts. Then only w1's attach knows better.
 func revertUnseen(s *sim.Story, revert func(), servers ...string) {
 	cutWorkstation(s, true, "w1")
 	for _, name := range slices.Concat(servers, s.Named("g")) {
@@ -28,7 +28,7 @@ func revertUnseen(s *sim.Story, revert func(), servers ...string) {
 	}
 }
 
-// The attach that remembers is away until the copies that were put back have been written, and their primary's term is over.
+// The attach that remembers is away until the copies that were reverted have been written, and their primary's term is over.
 func TestAReceiptOutlastsLaterTerms(t *testing.T) {
 	t.Parallel()
 	for name, endTerm := range map[string]func(s *sim.Story){

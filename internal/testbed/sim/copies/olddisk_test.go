@@ -133,7 +133,7 @@ func TestLosingBothCopiesGivesErrorsNotZeros(t *testing.T) {
 	})
 }
 
-// Every manager is put back to before a move, and the log passes the lost epochs
+// Every manager is reverted to before a move, and the log passes the lost epochs
 // again before the servers return. The new holder must not delete its copy.
 func TestRewoundLogIsFoundOutByAUnit(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {

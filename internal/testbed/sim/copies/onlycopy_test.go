@@ -11,7 +11,7 @@ import (
 )
 
 // onlyCopy runs a script once for each gateway, with a client of that gateway and a unit that has only the copy on a.
-// The log has heard of the write of '1'. So the client's gateway is one of the server's keepers in some runs, and not in others.
+// The log has heard of the write of '1'. So the client's gateway is one of the server's receipt holders in some runs, and not in others.
 func onlyCopy(t *testing.T, script func(s *sim.Story, c *nbdclient.Client, gateway, other string)) {
 	for gateway, other := range map[string]string{"g1": "g2", "g2": "g3", "g3": "g1"} {
 		t.Run(gateway, func(t *testing.T) {
@@ -62,7 +62,7 @@ func TestAnOnlyCopyThatIsPutBackNeedsNoWordFromTheWritersGateway(t *testing.T) {
 	}
 }
 
-// With no leader to say so, the server finds for itself that a keeper has stopped, though its units are idle by then.
+// With no leader to say so, the server finds for itself that a receipt holder has stopped, though its units are idle by then.
 func TestAKeeperThatStopsIsReplaced(t *testing.T) {
 	t.Parallel()
 	onlyCopy(t, func(s *sim.Story, c *nbdclient.Client, gateway, other string) {
@@ -101,7 +101,7 @@ func TestKeepersAreDialledAheadOfNeed(t *testing.T) {
 	})
 }
 
-// The keepers hold nothing that a power cut can take from the disk, however many writes are in flight.
+// The receipt holders hold nothing that a power cut can take from the disk, however many writes are in flight.
 func TestAnOnlyCopyServesAgainAfterAPowerCut(t *testing.T) {
 	t.Parallel()
 	onlyCopy(t, func(s *sim.Story, c *nbdclient.Client, gateway, other string) {

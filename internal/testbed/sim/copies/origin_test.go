@@ -9,7 +9,7 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// Once the other two have set their empty copies aside, the absent server is the only place for a second copy.
+// Once the other two have quarantined their empty copies, the absent server is the only place for a second copy.
 func TestCopyFromBeforeAnAcceptedLossIsNotOverwritten(t *testing.T) {
 	t.Parallel()
 	for how, away := range map[string]func(s *sim.Story, on bool){

@@ -13,7 +13,7 @@ import (
 func rotOnBoth(s *sim.Story, content byte) {
 	copies := s.Unit().Copies
 	s.Set("rebuild-after", "1h")
-	time.Sleep(time.Minute) // for a checkpoint, so that no start mends the block from a journal
+	time.Sleep(time.Minute) // for a checkpoint, so that no start repairs the block from a journal
 	for _, name := range copies {
 		s.Must(s.Kill(name))
 	}

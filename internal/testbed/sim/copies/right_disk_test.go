@@ -140,7 +140,7 @@ func TestASnapshotWithAnUnansweredWriteStopsNothing(t *testing.T) {
 	}
 }
 
-// Its partner has restarted since the last write, so the unit's terms cannot tell this write from one that was acknowledged and then put back.
+// Its partner has restarted since the last write, so the unit's terms cannot tell this write from one that was acknowledged and then reverted.
 func TestASnapshotWithAnUnansweredWriteStopsNothingThoughItsPartnerRestarted(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		c := s.Connect("w1", "g1")

@@ -49,7 +49,7 @@ func TestAnAttachIsAWitnessForAVolumeInTheTrash(t *testing.T) {
 	}
 }
 
-// The only copy gets no report through to the managers, and keeps lodging its receipt with gateways that have restarted.
+// The only copy gets no report through to the managers, and keeps storing its receipt with gateways that have restarted.
 func TestAnOnlyCopyLodgesItsReceiptsForAVolumeInTheTrash(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		c := s.Connect("w1", "g1")

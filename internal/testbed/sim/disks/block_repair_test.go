@@ -115,7 +115,7 @@ func TestTargetWhoseDiskHangsIsReplaced(t *testing.T) {
 	})
 }
 
-// The unit holds many times its server's mean, and more than any other server has room for.
+// The unit holds many times its server's mean, and more than any other server has space for.
 func TestDrainSendsNothingThatCannotFit(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Size: 24 * 64 << 20, UnitSize: 64 << 20}, func(s *sim.Story) {
 		s.Fill(s.Connect("w1", "g1"), 60, '1')

@@ -59,7 +59,7 @@ func TestBurstOntoADiskThatFilledUnnoticedCostsNoCopy(t *testing.T) {
 	})
 }
 
-// A large write asks the secondary for room first, and must not wait for ever on one that is gone.
+// A large write asks the secondary for space first, and must not wait for ever on one that is gone.
 func TestWriteThatAsksForRoomOutlivesTheSecondary(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Size: 64 << 20, UnitSize: 64 << 20}, func(s *sim.Story) {
 		c := s.Connect("w1", "g1")

@@ -93,7 +93,7 @@ func TestASlowServerIsDroppedAndStaysOutUntilItIsQuick(t *testing.T) {
 				time.Sleep(15 * time.Second)
 				s.Must(s.Kill(s.A))
 				s.Must(s.Start(s.A))
-				part.slow(s, true) // a start mends the disk
+				part.slow(s, true) // a start repairs the disk
 				time.Sleep(10 * time.Second)
 				if _, current := copiesOn(s, s.A); current > 0 || s.Decided("rejoin") > 0 || s.StateOf(s.A) != "slow" {
 					s.Errorf("%s is %s, with %d current copies after %d rejoins", s.A, s.StateOf(s.A), current, s.Decided("rejoin"))

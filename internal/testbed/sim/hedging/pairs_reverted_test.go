@@ -12,7 +12,7 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// forgetAWriteOnBoth writes '2' over '1', and puts both copies back to snapshots of their memory from before that.
+// forgetAWriteOnBoth writes '2' over '1', and reverts both copies to snapshots of their memory from before that.
 // Only g1, and the managers that hear of a real write, have heard from them since.
 func forgetAWriteOnBoth(s *sim.Story) (viewer *nbdclient.Client) {
 	managers := managersThatHearDuringAWrite(s, s.A)[:2]

@@ -13,7 +13,7 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// forgetAWrite writes '2' over '1', and puts the primary back to a snapshot of its memory from before that.
+// forgetAWrite writes '2' over '1', and reverts the primary to a snapshot of its memory from before that.
 // Only the witnesses have heard from it since the snapshot. They include the secondary and g1.
 func forgetAWrite(s *sim.Story, witnesses []string) (viewer *nbdclient.Client) {
 	primary, unaware := []string{s.A}, s.Besides("", slices.Concat(witnesses, []string{s.A})...)

@@ -51,7 +51,7 @@ func expectNoOldData(s *sim.Story, viewer *nbdclient.Client, paused []string) {
 	s.Expect(viewer, '2')
 }
 
-// forgetAnAnswer has a fork of a server answer its part of a write of '2' over '1', and puts the server back.
+// forgetAnAnswer has a fork of a server answer its part of a write of '2' over '1', and reverts the server.
 // Only g1, the primary, and the managers that hear of a real write have heard from the fork.
 func forgetAnAnswer(s *sim.Story, server string, kind wire.Kind, answer func(question []byte) []byte) (viewer *nbdclient.Client) {
 	managers := managersThatHearDuringAWrite(s, server)

@@ -10,7 +10,7 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// The primary is idle and alive, and witnesses reach it, but neither the
+// The primary is idle and alive, and probers reach it, but neither the
 // client's gateways nor the secondary has any route to it. Nobody is down and
 // the copies cannot swap, so only the secondary's own request ends the wait.
 func TestASecondaryTakesOverFromALivePrimaryBeyondAPartition(t *testing.T) {

@@ -28,7 +28,7 @@ func traffic(s *sim.Story, during func()) int64 {
 	return total() - before
 }
 
-// For each pair that fails over, the survivor asks the leader and dials the keepers of its receipts.
+// For each pair that fails over, the survivor asks the leader and dials the receipt holders of its receipts.
 // With ten partners for each server, a lab of 400 stalled no longer than b302a5a5.
 func TestALostRackFailsOverFewPairs(t *testing.T) {
 	const partners = 10

@@ -43,7 +43,7 @@ func TestAStaleCopyBehindALossyLinkHoldsUpNoWriter(t *testing.T) {
 	})
 }
 
-// The losses begin when the target lacks only one block, so it is sealed behind the writes that were forwarded meanwhile.
+// The losses begin when the target lacks only one block, so it is given its catch-up point behind the writes that were forwarded meanwhile.
 func TestAMoveToALossyServerHoldsUpNoWriter(t *testing.T) {
 	const size, piece, tooLong = 2 << 20, 256 << 10, 10 * time.Second
 	sim.Tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *sim.Story) {

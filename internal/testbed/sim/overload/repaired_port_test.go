@@ -10,7 +10,7 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// The only possible target is at first too narrow for the writers to wait for it. Once it is mended they still outrun it, and must wait again.
+// The only possible target is at first too narrow for the writers to wait for it. Once it is repaired they still outrun it, and must wait again.
 func TestAMoveEndsOnceItsTargetsPortIsMended(t *testing.T) {
 	const size, depth = 48 << 20, 48
 	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 3, Servers: 3, Gateways: 1}, admin.NewVolume{Size: size, UnitSize: size}, func(s *sim.Story) {

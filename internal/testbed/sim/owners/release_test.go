@@ -115,7 +115,7 @@ func TestNobodyWritesWhileACopyIsCompared(t *testing.T) {
 	})
 }
 
-// The rejoining copy's seal may be older than the fence, and the log does not yet say that its server must be asked.
+// The rejoining copy's catch-up point may be older than the fence, and the log does not yet say that its server must be asked.
 func TestAFenceIsNotConfirmedWhileARejoinMayCommit(t *testing.T) {
 	sim.TellOfASlowRejoin(t, func(s *sim.Story, _ *nbdclient.Client) {
 		s.Release(false)

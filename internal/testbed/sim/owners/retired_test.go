@@ -75,7 +75,7 @@ func TestAReleaseSparesAWriterThatTheOperatorWasNotShown(t *testing.T) {
 	}
 }
 
-// m2 and m3 are put back to before a restore, and released. m1 keeps a history in which g1 joined in a higher epoch.
+// m2 and m3 are reverted to before a restore, and released. m1 keeps a history in which g1 joined in a higher epoch.
 func TestAManagerWithAnotherHistoryRetiresNoGateway(t *testing.T) {
 	t.Parallel()
 	for name, released := range map[string][]string{"it waits": {"m2", "m3"}, "it is released too": {"m1", "m2", "m3"}} {

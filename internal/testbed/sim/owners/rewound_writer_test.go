@@ -12,7 +12,7 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// These are stories of a writer that is put back to a snapshot of its memory. The simulation
+// These are stories of a writer that is reverted to a snapshot of its memory. The simulation
 // cannot copy a process, so an impostor makes the writes that the writer has forgotten.
 
 // impersonateWriter takes the place of g3, and the generation of the volume's only writer.

@@ -204,7 +204,7 @@ func TestARestoreRevivesNoVolumeThatWasDestroyedInItsServersAbsence(t *testing.T
 	}
 }
 
-// b dies, and a writes alone. Its disk is then put back to before those writes.
+// b dies, and a writes alone. Its disk is then reverted to before those writes.
 func TestARestoreRefusesAnOnlyCopysOldDisk(t *testing.T) {
 	t.Parallel()
 	for name, backUpFirst := range map[string]bool{"the backup knows its last start": false, "the catalogs do": true} {

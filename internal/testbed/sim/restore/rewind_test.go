@@ -102,7 +102,7 @@ func TestEpochsSkipOnlyAfterMostManagersRestart(t *testing.T) {
 	})
 }
 
-// Every current copy is put back to a state from the same start, and no gateway remembers.
+// Every current copy is reverted to a state from the same start, and no gateway remembers.
 func TestRolledBackCopiesRefuseWithNoGatewayAsWitness(t *testing.T) {
 	t.Parallel()
 	for name, alone := range map[string]bool{"the only copy": true, "both copies": false} {

@@ -38,7 +38,7 @@ func TestCopyWaitsForAPartnerThatIsUnheardSinceAGap(t *testing.T) {
 	}
 }
 
-// The log is put back to when the first server had the only copy. In its lost
+// The log is reverted to when the first server had the only copy. In its lost
 // end the second had it. Each goes on alone in one history, and neither copy is given up for the other.
 func TestCopiesThatWentSeparateWaysWaitForAnOperator(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {

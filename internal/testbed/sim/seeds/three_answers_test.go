@@ -18,7 +18,7 @@ import (
 )
 
 // TestNoWrongAnswerWhileTheNumberOfCopiesChanges gives up no write, so every read is right or an error, and in the end all is served.
-// Moves are slow, so that restores, cuts, drains and disks that are put back fall in the middle of them. It runs a third of -seeds.
+// Moves are slow, so that restores, cuts, drains and disks that are reverted fall in the middle of them. It runs a third of -seeds.
 func TestNoWrongAnswerWhileTheNumberOfCopiesChanges(t *testing.T) {
 	t.Parallel()
 	shapes := []sim.Shape{sim.FourRacks, sim.Shapes[0], sim.Shapes[1], sim.Shapes[3]}

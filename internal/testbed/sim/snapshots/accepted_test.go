@@ -127,7 +127,7 @@ func TestACopyThatIsBroughtBackDeletesNoSnapshot(t *testing.T) {
 	})
 }
 
-// The log cannot vouch for the history of a disk that was put back.
+// The log cannot vouch for the history of a disk that was reverted.
 func TestASecondLossKeepsTheSnapshotsOnADiskThatWasPutBack(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
 		o, e := &operator{Story: s}, newEditor(s)

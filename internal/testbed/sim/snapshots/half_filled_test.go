@@ -100,7 +100,7 @@ func rebuildOntoB(s *sim.Story, meanwhile func()) {
 	lost := s.Unit().Copies[1]
 	s.Must(s.Kill(lost))
 	s.DiskLost(lost)
-	record := s.Record() // a copy that is set aside would refuse rollbacks, and discard-aside would wait for its server
+	record := s.Record() // a quarantined copy would refuse rollbacks, and discard-aside would wait for its server
 	s.Command(placement.Command{Discard: &placement.Discard{Server: lost, Units: []placement.Ref{record.Ref()}}})
 	s.Must(s.Start(s.B))
 }

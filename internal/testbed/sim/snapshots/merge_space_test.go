@@ -14,7 +14,7 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// keepFull takes whatever room a server's disk has or gains, as a runaway log does, for a while.
+// keepFull takes whatever space a server's disk has or gains, as a runaway log does, for a while.
 func keepFull(s *sim.Story, server string, d time.Duration) {
 	disk := s.Disk(server)
 	least := disk.Used()
@@ -90,7 +90,7 @@ func TestAMergeThatFindsNoRoomCostsNotTheRoomyCopy(t *testing.T) {
 	})
 }
 
-// crowdOut leaves B's copy stale, with room for the volume but not for its snapshot too. Only the block of 'x' is in both.
+// crowdOut leaves B's copy stale, with space for the volume but not for its snapshot too. Only the block of 'x' is in both.
 func crowdOut(o *operator) (snapshot string, want map[int64]byte) {
 	return crowdOutWith(o, o.Connect("w1", "g1"))
 }

@@ -7,7 +7,7 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// tellOfATightRebuild has a third server with room for the volume, but not for its snapshot too.
+// tellOfATightRebuild has a third server with space for the volume, but not for its snapshot too.
 func tellOfATightRebuild(t *testing.T, script func(o *operator, snapshot string)) {
 	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 3, Servers: 3, Gateways: 1}, sim.OneUnit, func(s *sim.Story) {
 		o, c := &operator{Story: s}, s.Connect("w1", "g1")

@@ -12,7 +12,7 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// leaveAsAnOldRelease gives stopped servers no nominees, and catalogs of the last version from before those.
+// leaveAsAnOldRelease gives stopped servers no pending replicas, and catalogs of the last version from before those.
 func leaveAsAnOldRelease(s *sim.Story, id cluster.UnitID, servers ...string) {
 	for _, server := range servers {
 		s.EditState(server, id, func(_ *store.Store, op *store.Op) { op.PendingReplicas = &cluster.PendingReplicas{} })

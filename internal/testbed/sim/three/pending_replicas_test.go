@@ -116,7 +116,7 @@ func TestManagersThatForgetTheRejoinOfADiskDeclaredLostWaitForIt(t *testing.T) {
 	})
 }
 
-// The secondary has the nomination too, so it waits even once it is the only current copy.
+// The secondary has the pending replica listed too, so it waits even once it is the only current copy.
 func TestASecondaryThatComesToLeadWaitsForTheNominee(t *testing.T) {
 	sim.TellOn(t, sim.Shapes[1], sim.OneUnit, func(s *sim.Story) {
 		target := startSlowMove(s, raise)

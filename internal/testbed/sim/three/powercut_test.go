@@ -102,7 +102,7 @@ func forgetAnApproval(s *sim.Story, place int, forgetful []string) (away string)
 	return copies[place]
 }
 
-// copyDisks returns a function that puts the nodes' disks back. They must have stopped by then.
+// copyDisks returns a function that reverts the nodes' disks. They must have stopped by then.
 func copyDisks(s *sim.Story, names ...string) (revert func()) {
 	var restores []func() error
 	for _, name := range names {
@@ -191,7 +191,7 @@ func TestTwoCopiesThatKeptRunningWaitForAnUnheardThird(t *testing.T) {
 	}
 }
 
-// putTwoBack has all three copies take '2'. Two are then put back to before it, and every gateway forgets. It returns the third, which stays away.
+// putTwoBack has all three copies take '2'. Two are then reverted to before it, and every gateway forgets. It returns the third, which stays away.
 func putTwoBack(s *sim.Story, place int) (away string) {
 	c, copies := s.Connect("w1", "g1"), s.Unit().Copies
 	s.Write(c, '1')

@@ -65,7 +65,7 @@ func TestTwoServersAreBelievedWithoutProof(t *testing.T) {
 	})
 }
 
-// Everything is put back, and every server is heard. Then one gets its right disk again.
+// Everything is reverted, and every server is heard. Then one gets its right disk again.
 func TestOneServerWithProofExposesALogThatWasPutBack(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		time.Sleep(time.Second)
