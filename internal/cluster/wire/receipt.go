@@ -10,8 +10,9 @@ type Receipt struct {
 	Head cluster.Head
 	// Since names the term in which this copy has been primary. A later term, on any server, has a higher one.
 	Since cluster.Epoch
-	// MAC is zero except between a gateway and a workstation: see ReceiptKey.
-	MAC uint64 `cbor:"Seal,omitempty" json:"Seal"`
+	// Tag is the salt of the change at Head, or zero if that is not known: see replica/salts.go.
+	// Between a gateway and a workstation a MAC takes its place: see ReceiptKey.
+	Tag uint64 `cbor:"Seal,omitempty" json:"Seal"`
 }
 
 // ReceiptSize is the length of an encoded Receipt.
@@ -19,7 +20,7 @@ const ReceiptSize = HeadSize + 16
 
 // Append encodes the receipt.
 func (r Receipt) Append(b []byte) []byte {
-	return le.AppendUint64(le.AppendUint64(AppendHead(b, r.Head), uint64(r.Since)), r.MAC)
+	return le.AppendUint64(le.AppendUint64(AppendHead(b, r.Head), uint64(r.Since)), r.Tag)
 }
 
 // ParseReceipt decodes the last ReceiptSize bytes of b. Too few give the zero Receipt.

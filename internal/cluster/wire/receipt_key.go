@@ -19,17 +19,17 @@ func NewReceiptKey(key ed25519.PrivateKey) ReceiptKey {
 // Seal returns a unit's receipt with its seal. That is a keyed hash, which cannot be extended: its input has a fixed length, and it is cut short.
 func (k *ReceiptKey) Seal(id cluster.UnitID, r Receipt) Receipt {
 	var room [sha256.Size + 8 + ReceiptSize]byte
-	r.MAC = 0
+	r.Tag = 0
 	sum := sha256.Sum256(r.Append(le.AppendUint64(append(room[:0], k[:]...), uint64(id))))
-	r.MAC = le.Uint64(sum[:])
+	r.Tag = le.Uint64(sum[:])
 	return r
 }
 
 // Open returns a unit's receipt without its seal, or the zero Receipt if that is wrong.
 func (k *ReceiptKey) Open(id cluster.UnitID, r Receipt) Receipt {
-	if k.Seal(id, r).MAC != r.MAC {
+	if k.Seal(id, r).Tag != r.Tag {
 		return Receipt{}
 	}
-	r.MAC = 0
+	r.Tag = 0
 	return r
 }

@@ -34,21 +34,35 @@ type floorBatch struct {
 // takeFloors returns those of a server's floors that the log already has. It keeps the rest for the next batch.
 func (m *Manager) takeFloors(s *placement.State, from cluster.NodeID, floors []wire.Floor) (logged []wire.Floor) {
 	for _, f := range floors {
-		switch u := s.Unit(f.Unit); {
-		case s.Restoring():
-		case f.Epoch > s.Epoch():
-			m.floors.addEarly(earlyFloor{from, f})
-		case u == nil || !u.HasCopy(from):
-		case f.Head().Compare(u.Floor) <= 0:
+		if u := s.Unit(f.Unit); u != nil && !s.Restoring() && u.HasCopy(from) && f.Head().Compare(u.Floor) <= 0 {
 			logged = append(logged, f)
-		case u.Raises(f.Head()) && s.Knows(f.Epoch):
-			m.floors.add(f)
+		} else {
+			m.floors.take(s, from, f)
 		}
 	}
-	if m.floors.hasDoubled() {
-		m.floors.prune(s)
-	}
 	return logged
+}
+
+// take keeps a floor that the log may lack. It reports whether the log is known to lack it.
+func (b *floorBatch) take(s *placement.State, from cluster.NodeID, f wire.Floor) (unlogged bool) {
+	switch {
+	case s.Restoring():
+	case f.Epoch > s.Epoch():
+		b.addEarly(earlyFloor{from, f})
+	case raises(s, f) && mayGiveFloor(s, from, f.Unit):
+		b.add(f)
+		unlogged = true
+	}
+	if b.hasDoubled() {
+		b.prune(s)
+	}
+	return unlogged
+}
+
+// mayGiveFloor reports whether a node is believed about a unit that exists. A gateway passes on its copies' receipts.
+func mayGiveFloor(s *placement.State, from cluster.NodeID, id cluster.UnitID) bool {
+	node := s.Node(from)
+	return s.Unit(id).HasCopy(from) || node != nil && node.Role == cluster.Gateway
 }
 
 func (b *floorBatch) add(f wire.Floor) {

@@ -56,7 +56,7 @@ func judgeEarly(s *placement.State, all []earlyFloor) (taken []wire.Floor, still
 		switch {
 		case e.Floor.Epoch > s.Epoch():
 			stillEarly = append(stillEarly, e)
-		case raises(s, e.Floor) && s.Unit(e.Floor.Unit).HasCopy(e.Server):
+		case raises(s, e.Floor) && mayGiveFloor(s, e.Server, e.Floor.Unit):
 			taken = append(taken, e.Floor)
 		}
 	}

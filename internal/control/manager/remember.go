@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -20,25 +19,34 @@ func (m *Manager) remember(r *link.Request) {
 	}
 	var a wire.Remembered
 	var code wire.Code
-	now, led := m.now(), m.log.Status().Leader != ""
 	m.View(func(s *placement.State) {
 		var server *placement.Node
 		server, code = caller(s, r.From)
 		if code != wire.OK {
 			return
 		}
-		m.takeFloors(s, server.ID, q.Floors)
-		unlogged := func(f wire.Floor) bool { return raises(s, f) }
-		taken := slices.IndexFunc(q.Floors, func(f wire.Floor) bool { return unlogged(f) && s.Unit(f.Unit).HasCopy(server.ID) })
-		if taken >= 0 {
-			m.logLag.note(now, q.Floors[taken])
+		var last wire.Floor
+		for _, f := range q.Floors {
+			if m.floors.take(s, server.ID, f) {
+				last = f
+			}
 		}
-		lag := m.logLag.measure(now, unlogged)
-		if led {
-			a.LogLag = lag
-		}
+		a.LogLag = m.measureLogLag(s, last)
 	})
 	r.Reply(code, wire.Marshal(a), buf.Buf{})
+}
+
+// measureLogLag takes a floor that has just come and that the log lacks, or the zero Floor. With no leader it returns zero.
+func (m *Manager) measureLogLag(s *placement.State, unlogged wire.Floor) time.Duration {
+	now := m.now()
+	if unlogged != (wire.Floor{}) {
+		m.logLag.note(now, unlogged)
+	}
+	lag := m.logLag.measure(now, func(f wire.Floor) bool { return raises(s, f) })
+	if m.log.Status().Leader == "" {
+		return 0
+	}
+	return lag
 }
 
 const (
