@@ -54,6 +54,13 @@ func (rt *roundTable) round(from string, q wire.Round) (a wire.RoundReply, code 
 	return a, code
 }
 
+func (rt *roundTable) mustRound(from string, q wire.Round) {
+	rt.t.Helper()
+	if _, code := rt.round(from, q); code != wire.OK {
+		rt.t.Fatalf("%s got %v", from, code)
+	}
+}
+
 // expect tells a receipt, or asks if that is zero.
 func (rt *roundTable) expect(from string, told wire.Receipt, follows cluster.Head, want wire.KeptReceipt) {
 	rt.t.Helper()
@@ -113,9 +120,7 @@ func TestALimitRefusesHigherReceiptsOfEarlierEpochs(t *testing.T) {
 		if _, code := rt.round("g1", limit); code != wire.Invalid {
 			rt.t.Errorf("a gateway's limit got %v", code)
 		}
-		if _, code := rt.round(rt.secondary, limit); code != wire.OK {
-			rt.t.Fatalf("a copy's limit got %v", code)
-		}
+		rt.mustRound(rt.secondary, limit)
 		rt.expect("g1", held, none, wire.KeptReceipt{Refused: true})
 		rt.expect(rt.primary, held, none, wire.KeptReceipt{Refused: true})
 		rt.expectFloor(none)
@@ -132,7 +137,7 @@ func TestAServerIsBelievedOnlyAboutItsOwnUnits(t *testing.T) {
 		rt.expect(rt.another, rt.receipt(9, 0), none, wire.KeptReceipt{Refused: true})
 		early := wire.Receipt{Head: cluster.Head{Epoch: rt.unit.Epoch + 1000, Seq: 9}}
 		rt.expect(rt.another, early, none, wire.KeptReceipt{})
-		rt.round(rt.another, wire.Round{Limits: []wire.Limit{{Unit: rt.unit.ID, Epoch: early.Head.Epoch}}})
+		rt.mustRound(rt.another, wire.Round{Limits: []wire.Limit{{Unit: rt.unit.ID, Epoch: early.Head.Epoch}}})
 		rt.expectFloor(none)
 		rt.expect("g1", rt.receipt(1, 'a'), none, wire.KeptReceipt{})
 	})
@@ -149,7 +154,7 @@ func TestAReceiptOfAnEpochThatIsNotYetAppliedIsKept(t *testing.T) {
 			for i := range 30 { // so that s1 holds some
 				early = append(early, wire.UnitReceipt{Unit: cluster.UnitOf(2, i), Receipt: rt.receipt(1, 'a')})
 			}
-			rt.round(from, wire.Round{Receipts: early})
+			rt.mustRound(from, wire.Round{Receipts: early})
 			rt.create("w", 30)
 			for _, r := range early {
 				rt.manager.View(func(s *placement.State) { rt.unit = s.Unit(r.Unit).Unit })
