@@ -50,6 +50,38 @@ func TestFormat3OutlastsAPowerLossAtEachStepOfItsUpgrade(t *testing.T) {
 	})
 }
 
+// fencedStamp is a write whose writer format5Ops fences.
+var fencedStamp = writers.Stamp{Generation: 1, Seq: 1, LowWater: 1, Mark: 7, Shared: true}
+
+// format5Ops is what commit ca46262b did after each life's storedOps: runs of blank chunks, cut by a write, and a fenced writer.
+func format5Ops(life int64) []Op {
+	var table writers.Table
+	table.Record(fencedStamp)
+	fenced := Op{Kind: SetState, Unit: 4 + cluster.UnitID(life), Head: cluster.Head{Epoch: 1, Seq: 1},
+		Writers: new(table.BehindKeeping(&cluster.Fence{Horizon: 2}))}
+	return []Op{beginClone, trimOfClone(life*gib, gib), blankChunk(2*RegionChunks+life, 9),
+		write(cloneUnit, life*gib+3*chunkSize, 1, 5<<16), fenced}
+}
+
+func TestFormat5OutlastsAPowerLossAtEachStepOfItsUpgrade(t *testing.T) {
+	upgrade(t, "testdata/format-5.zip", []string{"closed", "killed", "power-loss"}, func(s *Store) bool {
+		for life := range int64(2) {
+			ops := format5Ops(life)
+			trim, blank, written, fenced := ops[1], ops[2], ops[3], ops[4]
+			versions := slices.Repeat([]Version{trim.Version}, RegionChunks)
+			versions[3] = written.Version
+			holds(t, s, written)
+			trimmed := slices.Equal(s.Versions(cloneUnit, life), versions) && s.Zeroed(cloneUnit, life*RegionChunks+5) == fullMask
+			copied := s.Versions(cloneUnit, 2)[life] == blank.Version && s.Zeroed(cloneUnit, 2*RegionChunks+life) == fullMask
+			_, table := s.State(fenced.Unit)
+			if !trimmed || !copied || table.Fate(fencedStamp, 1) != writers.Landed {
+				return false
+			}
+		}
+		return true
+	})
+}
+
 // upgrade checks unit 1 of each folder in an archive, and has restIsWhole check the others.
 func upgrade(t *testing.T, file string, endings []string, restIsWhole func(*Store) bool) {
 	var want *modelUnit
@@ -78,7 +110,8 @@ func upgrade(t *testing.T, file string, endings []string, restIsWhole func(*Stor
 			crashes = append(crashes, m.Crash())
 		})
 		s := open(t, m, Options{})
-		do(t, s, write(3, 0, 20, 7))
+		s.Allow(cluster.NewestLevel)
+		do(t, s, write(30, 0, 20, 7))
 		must(t, s.Close())
 		for i, crashed := range append(crashes, m.Crash()) {
 			s := open(t, crashed, Options{})

@@ -22,6 +22,9 @@ import (
 // testdata/make-release-data made them. The folder want/ holds what each volume
 // should read as, and what the release's commands printed.
 
+// releases are in their order.
+var releases = []string{"dfbefa1", "b0dc396", "54d7575", "b302a5a5", "c42e6f0d", "ca46262b"}
+
 // release names a stored lab, the volumes in its trash, and those whose owner was connected at the end.
 type release struct {
 	commit       string
@@ -88,11 +91,11 @@ func (r *rig) expectRecords(was, now []map[string]any, key string, except ...str
 	}
 }
 
-// expectReleasedState checks what the managers keep, with the decisions up to an epoch.
-func (r *rig) expectReleasedState(old release, upTo cluster.Epoch) {
+// expectReleasedState checks what the managers keep, with the decisions up to an epoch. The test has changed some fields of the volumes.
+func (r *rig) expectReleasedState(old release, upTo cluster.Epoch, changed ...string) {
 	r.Helper()
 	was, now := r.wantedList("volumes.json", "volume list")
-	r.expectRecords(was, now, "name", "units", "owner", "away") // clients have come and gone since the list was made
+	r.expectRecords(was, now, "name", append(changed, "units", "owner", "away")...) // clients have come and gone since the list was made
 	if len(now) != len(was) {
 		r.Errorf("there were %d volumes, and now: %v", len(was), now)
 	}
@@ -137,7 +140,7 @@ func (r *rig) useReleasedVolumes() {
 		r.expectImage(0, volume, image)
 		v, err := r.Admin.Volume(r.Context(), volume)
 		r.must(err)
-		if v.Owner != nil { // as the changelog says of an owner with no tag
+		if v.Owner != nil { // as docs/releases/b302a5a5.md says of an owner with no tag
 			r.expectReadOnly(r.connect(0, volume), "a client of another identity")
 			r.expectReadOnly(r.connectFrom(v.Owner.Identity, 0, volume), "another client at the owner's address")
 			r.do("volume release " + volume + " --no-bar --yes")
@@ -176,6 +179,17 @@ func (r *rig) expectReleasedOwners(old release) {
 	}
 }
 
+// expectReleasedSnapshots reads a snapshot, its volume and its clone, if the release had those.
+func (r *rig) expectReleasedSnapshots(old release) {
+	r.Helper()
+	if slices.Index(releases, old.commit) < slices.Index(releases, "c42e6f0d") {
+		return
+	}
+	for _, export := range []string{"negative", "negative@kept", "print"} {
+		r.expectImage(0, export, r.wanted(export+".img"))
+	}
+}
+
 func (r *rig) expectReleasedTrash(old release) {
 	r.Helper()
 	for _, volume := range old.trash {
@@ -186,7 +200,11 @@ func (r *rig) expectReleasedTrash(old release) {
 
 func TestWhatTheReleasesStoredOpensWhole(t *testing.T) {
 	build(t)
-	for _, old := range []release{{commit: "dfbefa1"}, {"b0dc396", []string{"outtakes"}, []string{"scratch"}}, {"54d7575", []string{"outtakes"}, []string{"scratch"}}} {
+	for i, commit := range releases {
+		old := release{commit: commit}
+		if i > 0 { // the first release had neither a trash nor owners
+			old.trash, old.owned = []string{"outtakes"}, []string{"scratch"}
+		}
 		t.Run(old.commit, old.opensWhole)
 	}
 }
@@ -202,8 +220,9 @@ func (old release) opensWhole(t *testing.T) {
 		r.expectReleasedOwners(old)
 		r.expectReleasedState(old, 1<<62)
 		r.useReleasedVolumes()
-		r.expectReleasedState(old, 1<<62)
+		r.expectReleasedState(old, 1<<62, "released", "outdated")
 		r.expectReleasedTrash(old)
+		r.expectReleasedSnapshots(old)
 	})
 	t.Run("raised to three copies", old.isRaisedUnderLoad)
 	t.Run("its backup", func(t *testing.T) {
@@ -219,7 +238,7 @@ func (old release) opensWhole(t *testing.T) {
 		r.must(r.Lab.WaitJoined(r.Context(), "servers,gateways"))
 		var backup admin.Done
 		r.decode(r.wanted("backup.json"), &backup)
-		r.expectReleasedState(old, backup.Epoch)
+		r.expectReleasedState(old, backup.Epoch, "restricted", "vouched") // a restore leaves a volume to its last writer
 		var volumes []admin.Volume
 		r.decode([]byte(r.do("volume list --json")), &volumes)
 		for _, v := range volumes {
@@ -229,5 +248,6 @@ func (old release) opensWhole(t *testing.T) {
 		}
 		r.useReleasedVolumes()
 		r.expectReleasedTrash(old)
+		r.expectReleasedSnapshots(old)
 	})
 }

@@ -8,7 +8,7 @@ import (
 	"causeway/internal/testbed/lab"
 )
 
-// An only copy needs a quorum at every level, and the last release does not know the question.
+// An only copy needs a quorum at every level, and the nodes of the last release must count towards it.
 // The script only-copy-misses-upgrade-finish shows why it must ask.
 func TestAnOnlyCopyFindsItsQuorumAmongTheLastRelease(t *testing.T) {
 	build(t)

@@ -6,7 +6,7 @@ import bare
 from island import *
 programs = tempfile.mkdtemp(prefix="programs"); atexit.register(shutil.rmtree, programs)
 def build_last_release():
-    source = os.path.join(os.path.dirname(os.path.realpath(__file__)), "../../e2e/testdata/c42e6f0d-source.tar.gz")
+    source = os.path.join(os.path.dirname(os.path.realpath(__file__)), "../../e2e/testdata/ca46262b-source.tar.gz")
     subprocess.run(["tar", "-xzf", source, "--no-same-owner", "-C", programs], check=True)
     subprocess.run(["go", "-C", programs, "build", "-trimpath", "./cmd/causeway"], check=True)
     return programs + "/causeway"
