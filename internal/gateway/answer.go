@@ -153,7 +153,7 @@ func (g *Gateway) askForAttach(ctx context.Context, from cluster.Caller, v *clus
 		vouch(&q.List.Writer)
 		a.Registered, err = direct{g.member, g}.ListCache(ctx, *q.List)
 		a.Registered = wire.Registered{Listed: a.Registered.Listed, Refusal: a.Registered.Refusal} // the rest is not for readers
-	case len(q.Siblings) > 0 && g.member.View().Level >= 7:
+	case len(q.Siblings) > 0:
 		foreign := func(s wire.Sibling) bool { // a tag's siblings may have any certificate
 			return cluster.Principal(s.Writer.Identity) != name && cluster.TagOf(s.Writer.Identity) == ""
 		}
@@ -165,9 +165,6 @@ func (g *Gateway) askForAttach(ctx context.Context, from cluster.Caller, v *clus
 
 // tagsUnder returns the tags of an attach's claim as the log may have them.
 func (g *Gateway) tagsUnder(certificate string, claimed []string) (identities []string) {
-	if g.member.View().Level < wire.ListingLevel {
-		return nil
-	}
 	for _, identity := range claimed[:min(len(claimed), wire.MaxTags)] {
 		identities = append(identities, identityUnder(certificate, identity))
 	}

@@ -126,7 +126,7 @@ func (g *Gateway) logLastWords(ctx context.Context) {
 		switch words := l.unlogged(); {
 		case len(words) == 0:
 			wait.Happens(ctx, news)
-		case g.member.View().Level >= 7 && g.member.LogOpenings(ctx, words) == nil:
+		case g.member.LogOpenings(ctx, words) == nil:
 			l.noteLogged(words)
 		default:
 			wait.Sleep(ctx, timing.Retry)

@@ -112,10 +112,7 @@ func (g *Gateway) answerSpent(ctx context.Context, from cluster.Caller, r quota.
 	if read, _ := g.may(from, v); !read || !r.Key.Limit.Concerns(from.Credential.Name) {
 		return 0, wire.Denied
 	}
-	r.Client = ""
-	if g.member.View().Level >= 7 {
-		r.Client = from.Credential.Name
-	}
+	r.Client = from.Credential.Name
 	ctx, cancel := context.WithTimeout(ctx, timing.Retry)
 	defer cancel()
 	pause, err := g.reportSpent(ctx, r)

@@ -18,16 +18,13 @@ type Lister interface {
 	Leave(context.Context, wire.Leave) error
 }
 
-// ListCache implements Lister. Until the upgrade has been finished, nothing is listed.
+// ListCache implements Lister.
 func (d direct) ListCache(ctx context.Context, q wire.Register) (wire.Registered, error) {
-	if d.View().Level < wire.ListingLevel {
-		return wire.Registered{}, nil
-	}
 	return d.Member.Register(ctx, q)
 }
 
-// ListCache has the log list a cache, and returns zero if its client may go on. A client may stay
-// connected from before the log lists any. So it then asks again and again, for as long as connected lasts.
+// ListCache has the log list a cache, and returns zero if its client may go on. An attach can meet
+// a cluster at level 6, whose log lists none. It then asks again and again, for as long as connected lasts.
 func ListCache(ctx, connected context.Context, lister Lister, q wire.Register) (wire.Refusal, error) {
 	ctx, cancel := context.WithTimeout(ctx, OpenWait)
 	defer cancel()

@@ -202,7 +202,6 @@ func (g *Gateway) answerLife(ctx context.Context, _ cluster.Identity, q wire.Ask
 	w := g.connections.writer(q.Writer.Token)
 	switch {
 	case q.Writer.Attach:
-		q.Passive = q.Passive && g.member.View().Level >= 7
 		return g.attached.ask(ctx, q), wire.OK
 	case w != nil && q.Passive && !q.Ousted && w.volume.Shared && w.HasLeftovers():
 		return wire.LifeSign{Life: wire.Unsure, Leftovers: true}, wire.OK

@@ -19,6 +19,3 @@ type NamedSnapshot struct {
 	Name string
 	ID   cluster.SnapshotID
 }
-
-// ListingLevel is the first at which the log takes Register.Lists and Own.Tags.
-const ListingLevel cluster.Level = 7

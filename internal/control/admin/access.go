@@ -85,11 +85,11 @@ func checkNetworks(lists ...[]string) error {
 }
 
 func (s *Service) changeAccess(ctx context.Context, c Call, set placement.SetAccess) (AccessChange, error) {
-	readers, letWrite := dropped(set.Readers, set.Writers), new(bool)
+	readers := dropped(set.Readers, set.Writers)
 	if set.Edit != nil {
-		readers, letWrite = set.Edit.AddReaders, &set.Edit.LetWrite
+		readers = set.Edit.AddReaders
 	}
-	result, err := s.commitRemoval(ctx, c, placement.Command{SetAccess: &set}, letWrite)
+	result, err := s.commit(ctx, c, placement.Command{SetAccess: &set})
 	if err != nil {
 		return AccessChange{}, err
 	}

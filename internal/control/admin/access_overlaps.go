@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -43,17 +42,5 @@ func dropped(old, next []string) []string {
 	return slices.DeleteFunc(slices.Clone(old), func(entry string) bool {
 		_, kept := slices.BinarySearch(next, entry)
 		return kept
-	})
-}
-
-// commitRemoval commits a change of lists or of a group. letWrite points into the command.
-// Below level 7 the log neither checks for a reader that could then write, nor takes that field, so the leader stands in.
-func (s *Service) commitRemoval(ctx context.Context, c Call, cmd placement.Command, letWrite *bool) (placement.Result, error) {
-	return s.commitChecked(ctx, c, cmd, func(state *placement.State) (err error) {
-		if state.Level() < 7 {
-			err = state.CheckRemoval(&cmd)
-			*letWrite = false
-		}
-		return err
 	})
 }

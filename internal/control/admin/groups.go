@@ -98,7 +98,7 @@ func (s *Service) changeGroup(ctx context.Context, c Call, change placement.Chan
 	}
 	var listing, asReaders []cluster.VolumeID
 	s.manager.View(func(state *placement.State) { listing, asReaders = state.VolumesListing(change.Name) })
-	result, err := s.commitRemoval(ctx, c, placement.Command{ChangeGroup: &change}, &change.LetWrite)
+	result, err := s.commit(ctx, c, placement.Command{ChangeGroup: &change})
 	if err != nil {
 		return GroupChange{}, err
 	}

@@ -129,11 +129,7 @@ func (s *Service) accept(ctx context.Context, c Call, a acceptance, offered offe
 	accept := &placement.Accept{Server: a.Name, Units: a.units(), Closed: len(c.closed.volumes) > 0, Evict: true}
 	if !s.repeated(c) {
 		var err error
-		accept.Copies, err = s.agreedCopies(ctx, c, a, offered)
-		if err == nil {
-			s.manager.View(func(state *placement.State) { err = state.CheckErasesNoCopy(accept) })
-		}
-		if err != nil {
+		if accept.Copies, err = s.agreedCopies(ctx, c, a, offered); err != nil {
 			return Done{}, err
 		}
 	}

@@ -10,22 +10,18 @@ import (
 // findOrphan asks the primaries of a volume that is in service whether it is a clone that lacks its parent. It returns nil if not.
 func (s *Service) findOrphan(ctx context.Context, r Recovery) (*placement.Orphan, error) {
 	orphan, byPrimary := &placement.Orphan{ParentEnds: map[int]int64{}}, map[string][]cluster.UnitID{}
-	var level cluster.Level
 	s.manager.View(func(state *placement.State) {
 		v := state.VolumeNamed(r.Name)
 		namesParent := r.Parent != "" && r.Parent != "lost"
 		if !namesParent || v == nil || v.SizesUnknown || v.Inherited != 0 {
 			return
 		}
-		orphan.Volume, level = v.ID, state.Level()
+		orphan.Volume = v.ID
 		for _, u := range state.UnitsOf(v.ID) {
 			primary := state.Name(u.Primary)
 			byPrimary[primary] = append(byPrimary[primary], u.ID)
 		}
 	})
-	if len(byPrimary) > 0 && level < 7 {
-		return nil, errorf(Refused, "a clone can be joined to its parent only after `causeway upgrade finish`")
-	}
 	var found *placement.Orphan
 	for primary, units := range byPrimary {
 		held, err := s.manager.Holdings(ctx, primary, units)

@@ -32,7 +32,7 @@ func (s *Service) awaitNote(ctx context.Context, c Call) {
 	soon, cancel := context.WithTimeout(ctx, electionWait)
 	defer cancel()
 	for !s.repeated(c) && wait.Sleep(soon, leaderCheck) {
-		_ = s.askForNote(soon, c, true)
+		_ = s.askForNote(soon, c)
 	}
 	go func() {
 		owed := context.WithoutCancel(ctx)
@@ -43,7 +43,7 @@ func (s *Service) awaitNote(ctx context.Context, c Call) {
 			case <-time.After(lookEvery):
 			}
 			try, cancel := context.WithTimeout(owed, electionWait)
-			refusal := s.askForNote(try, c, false)
+			refusal := s.askForNote(try, c)
 			cancel()
 			if refusal != nil && refusal.Code == Denied { // so would its repeats be
 				return
@@ -52,13 +52,13 @@ func (s *Service) awaitNote(ctx context.Context, c Call) {
 	}()
 }
 
-// askForNote makes one attempt. Below level 7 another manager can only be asked to release again, which is right only during the call.
-func (s *Service) askForNote(ctx context.Context, c Call, mayRelease bool) *Error {
-	s.manager.View(func(state *placement.State) { c.OnlyNote = state.Level() >= 7 })
+// askForNote makes one attempt.
+func (s *Service) askForNote(ctx context.Context, c Call) *Error {
+	c.OnlyNote = true
 	switch status := s.manager.Status(); {
 	case status.Leading:
 		s.proposeNote(ctx, c)
-	case status.Leader != "" && status.Leader != s.name && (c.OnlyNote || mayRelease):
+	case status.Leader != "" && status.Leader != s.name:
 		return s.viaLeader(ctx, c).Error
 	}
 	return nil

@@ -7,18 +7,16 @@ import (
 	"causeway/internal/control/consensus"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
-	"causeway/internal/transport/timing"
 )
 
 // remainder is the nodes that would be left if some servers were stopped. Only a fresh report shows that one of them has a link.
 type remainder struct {
 	manager.Evidence
 	nodes []*placement.Node
-	level cluster.Level
 }
 
 func remainderOf(e manager.Evidence, stopped []cluster.NodeID) remainder {
-	r := remainder{Evidence: e, level: e.State.Level()}
+	r := remainder{Evidence: e}
 	for _, n := range e.State.Nodes() {
 		if !n.Removed && !n.Maintenance && !slices.Contains(stopped, n.ID) {
 			r.nodes = append(r.nodes, n)
@@ -49,19 +47,13 @@ func (r remainder) reachManagers(members []consensus.Member) map[cluster.NodeID]
 }
 
 // linkedToManager returns a test of whether a node has a direct link to a manager.
-// Below level 7 reports do not list untried links. So if any node has lost that manager, a new process gets time to find the same.
 func (r remainder) linkedToManager(name string) func(*placement.Node) bool {
-	saysCut := func(n *placement.Node) bool {
-		return r.Matrix.Fresh(n.ID) && slices.Contains(r.Matrix.Node(n.ID).Report.CutManagers, name)
-	}
-	doubtNew := r.level < 7 && slices.ContainsFunc(r.nodes, saysCut)
 	return func(n *placement.Node) bool {
-		if !r.Matrix.Fresh(n.ID) || saysCut(n) {
+		if !r.Matrix.Fresh(n.ID) {
 			return false
 		}
-		heard := r.Matrix.Node(n.ID)
-		tooNew := doubtNew && heard.At-heard.FirstAt < timing.MaxKeep
-		return !tooNew && !slices.Contains(heard.Report.UntriedManagers, name)
+		report := r.Matrix.Node(n.ID).Report
+		return !slices.Contains(report.CutManagers, name) && !slices.Contains(report.UntriedManagers, name)
 	}
 }
 

@@ -56,15 +56,13 @@ func (s *Service) runOnce(ctx context.Context, c Call) Reply {
 	return reply
 }
 
-// refusal returns the entry that records a call's error. Below level 7 it has no code, and repeats get Refused.
+// refusal returns the entry that records a call's error.
 func (s *Service) refusal(c Call, e *Error) *placement.Command {
 	message := fmt.Sprintf("%.*s", maxText, e.Message) // it may quote any of the call
 	cmd := &placement.Command{Operator: c.Operator, Request: c.ID, RequestKey: c.Key, Refusal: message}
-	s.manager.View(func(state *placement.State) {
-		if e.Code != Refused && state.Level() >= 7 {
-			cmd.RefusalCode = string(e.Code)
-		}
-	})
+	if e.Code != Refused {
+		cmd.RefusalCode = string(e.Code)
+	}
 	return cmd
 }
 

@@ -43,7 +43,7 @@ func (c *Client) ScheduleSnapshotsAsAgreed(ctx context.Context, r Retention, may
 	if err != nil {
 		return Schedule{}, err
 	}
-	if u.Level >= 7 { // an earlier release's manager refuses the field
+	if u.Level >= 7 { // a command has no level, so it can meet a manager that refuses the field
 		q.MayDestroy = list(mayDestroy)
 	}
 	return do(ctx, c, opScheduleSnapshots, q)

@@ -24,9 +24,9 @@ type Upgrade struct {
 	// Releases are in the order of their levels.
 	Releases []Runners `json:"releases"`
 	Next     string    `json:"next"`
-	// CanFinish means that every node supports a later level, and that it would cut no writer off.
+	// CanFinish means that every node supports a later level.
 	CanFinish bool `json:"can_finish"`
-	// Demoted lose the right to write when it is finished.
+	// Demoted lose the right to write when it is finished. Only a cluster at level 6 has any.
 	Demoted []Demotion `json:"demoted,omitempty"`
 }
 
@@ -57,20 +57,9 @@ func (c *Client) FinishUpgrade(ctx context.Context) (Done, error) {
 func (s *Service) handleUpgrade() {
 	handle(s, opUpgrade, func(ctx context.Context, _ Call, _ none) (Upgrade, error) {
 		running := s.manager.Running(ctx)
-		u := describeUpgrade(s.fleet(running), running)
-		s.manager.View(u.noteDemotions)
-		return u, nil
+		return describeUpgrade(s.fleet(running), running), nil
 	})
 	handle(s, opFinishUpgrade, s.finishUpgrade)
-}
-
-func (u *Upgrade) noteDemotions(state *placement.State) {
-	for _, d := range state.Demotions() {
-		u.Demoted = append(u.Demoted, Demotion(d))
-	}
-	if err := state.CheckDemotions(); err != nil && u.CanFinish {
-		u.Next, u.CanFinish = err.Error(), false
-	}
 }
 
 func (s *Service) finishUpgrade(ctx context.Context, c Call, _ none) (Done, error) {

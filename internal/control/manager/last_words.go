@@ -36,7 +36,7 @@ func (m *Manager) askLastWords(ctx context.Context, q wire.LastWords) (words []w
 	questions := map[string]wire.LastWords{}
 	m.View(func(s *placement.State) {
 		for _, n := range s.Nodes() {
-			if n.Role == cluster.Gateway && !n.Removed && s.Level() >= 7 {
+			if n.Role == cluster.Gateway && !n.Removed {
 				questions[n.Name] = q
 			}
 		}

@@ -65,7 +65,7 @@ func (m *Manager) askAll(ctx context.Context, q peerCall) ([]consensus.Member, [
 type peerCall struct {
 	Release    bool
 	FloorsFrom cluster.UnitID `cbor:",omitempty"`
-	// Recall asks for the outcome of a release, and Keep gives one. A manager of level 6 ignores both.
+	// Recall asks for the outcome of a release, and Keep gives one.
 	Recall cluster.Nonce   `cbor:",omitempty"`
 	Keep   *releaseOutcome `cbor:",omitempty"`
 }

@@ -36,7 +36,7 @@ func (m *Manager) agreeToLatest(from cluster.Identity, q wire.Latest) (_ wire.Gr
 	m.View(func(s *placement.State) {
 		_, code = caller(s, from)
 		if code != wire.OK || !settled || s.Restoring() || s.Cluster() != q.Cluster || superseded(s, from, q.Joined) {
-			code = wire.Busy // never Denied, by which a server knows the last release
+			code = wire.Busy
 		}
 	})
 	return wire.Granted{Roster: quorum.Roster, Voters: quorum.Voters}, code

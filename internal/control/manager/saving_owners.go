@@ -25,7 +25,7 @@ func (m *Manager) awaitOwnersSaved(ctx context.Context, volumes []cluster.Volume
 	m.View(func(s *placement.State) {
 		for _, id := range volumes {
 			units := s.UnitsOf(id)
-			if len(units) == 0 || s.Level() < 7 {
+			if len(units) == 0 {
 				continue
 			}
 			unsaved = append(unsaved, units[0].Copies())

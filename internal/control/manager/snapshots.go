@@ -181,11 +181,7 @@ func (k *snapshotter) prune(id cluster.VolumeID) {
 func (k *snapshotter) pruneQuestions(id cluster.VolumeID) (set snapshots.Set, units int, questions map[string]wire.Prune) {
 	questions = map[string]wire.Prune{}
 	var cramped []cluster.NodeID
-	k.l.withEvidence(func(s *placement.State) {
-		if s.Level() >= 7 {
-			cramped = k.l.planner.Cramped()
-		}
-	})
+	k.l.withEvidence(func(*placement.State) { cramped = k.l.planner.Cramped() })
 	k.l.View(func(s *placement.State) {
 		set, units = s.SnapshotsOf(id), len(s.UnitsOf(id))
 		if !s.MayPrune(id) {
@@ -197,7 +193,7 @@ func (k *snapshotter) pruneQuestions(id cluster.VolumeID) (set snapshots.Set, un
 			if !found {
 				q = set.Prune(s.Epoch())
 				q.Units, q.NoFormerCopies, q.Cramped = map[cluster.UnitID]cluster.Epoch{}, noFormerCopies, cramped
-				q.WantsBegan = set.Doubted != 0 && s.Level() >= 7
+				q.WantsBegan = set.Doubted != 0
 				questions[s.Name(u.Primary)] = q
 			}
 			q.Units[u.ID] = u.Epoch

@@ -2,7 +2,6 @@ package manager
 
 import (
 	"context"
-	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -34,7 +33,7 @@ func (m *Manager) AllSnapshotsSpace(ctx context.Context) (bytes int64, partial b
 
 // SnapshotSpace asks the primaries what some volumes' snapshots hold. silent counts the units whose servers did not say.
 func (m *Manager) SnapshotSpace(ctx context.Context, volumes ...cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotSpace, silent int) {
-	return m.askPrimaries(ctx, wire.KindSnapshotRoom, answerWait, m.unitsOf(volumes...))
+	return m.askPrimaries(ctx, wire.KindSnapshotRoom, m.unitsOf(volumes...))
 }
 
 // SnapshotUnits is SnapshotSpace for one who needs only Units and Whole, and so need not wait for the bytes to be counted.
@@ -44,17 +43,8 @@ func (m *Manager) SnapshotUnits(ctx context.Context, volume cluster.VolumeID) (_
 
 // SnapshotUnitsIn is SnapshotUnits for single units.
 func (m *Manager) SnapshotUnitsIn(ctx context.Context, units []cluster.UnitID) (_ map[cluster.SnapshotID]wire.SnapshotSpace, silent int) {
-	kind, limit := wire.KindSnapshotRoom, countingWait
-	m.View(func(s *placement.State) {
-		if s.Level() >= 7 {
-			kind, limit = wire.KindSnapshotUnits, answerWait
-		}
-	})
-	return m.askPrimaries(ctx, kind, limit, units)
+	return m.askPrimaries(ctx, wire.KindSnapshotUnits, units)
 }
-
-// countingWait is how long a server gets that can only answer with the bytes too.
-const countingWait = 5 * answerWait
 
 func (m *Manager) unitsOf(volumes ...cluster.VolumeID) (units []cluster.UnitID) {
 	m.View(func(s *placement.State) {
@@ -67,7 +57,7 @@ func (m *Manager) unitsOf(volumes ...cluster.VolumeID) (units []cluster.UnitID) 
 	return units
 }
 
-func (m *Manager) askPrimaries(ctx context.Context, kind wire.Kind, limit time.Duration, units []cluster.UnitID,
+func (m *Manager) askPrimaries(ctx context.Context, kind wire.Kind, units []cluster.UnitID,
 ) (_ map[cluster.SnapshotID]wire.SnapshotSpace, silent int) {
 	type rooms = map[cluster.SnapshotID]wire.SnapshotSpace
 	questions, sums := map[string][]cluster.UnitID{}, rooms{}
@@ -83,7 +73,7 @@ func (m *Manager) askPrimaries(ctx context.Context, kind wire.Kind, limit time.D
 		}
 	})
 	silent = len(units)
-	for server, answer := range askEachWithin[[]cluster.UnitID, rooms](ctx, m, limit, kind, questions) {
+	for server, answer := range askEach[[]cluster.UnitID, rooms](ctx, m, kind, questions) {
 		silent -= len(questions[server])
 		for snapshot, room := range answer {
 			sums[snapshot] = sums[snapshot].Plus(room)

@@ -39,8 +39,6 @@ type Node struct {
 	// Report is the newest, or nil. It arrived at At.
 	Report *wire.Report
 	At     time.Duration
-	// FirstAt is when the first report of its present process arrived.
-	FirstAt time.Duration
 	// Slowness, unless nil, is what the leader has found of a server whose reports wait behind its full port.
 	Slowness *wire.Slowness
 	// QueuedUntil is for how long the leader takes the node to be behind a queue, which explains its silence and its cuts.
@@ -136,9 +134,6 @@ func (m *Matrix) Report(now time.Duration, from cluster.NodeID, r wire.Report) b
 	}
 	if old := n.Report; old != nil && cmp.Or(cmp.Compare(r.Joined, old.Joined), cmp.Compare(r.Seq, old.Seq)) <= 0 {
 		return false
-	}
-	if n.Report == nil || n.Report.Joined != r.Joined {
-		n.FirstAt = now
 	}
 	n.Report, n.At = &r, now
 	return true

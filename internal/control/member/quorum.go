@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -81,8 +80,7 @@ func (m *Member) seekGrant(ctx context.Context, name string, question wire.Lates
 	g := grant{role: role}
 	for pause := timing.Tick; ; pause = min(2*pause, timing.Retry) {
 		answer, err := link.Ask[wire.Latest, wire.Granted](ctx, m.peer(name), wire.KindLatest, question)
-		runsLastRelease := errors.Is(err, wire.Denied) && m.View().Level < quorumLevel
-		if err == nil || runsLastRelease {
+		if err == nil {
 			g.vote = answer
 			break
 		}

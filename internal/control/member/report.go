@@ -105,9 +105,7 @@ func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool
 		}
 	}
 	report.Losses, report.CutManagers = r.losses(), m.managersWhoseLinkIs(cluster.Cut)
-	if v.Level >= 7 {
-		report.UntriedManagers = m.managersWhoseLinkIs(cluster.Unknown)
-	}
+	report.UntriedManagers = m.managersWhoseLinkIs(cluster.Unknown)
 	m.cutFrom.Store(new(m.mostlyCutFrom(r)))
 	m.noteUnsound(r)
 	m.admission.notePeers(r.peers)

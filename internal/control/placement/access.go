@@ -80,7 +80,7 @@ func (t *txn) setAccess(c *SetAccess) error {
 		return err
 	}
 	if !t.before(7) {
-		if err := t.CheckRemoval(t.cmd); err != nil {
+		if err := t.checkRemoval(t.cmd); err != nil {
 			return err
 		}
 	}

@@ -249,7 +249,7 @@ func (t *txn) changeAccessGroup(c *ChangeGroup) error {
 	}
 	changed, cut, err := t.relisted(groups, c.Name)
 	if err == nil && !t.before(7) {
-		err = t.CheckRemoval(t.cmd)
+		err = t.checkRemoval(t.cmd)
 	}
 	if err != nil {
 		return err

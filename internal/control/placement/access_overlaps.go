@@ -189,9 +189,9 @@ func (gs groupTable) refusePromotion(v, next *cluster.Volume, newWriters, remove
 	return nil
 }
 
-// CheckRemoval refuses an edit of lists, or a change of a group, that would let a reader write by taking it off.
-// From level 7 the log runs it. Below that only the leader does. It leaves all other mistakes to the command.
-func (s *State) CheckRemoval(c *Command) error {
+// checkRemoval refuses an edit of lists, or a change of a group, that would let a reader write by taking it off.
+// It leaves all other mistakes to the command.
+func (s *State) checkRemoval(c *Command) error {
 	switch set, change := c.SetAccess, c.ChangeGroup; {
 	case set != nil && set.Edit != nil && !set.Edit.LetWrite:
 		return s.checkEditedReaders(set.Name, set.Edit)

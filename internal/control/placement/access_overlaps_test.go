@@ -117,9 +117,6 @@ func TestTheUpgradeHoldsGroupsOfReadersToReading(t *testing.T) {
 	f.must(setLists("@staff;a"))
 	f.must(editAccess(AccessEdit{Remove: []string{"a"}, AddReaders: []string{"@interns"}})) // as level 6 applied it
 	f.expectLists("v", []string{"a"}, []string{"a", "b"})
-	if got := fmt.Sprint(f.Demotions()); got != "[{v [a]}]" {
-		t.Errorf("the upgrade is said to demote %s", got)
-	}
 	for _, n := range f.p.Nodes {
 		n.Release = cluster.ThisRelease("new")
 	}

@@ -9,12 +9,6 @@ import (
 
 // Below level 7, a member of both a group of readers and a group of writers could write. The upgrade takes that right, and gives none.
 
-// Demotion names those who may write to a volume, and will only read it from level 7.
-type Demotion struct {
-	Volume  string
-	Clients []string
-}
-
 // relistedAt7 returns the volumes whose lists level 7 changes, as it has them.
 func (s *State) relistedAt7() (changed []cluster.Volume) {
 	for _, v := range s.p.Volumes {
@@ -26,16 +20,8 @@ func (s *State) relistedAt7() (changed []cluster.Volume) {
 	return changed
 }
 
-// Demotions returns who loses a right when the level is raised.
-func (s *State) Demotions() (all []Demotion) {
-	for _, next := range s.relistedAt7() {
-		all = append(all, Demotion{next.Name, distinct(without(s.volumes[next.ID].Writers, distinct(slices.Clone(next.Writers))))})
-	}
-	return all
-}
-
-// CheckDemotions refuses to raise the level while that would cut a writer off. Its error is a next step.
-func (s *State) CheckDemotions() error {
+// checkDemotions refuses the entry that raises level 6, while that would cut a writer off.
+func (s *State) checkDemotions() error {
 	var cut []string
 	for _, next := range s.relistedAt7() {
 		cut = append(cut, s.describeCut(s.volumes[next.ID], &next)...)

@@ -93,10 +93,10 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		settings := s.p.Settings
 		d.Settings = &settings
 	}
-	if c.settings && server && s.Level() >= 7 {
+	if c.settings && server {
 		d.Upkeep = s.upkeep()
 	}
-	if d.Full && server && n.Release.Supports(7) {
+	if d.Full && server {
 		d.Accepted = s.index.lastAccepted()
 	}
 	if c.managers {

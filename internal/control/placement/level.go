@@ -49,8 +49,10 @@ func (t *txn) raiseLevel(to cluster.Level) error {
 	if len(behind) > 0 {
 		return fmt.Errorf("the release on %s (%s) has no level %d: see `causeway upgrade status`", words.Count(len(behind), "node"), t.List(behind), to)
 	}
-	if err := t.CheckDemotions(); err != nil {
-		return err
+	if t.before(7) {
+		if err := t.checkDemotions(); err != nil {
+			return err
+		}
 	}
 	t.cmd.format = byte(to)
 	t.upgrade()

@@ -89,22 +89,6 @@ func (t *txn) spareRollback(u *Unit, server cluster.NodeID, h wire.Holding) {
 	}
 }
 
-// CheckErasesNoCopy refuses an acceptance that needs spareRollback, which level 6 lacks.
-func (s *State) CheckErasesNoCopy(a *Accept) error {
-	n := s.named[a.Server]
-	if n == nil || s.Level() >= 7 {
-		return nil
-	}
-	for _, h := range a.Copies {
-		u := s.Unit(h.Unit)
-		if u != nil && !h.Empty && u.returnsAfterRollback(n.ID, h) {
-			return fmt.Errorf("%s's copy has missed a rollback of %s, which would now erase its later writes: "+
-				"run `causeway upgrade finish` first, and it comes back as it is", n.Name, s.volumes[u.ID.Volume()].Name)
-		}
-	}
-	return nil
-}
-
 func (u *Unit) returnsAfterRollback(server cluster.NodeID, h wire.Holding) bool {
 	return h.RolledBack < u.Rollback.Epoch && u.QuarantinedOn(server) != nil
 }

@@ -66,11 +66,9 @@ func (p *primary) roomForWriter(g cluster.Generation) bool {
 }
 
 func (p *primary) orderFence(fence *cluster.Fence) wire.Code {
-	ordered := &wire.OrderedFence{Fence: *fence, KeepsNumbers: p.keepsFencedNumbers()}
+	ordered := &wire.OrderedFence{Fence: *fence, KeepsNumbers: p.rec.Shared}
 	return p.orderState(store.Op{Writers: p.local.writersBehind(ordered)}, wire.ApplyFence, ordered)
 }
-
-func (e *env) keepsFencedNumbers() bool { return e.rec.Shared && e.Host.Level() >= 7 }
 
 func (l *local) writersBehind(f *wire.OrderedFence) *writers.Table {
 	if f.KeepsNumbers {
@@ -82,7 +80,7 @@ func (l *local) writersBehind(f *wire.OrderedFence) *writers.Table {
 // fateOfFenced puts the fence that refuses a write into the table, if it is not there, and looks the write up.
 // The finding is final once all that has been ordered is on every required copy: each later primary then has the same numbers.
 func (p *primary) fateOfFenced(io *wire.IO) writers.Fate {
-	if !p.keepsFencedNumbers() {
+	if !p.rec.Shared {
 		return writers.Unknown
 	}
 	if p.local.writers.Rule(io.Writer) != writers.Displaced {

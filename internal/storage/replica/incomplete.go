@@ -80,7 +80,7 @@ func (c *clients) inHigherLayers(q *Request) bool {
 
 // makePresent runs before each op of an Incomplete unit is submitted.
 func (l *local) makePresent(op *store.Op) wire.Code {
-	changes := op.Kind == store.Zero && !op.Copied || op.Kind == store.Write && len(op.Data.B) > 0
+	changes := op.Kind == store.Zero || op.Kind == store.Write && len(op.Data.B) > 0
 	if !changes || op.Offset >= cluster.MaxUnitSize {
 		return wire.OK
 	}
@@ -97,8 +97,7 @@ func (l *local) makePresent(op *store.Op) wire.Code {
 // noteSetChunk runs after each op has been submitted.
 func (l *local) noteSetChunk(op *store.Op) {
 	const sweepEvery = 1024
-	setsChunk := op.Kind == store.SetChunk || op.Copied
-	if !setsChunk || !l.rec.Incomplete {
+	if op.Kind != store.SetChunk || !l.rec.Incomplete {
 		return
 	}
 	if l.setChunks == nil {

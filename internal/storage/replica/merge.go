@@ -35,8 +35,7 @@ func (r *Replica) mayNeedMerge(stale cluster.NodeID) bool {
 	e := r.clients.env
 	node := e.Host.Node(stale)
 	gone := node != nil && (node.Failed || node.Removed || node.Down && e.Store.Usage().Full)
-	keepsSpoils := e.Host.Level() >= 7 // an earlier release seeks a bad block in one layer, and its resync destroys the rest
-	return keepsSpoils && (gone || r.clients.crowdedOut[stale] == e.rec.Epoch)
+	return gone || r.clients.crowdedOut[stale] == e.rec.Epoch
 }
 
 // RefusedForSpace is Refused for a follower that had no space for a change.
@@ -84,9 +83,6 @@ func (r *Replica) HasSpaceToCopy(bytes int) bool {
 
 // MustClaim returns the sessions of the required followers that are to take a merge's space before it is ordered.
 func (r *Replica) MustClaim() (sessions []wire.Session) {
-	if r.env.Host.Level() < 7 {
-		return nil
-	}
 	for _, f := range r.primary.followers {
 		if f.required && f.state == streaming && f.peer.Space().Full {
 			sessions = append(sessions, f.session)

@@ -13,8 +13,8 @@ import (
 // if an operator accepted it just before. It only must not claim the other snapshots. Its table therefore has their
 // layers as merging: those count for the volume, and no read of such a snapshot is served. The seal brings the true table.
 //
-// A mixed copy has no head, like any that is being filled, and is told from those by keeping its terms. It does so only
-// from level 7, since an earlier primary keeps no such order. Once it has lost them, only a seal gives it any.
+// A mixed copy has no head, like any that is being filled, and is told from those by keeping its terms.
+// Once it has lost them, only a seal gives it any.
 
 // Mixed reports whether a store's copy is mixed.
 func Mixed(s interface {
@@ -22,14 +22,6 @@ func Mixed(s interface {
 	Reached(cluster.UnitID) cluster.Head
 }, id cluster.UnitID, head cluster.Head) bool {
 	return head == cluster.Head{} && s.Reached(id) != cluster.Head{} && len(s.Terms(id)) > 0
-}
-
-// termsWhileFilled returns the terms that a copy keeps as it becomes a learner.
-func (l *local) termsWhileFilled() *cluster.Terms {
-	if l.Host.Level() < 7 {
-		return new(cluster.Terms)
-	}
-	return new(l.terms)
 }
 
 // claimable returns one of the primary's tables, or the learner's own, as the learner may have it before its catch-up point.

@@ -37,7 +37,7 @@ func (e *volumeEnds) of(id cluster.UnitID) int64 {
 // The write holds that block, and no volume shrinks. So if the volume ends there once the leader has been asked, the rest is zeros.
 func (u *unit) replacesLastBlock(write *wire.IO) (bool, error) {
 	s := u.s
-	if !replica.CoversLastBlock(write, s.catalog.ends.of(u.id)) || s.member.View().Level < 7 {
+	if !replica.CoversLastBlock(write, s.catalog.ends.of(u.id)) {
 		return false, nil
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, s.settings().StallAfter)

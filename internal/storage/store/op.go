@@ -161,8 +161,6 @@ type Op struct {
 
 	Leaves Remains
 	To     cluster.LayerNumber
-	// Copied marks a Zero that stands for a resync's SetChunk, and so gets no more space than that. It is not stored.
-	Copied bool
 
 	Blocks, Bad, Zeroed, Changed Mask
 	Patch                        bool

@@ -156,7 +156,7 @@ func (s *Store) admit(t *task) error {
 		}
 	}
 	if t.cost.takes > t.cost.frees {
-		copied := t.Copied || t.Kind == SetChunk && t.Bad.Empty() // one with Bad may precede a write that a primary has ordered
+		copied := t.Kind == SetChunk && t.Bad.Empty() // one with Bad may precede a write that a primary has ordered
 		if !s.space.admitsEntries(t.cost, copied) {
 			return ErrNoSpace
 		}
