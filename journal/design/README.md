@@ -63,6 +63,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Large buffers, and a write's mark](large-buffers.md)
 - [Writes that arrive twice, or late](late-writes.md)
 - [Fixing bugs without stopping the cluster](level-7.md)
+- [Level 8, and what became of level 6](level-8.md)
 - [Upgrades that stop nobody: a level in the log](levels.md)
 - [One limit, many gateways](limits.md)
 - [Link health as a pure core](link-health.md)
