@@ -26,7 +26,7 @@ func run(ctx context.Context, stdout, stderr io.Writer) int {
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	dir := root.PersistentFlags().String("dir", cmp.Or(os.Getenv("CAUSEWAY_DIR"), "./.causeway"),
-		"`folder` with the cluster's addresses and credentials; also $CAUSEWAY_DIR")
+		"`directory` with the cluster's addresses and credentials; also $CAUSEWAY_DIR")
 	cmd := attachcmd.New(version, dir, root.PersistentFlags().Bool("json", false, "print JSON"))
 	cmd.Use, cmd.Long, cmd.Example = "attach NAME --iscsi 127.0.0.1:PORT", "", ""
 	cmd.Short = "Serve a volume on a local iSCSI port, and change gateways unseen"

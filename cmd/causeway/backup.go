@@ -20,12 +20,12 @@ import (
 	"causeway/internal/control/admin"
 )
 
-const placeHelp = "PLACE is a folder or s3://BUCKET/PREFIX. For S3, set AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and\n" +
+const placeHelp = "PLACE is a directory or s3://BUCKET/PREFIX. For S3, set AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and\n" +
 	"AWS_SECRET_ACCESS_KEY, and if need be AWS_REGION and AWS_SESSION_TOKEN."
 
 func init() {
 	register(func(a *app) *cobra.Command {
-		cmd := commandGroup("backup", "Copy volumes' data to a folder or an S3 bucket, and back",
+		cmd := commandGroup("backup", "Copy volumes' data to a directory or an S3 bucket, and back",
 			a.backupCreate(), a.backupRestore(), a.backupList(), a.backupVerify(), a.backupPrune(), a.backupDelete())
 		cmd.Long = cmd.Short + ".\nThe managers' own records have another command: `causeway managers backup`."
 		return cmd
@@ -50,10 +50,10 @@ func (r *backupRun) archive() (*backup.Archive, error) {
 func (a *app) backupCommand(use, short, flag string, args cobra.PositionalArgs, f func(context.Context, *backupRun) error) *cobra.Command {
 	var address string
 	cmd := &cobra.Command{Use: use, Short: short, Long: short + ".\n\n" + placeHelp, Args: args}
-	cmd.Flags().StringVar(&address, flag, "", "the `place` of the backups: a folder, or s3://BUCKET/PREFIX")
+	cmd.Flags().StringVar(&address, flag, "", "the `place` of the backups: a directory, or s3://BUCKET/PREFIX")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if address == "" {
-			return fmt.Errorf("say where the backups are kept: add --%s FOLDER, or --%[1]s s3://BUCKET/PREFIX", flag)
+			return fmt.Errorf("say where the backups are kept: add --%s DIRECTORY, or --%[1]s s3://BUCKET/PREFIX", flag)
 		}
 		p, err := place.Open(address, place.Server{
 			Endpoint:  cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")),
@@ -156,7 +156,7 @@ func (a *app) backupCreate() *cobra.Command {
 			})
 		})
 	cmd.Flags().BoolVar(&full, "full", false, "copy all the data, and share nothing with earlier backups")
-	cmd.Flags().BoolVar(&noReadBack, "no-read-back", false, "trust a folder's disk, which is faster; verify the backup later")
+	cmd.Flags().BoolVar(&noReadBack, "no-read-back", false, "trust a directory's disk, which is faster; verify the backup later")
 	return cmd
 }
 

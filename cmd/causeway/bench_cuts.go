@@ -81,7 +81,7 @@ func benchCutsCommand(a *app) *cobra.Command {
 	flags.BoolVar(&config.Reads, "reads", false, "measure reads and writes apart, beside a film, all read from disk")
 	flags.BoolVar(&config.Reuse, "reuse", false, "play all rows of a trial in one lab, in the order given")
 	flags.StringToStringVar(&config.Settings, "set", nil, "cluster settings to change, as `name=value`")
-	flags.StringVar(&config.Logs, "logs", "", "`folder` to keep the nodes' logs in, for each trial that misses its goal")
+	flags.StringVar(&config.Logs, "logs", "", "`directory` to keep the nodes' logs in, for each trial that misses its goal")
 	sizeFlag(cmd, &config.VolumeSize, "size", "the size of each volume")
 	scratchFlag(cmd, &config.Scratch)
 	cmd.AddCommand(benchTrialCommand(a), &cobra.Command{

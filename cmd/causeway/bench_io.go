@@ -12,7 +12,7 @@ func init() { registerUnder("bench", benchIOCommand) }
 
 // scratchFlag adds the flag that says where a throwaway lab goes.
 func scratchFlag(cmd *cobra.Command, dir *string) {
-	cmd.Flags().StringVar(dir, "scratch", "", "`folder` to make the throwaway lab in (default $TMPDIR or /tmp)")
+	cmd.Flags().StringVar(dir, "scratch", "", "`directory` to make the throwaway lab in (default $TMPDIR or /tmp)")
 }
 
 func benchIOCommand(a *app) *cobra.Command {

@@ -15,7 +15,7 @@ const fullestShown = 5
 
 func init() {
 	register(func(a *app) *cobra.Command {
-		cmd := a.inspect("capacity", "Show the room used and promised, and whether a rack's loss would fit", cobra.ExactArgs(0),
+		cmd := a.inspect("capacity", "Show the space used and promised, and whether a rack's loss would fit", cobra.ExactArgs(0),
 			func(ctx context.Context, c *admin.Client, _ []string) error {
 				room, err := c.Capacity(ctx, admin.CapacityOptions{Reclaimable: true})
 				if err != nil {

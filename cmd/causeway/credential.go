@@ -54,7 +54,7 @@ func (a *app) printCredentials(list []credentialInfo) {
 func (a *app) loadCA() (*pki.CA, error) {
 	ca, err := pki.LoadCA(config.CAPath(a.dir))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s holds no certificate authority: point --dir at the folder that does, or for a new cluster run `causeway credential init`", a.dir)
+		return nil, fmt.Errorf("%s holds no certificate authority: point --dir at the directory that does, or for a new cluster run `causeway credential init`", a.dir)
 	}
 	return ca, err
 }
@@ -198,7 +198,7 @@ func credentialRenewCommand(a *app) *cobra.Command {
 				return err
 			}
 			if !old.Authority().Equal(ca.Certificate()) {
-				return fmt.Errorf("%s belongs to another cluster: point --dir at that cluster's folder", path)
+				return fmt.Errorf("%s belongs to another cluster: point --dir at that cluster's directory", path)
 			}
 			hosts := o.hosts
 			if !cmd.Flags().Changed("host") {
@@ -228,7 +228,7 @@ func credentialShowCommand(a *app) *cobra.Command {
 				dir := a.credentialsDir()
 				entries, err := os.ReadDir(dir)
 				if err != nil {
-					return fmt.Errorf("%w: point --dir at a cluster's folder, or name a file", err)
+					return fmt.Errorf("%w: point --dir at a cluster's directory, or name a file", err)
 				}
 				for _, e := range entries {
 					if strings.HasSuffix(e.Name(), ".pem") {
@@ -251,7 +251,7 @@ func credentialShowCommand(a *app) *cobra.Command {
 
 func credentialExportCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "export NAME|FILE FOLDER",
+		Use:   "export NAME|FILE DIRECTORY",
 		Short: "Write a credential as the three files that QEMU, libnbd and nbd-client read",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(_ *cobra.Command, args []string) error {

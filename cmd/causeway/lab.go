@@ -18,7 +18,7 @@ const nodesHelp = "Name nodes as s1, g1-40, h3 (a machine), r2 (a rack), servers
 
 func init() {
 	register(func(a *app) *cobra.Command {
-		cmd := &cobra.Command{Use: "lab", Short: "Look at a lab's nodes, and break and mend them", Long: "Look at a lab's nodes, and break and mend them.\n" + nodesHelp, GroupID: groupLab}
+		cmd := &cobra.Command{Use: "lab", Short: "Look at a lab's nodes, and break and repair them", Long: "Look at a lab's nodes, and break and repair them.\n" + nodesHelp, GroupID: groupLab}
 		cmd.AddCommand(labNodesCommand(a), labInfoCommand(a), labCutCommand(a), labHealCommand(a), labThrottleCommand(a),
 			labStartCommand(a), labAddCommand(a), labSuperviseCommand(a),
 			a.labAction("kill", "Killed", "End nodes with SIGKILL, as a crash would", (*lab.Lab).Kill),
@@ -26,7 +26,7 @@ func init() {
 			a.labAction("pause", "Paused", "Freeze nodes with SIGSTOP", (*lab.Lab).Pause),
 			a.labAction("resume", "Resumed", "Wake paused nodes", (*lab.Lab).Resume),
 			a.labAction("wipe", "Stopped and erased", "Kill nodes and erase their disks; they stay stopped", (*lab.Lab).Wipe),
-			a.labAction("remove", "Removed", "Stop nodes and leave them out of the lab; their folders stay", (*lab.Lab).Remove))
+			a.labAction("remove", "Removed", "Stop nodes and leave them out of the lab; their directories stay", (*lab.Lab).Remove))
 		return cmd
 	})
 }
@@ -83,7 +83,7 @@ func (a *app) labAction(verb, past, short string, act func(*lab.Lab, string) err
 }
 
 func labStartCommand(a *app) *cobra.Command {
-	return a.labAction("start", "Started", "Start stopped nodes, on whatever their folders hold", func(l *lab.Lab, nodes string) error {
+	return a.labAction("start", "Started", "Start stopped nodes, on whatever their directories hold", func(l *lab.Lab, nodes string) error {
 		if err := l.Start(nodes); err != nil {
 			return err
 		}

@@ -96,20 +96,20 @@ func (a *app) nodeAcceptLoss() *cobra.Command {
 		list: (*admin.Client).Stuck, act: (*admin.Client).AcceptLoss,
 		none:    "no such unit waits for a decision about %s's copy: `causeway status` names those that do; while it offers that server's copies of other units, accept those first",
 		warning: "this may lose acknowledged writes to %[2]s, so every client of those volumes gets errors until it mounts afresh",
-		done:    "%s now serves its copies of %s. Unmount those volumes, connect afresh, and check their file systems. If other copies were set aside, `causeway status` names them.",
+		done:    "%s now serves its copies of %s. Unmount those volumes, connect afresh, and check their file systems. If other copies were quarantined, `causeway status` names them.",
 	})
 }
 
-const noneAside = "%s has no such copy set aside: `causeway status` names those that are"
+const noneAside = "%s has no such quarantined copy: `causeway status` names those that are"
 
 func (a *app) nodeUseAside() *cobra.Command {
 	return a.chooseCopies(copyChoice{
-		use: "use-aside SERVER", short: "Go back to the copies that are set aside on this server",
+		use: "use-aside SERVER", short: "Go back to the quarantined copies on this server",
 		list: (*admin.Client).Aside, act: (*admin.Client).UseAside,
 		none:    noneAside,
-		warning: "this takes %[2]s back to what %[1]s set aside",
+		warning: "this takes %[2]s back to what %[1]s quarantined",
 		advice:  "Other units stay as they are. To look without changing the mix, shut out writers first: see docs/runbook.md#compare-a-copy-that-was-set-aside",
-		done:    "%s now serves its copies of %s. Those that served until now are set aside.",
+		done:    "%s now serves its copies of %s. Those that served until now are quarantined.",
 		undo:    changeBack,
 	})
 }
@@ -143,11 +143,11 @@ func changeBack(risks []admin.Risk) []string {
 
 func (a *app) nodeDiscardAside() *cobra.Command {
 	return a.chooseCopies(copyChoice{
-		use: "discard-aside SERVER", short: "Give up the copies that are set aside on this server",
+		use: "discard-aside SERVER", short: "Give up the quarantined copies on this server",
 		list: (*admin.Client).Aside, act: (*admin.Client).DiscardAside, quiet: true,
 		none:    noneAside,
-		warning: "this destroys the copies that %s has set aside of %s, and any data that only they have",
-		done:    "%s gives up the copies that it had set aside of %s.",
+		warning: "this destroys the copies that %s has quarantined of %s, and any data that only they have",
+		done:    "%s gives up the copies that it had quarantined of %s.",
 		caution: nameUncompared,
 	})
 }

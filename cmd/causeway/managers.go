@@ -52,7 +52,7 @@ func (a *app) managersAdd() *cobra.Command {
 			a.notef("Waiting for %s to copy the log...\n", name)
 			done, err := c.AddManager(ctx, name, args[1])
 			if _, refused := errors.AsType[*admin.Error](err); err != nil && !refused {
-				return fmt.Errorf("%s has no vote yet: check that it runs at %s, and began on an empty folder with only the existing managers in its settings, then run this again. If `causeway managers list` has it and you give up, run `causeway managers remove %[1]s`, or a restart of all managers waits for it", name, args[1])
+				return fmt.Errorf("%s has no vote yet: check that it runs at %s, and began on an empty directory with only the existing managers in its settings, then run this again. If `causeway managers list` has it and you give up, run `causeway managers remove %[1]s`, or a restart of all managers waits for it", name, args[1])
 			}
 			return a.committed(done, err, "%s is a manager. Add it to %s, and to the nodes' settings files.", name, config.ClusterPath(a.dir))
 		})
@@ -91,11 +91,11 @@ func (a *app) managersRelease() *cobra.Command {
 				return errors.New("no manager is waiting, and no server waits for one: see `causeway status`")
 			}
 			silent, released := orNone(some(byState["silent"])), "the servers"
-			loss := fmt.Sprintf("if servers' disks were put back, this loses the writes that only silent managers (%s) know of", silent)
+			loss := fmt.Sprintf("if servers' disks were reverted, this loses the writes that only silent managers (%s) know of", silent)
 			if waiting := byState["waiting"]; len(waiting) > 0 {
 				released = some(waiting)
 				loss = fmt.Sprintf("if the disk of %s is old or empty, this loses the decisions that only silent managers (%s) remember, "+
-					"and the writes made under them; so it does the writes that only they know of, if servers' disks were put back", released, silent)
+					"and the writes made under them; so it does the writes that only they know of, if servers' disks were reverted", released, silent)
 			}
 			if err := a.confirm(ctx, yes, loss); err != nil {
 				return err
@@ -132,8 +132,8 @@ func (a *app) managersRestore() *cobra.Command {
 	var path string
 	cmd := &cobra.Command{
 		Use:   "restore FILE",
-		Short: "Write a backup into one stopped manager's empty folder",
-		Long: "Write a backup into one stopped manager's empty folder. Run it on that manager's machine, as its user.\n" +
+		Short: "Write a backup into one stopped manager's empty directory",
+		Long: "Write a backup into one stopped manager's empty directory. Run it on that manager's machine, as its user.\n" +
 			"It is for the day when most managers have lost their disks; docs/managers.md has the steps.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -159,7 +159,7 @@ func (a *app) managersRestore() *cobra.Command {
 				return err
 			}
 			return a.emit(map[string]string{"dir": settings.Dir}, func() {
-				a.printf("Restored into %s. Start this manager, and the others on empty folders; restart every server and gateway;\n"+
+				a.printf("Restored into %s. Start this manager, and the others on empty directories; restart every server and gateway;\n"+
 					"then run `causeway managers finish-restore`.\n", settings.Dir)
 			})
 		},

@@ -211,12 +211,12 @@ func diskLoss(n admin.Node, onlyCopies []admin.Risk) string {
 		loss = fmt.Sprintf("no other working server has a current copy of %s, so this may give up the last one", describeRisks(onlyCopies))
 	}
 	if n.Aside > 0 {
-		loss += fmt.Sprintf(". Its disk also has copies of %s set aside, which may have writes and snapshots that no other copy has", words.Count(n.Aside, "unit"))
+		loss += fmt.Sprintf(". Its disk also has quarantined copies of %s, which may have writes and snapshots that no other copy has", words.Count(n.Aside, "unit"))
 	}
-	loss += fmt.Sprintf(". Without %s, nothing can show that a restarted partner's disk was put back by a few seconds, and such a one would serve old data. "+
-		"%[1]s's current copies are set aside: if its disk turns up with later writes, those units stop until you choose", n.Name)
+	loss += fmt.Sprintf(". Without %s, nothing can show that a restarted partner's disk was reverted by a few seconds, and such a one would serve old data. "+
+		"%[1]s's current copies are quarantined: if its disk turns up with later writes, those units stop until you choose", n.Name)
 	if n.Unheard {
-		loss += fmt.Sprintf(". %s has not been heard since most managers restarted: if their disks were put back, "+
+		loss += fmt.Sprintf(". %s has not been heard since most managers restarted: if their disks were reverted, "+
 			"it may have the only copy of later writes, even of units that are not counted here", n.Name)
 	}
 	return loss

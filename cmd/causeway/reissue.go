@@ -25,7 +25,7 @@ func (a *app) lastRevoked(ctx context.Context) func(name string, had cluster.Cre
 		c.AcceptStale, c.OnStale = true, func(string) { stale = true }
 		names, err := c.RevokedNames(ctx)
 		if err != nil {
-			a.notef("note: the managers could not be asked. If a name was revoked from another folder, renew it once they answer.\n")
+			a.notef("note: the managers could not be asked. If a name was revoked from another directory, renew it once they answer.\n")
 		}
 		for _, n := range names {
 			logged[n.Name] = cluster.ParseMark(n.Name, n.Mark)

@@ -75,7 +75,7 @@ func newRoot(a *app) *cobra.Command {
 		SilenceUsage:  true,
 		PersistentPreRunE: func(*cobra.Command, []string) error {
 			if a.dir == "" { // usually a script's unset variable
-				return errors.New("--dir is empty: give a folder, or leave the flag out")
+				return errors.New("--dir is empty: give a directory, or leave the flag out")
 			}
 			return nil
 		},
@@ -84,7 +84,7 @@ func newRoot(a *app) *cobra.Command {
 	root.SetOut(a.stdout)
 	root.SetErr(a.stderr)
 	root.SetFlagErrorFunc(usageError)
-	root.PersistentFlags().StringVar(&a.dir, "dir", cmp.Or(os.Getenv("CAUSEWAY_DIR"), "./.causeway"), "`folder` with the cluster's addresses and credentials; also $CAUSEWAY_DIR")
+	root.PersistentFlags().StringVar(&a.dir, "dir", cmp.Or(os.Getenv("CAUSEWAY_DIR"), "./.causeway"), "`directory` with the cluster's addresses and credentials; also $CAUSEWAY_DIR")
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print JSON")
 	root.AddGroup(
 		&cobra.Group{ID: groupLab, Title: "A whole cluster on one machine:"},

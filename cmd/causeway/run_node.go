@@ -55,6 +55,6 @@ func runNodeCommand(a *app, role cluster.Role) *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&path, "settings", "/etc/causeway/"+string(role)+".toml", "this node's settings `file`")
-	cmd.Flags().BoolVar(&check, "check", false, "check the settings, the credential, that the data disk is mounted and fit, and a server's folder and ports, and its rack, name and revocation if a manager answers; start nothing")
+	cmd.Flags().BoolVar(&check, "check", false, "check the settings, the credential, that the data disk is mounted and fit, and a server's directory and ports, and its rack, name and revocation if a manager answers; start nothing")
 	return cmd
 }

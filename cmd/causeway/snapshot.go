@@ -44,7 +44,7 @@ func (a *app) snapshotCreate() *cobra.Command {
 }
 
 func (a *app) snapshotList() *cobra.Command {
-	return a.inspect("list VOLUME", "List a volume's snapshots, and the room that each holds", cobra.ExactArgs(1),
+	return a.inspect("list VOLUME", "List a volume's snapshots, and the space that each holds", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			list, err := c.Snapshots(ctx, args[0])
 			if err != nil {
@@ -109,7 +109,7 @@ func (a *app) snapshotLock() *cobra.Command {
 
 func (a *app) snapshotDelete() *cobra.Command {
 	var yes bool
-	return yesFlag(a.operate("delete VOLUME NAME", "Destroy a snapshot, and free its room in the background", cobra.ExactArgs(2),
+	return yesFlag(a.operate("delete VOLUME NAME", "Destroy a snapshot, and free its space in the background", cobra.ExactArgs(2),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			list, err := readySnapshotsFrom(ctx, c, args[0], args[1])
 			if err != nil {
@@ -121,7 +121,7 @@ func (a *app) snapshotDelete() *cobra.Command {
 				return err
 			}
 			done, err := c.DeleteSnapshot(ctx, admin.SnapshotRef{Volume: s.Volume, Name: s.Name, ID: s.ID})
-			return a.committed(done, err, "Deleted %s. Its room is freed in the background.", s.Export)
+			return a.committed(done, err, "Deleted %s. Its space is freed in the background.", s.Export)
 		}), &yes)
 }
 

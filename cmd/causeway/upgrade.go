@@ -20,7 +20,7 @@ func init() {
 				}
 				return a.emit(u, func() { a.printUpgrade(u) })
 			})
-		finish := a.operate("finish", "Raise the cluster's level, after which the old release cannot be put back", cobra.ExactArgs(0),
+		finish := a.operate("finish", "Raise the cluster's level, after which it cannot be downgraded", cobra.ExactArgs(0),
 			func(ctx context.Context, c *admin.Client, _ []string) error {
 				done, err := c.FinishUpgrade(ctx)
 				return a.committed(done, err, "The upgrade is finished.")

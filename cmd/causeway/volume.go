@@ -103,7 +103,7 @@ func (a *app) printVolumes(volumes ...admin.Volume) {
 		}
 	}
 	if len(full) > 0 {
-		a.printf("Out of room, so that writes may get ENOSPC: %s. See `causeway capacity`.\n", some(full))
+		a.printf("Out of space, so that writes may get ENOSPC: %s. See `causeway capacity`.\n", some(full))
 	}
 	if len(incomplete) > 0 {
 		a.printf("Incomplete since a loss was accepted: %s. See `causeway status`.\n", some(incomplete))
@@ -157,7 +157,7 @@ func (a *app) volumeShow() *cobra.Command {
 					a.printf("Parent: %s, from which it reads whatever it has not written.\n", v.Parent)
 				}
 				if v.Snapshots > 0 {
-					a.printf("Snapshots: %d, whose room counts as used.\n", v.Snapshots)
+					a.printf("Snapshots: %d, whose space counts as used.\n", v.Snapshots)
 				}
 				a.printLimits(v)
 				a.printf("Connected: %s.\n", orNone(some(shown.Clients)))

@@ -16,7 +16,7 @@ import (
 )
 
 // ErrNotFreed means that backups were deleted, but that their objects stay, since a damaged one may need any.
-var ErrNotFreed = errors.New("no room can be freed")
+var ErrNotFreed = errors.New("no space can be freed")
 
 func notFreed(b Backup, fault error) error {
 	return fmt.Errorf("%w, since %w: run the command again once that is back, or run `causeway backup delete %s`", ErrNotFreed, fault, b.Ref())

@@ -81,7 +81,7 @@ func ExportFor(export string, client frontend.ClientInfo) (ExportName, error) {
 	name.reinstates = client.Reinstates
 	name.asReader, name.process = name.listingOf(client), client.Process
 	if client.KeepsTag {
-		name.mount = "until its goodbye"
+		name.mount = "until its clean disconnect"
 	}
 	return name, err
 }

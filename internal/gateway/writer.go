@@ -136,7 +136,7 @@ func (w *Writer) Standing() Standing {
 // WarnIfUnfreed logs an owner's goodbye that the log has not confirmed.
 func (w *Writer) WarnIfUnfreed() {
 	if wait.Happened(w.drained) && w.orderly && w.holds && !w.told.Load() {
-		w.log.Warn("the managers have not confirmed that the volume is free: any gateway that heard the goodbye " +
+		w.log.Warn("the managers have not confirmed that the volume is free: any gateway that heard the clean disconnect " +
 			"will pass it on, and otherwise it needs `causeway volume release`")
 	}
 }

@@ -60,7 +60,7 @@ func (f *Directory) CheckPath() error {
 	}
 	now, err := os.Stat(filepath.Clean(f.Path))
 	if err != nil || !os.SameFile(used, now) {
-		return fmt.Errorf("%s no longer leads to the folder that was written to: mount the right disk, and run the command again", f.Path)
+		return fmt.Errorf("%s no longer leads to the directory that was written to: mount the right disk, and run the command again", f.Path)
 	}
 	return nil
 }

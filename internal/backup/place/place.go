@@ -37,7 +37,7 @@ func Open(address string, server Server) (Place, error) {
 	case isS3:
 		return openBucket(path, server)
 	case address == "", strings.Contains(address, "://"), strings.HasPrefix(address, "s3:"):
-		return nil, fmt.Errorf("%q is no place for backups: give a folder, or s3://BUCKET/PREFIX", address)
+		return nil, fmt.Errorf("%q is no place for backups: give a directory, or s3://BUCKET/PREFIX", address)
 	}
 	return &Directory{Path: address}, nil
 }

@@ -150,9 +150,9 @@ func TestBadAddressesAreExplained(t *testing.T) {
 		server  place.Server
 		want    string
 	}{
-		{"", place.Server{}, "give a folder"},
-		{"gs://vault", place.Server{}, "give a folder"},
-		{"s3:/vault", place.Server{}, "give a folder"},
+		{"", place.Server{}, "give a directory"},
+		{"gs://vault", place.Server{}, "give a directory"},
+		{"s3:/vault", place.Server{}, "give a directory"},
 		{"s3://", place.Server{}, "no bucket's name"},
 		{"s3://vault", place.Server{AccessKey: "a", SecretKey: "b"}, "AWS_ENDPOINT_URL"},
 		{"s3://vault", place.Server{Endpoint: "127.0.0.1:1"}, "AWS_ENDPOINT_URL"},

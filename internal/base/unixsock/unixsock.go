@@ -39,7 +39,7 @@ func Vacate(path string) error {
 	info, err := os.Lstat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := os.Stat(filepath.Dir(path)); err != nil {
-			return fmt.Errorf("the folder for %s does not exist: make it first", path)
+			return fmt.Errorf("the directory for %s does not exist: make it first", path)
 		}
 		return nil
 	} else if err != nil {
@@ -65,7 +65,7 @@ func Listen(path string) (net.Listener, error) {
 	}
 	private := filepath.Join(filepath.Dir(path), "."+rand.Text())
 	if err := os.Mkdir(private, 0o700); err != nil {
-		return nil, fmt.Errorf("cannot make %s (%w): choose a folder that you may write to", path, errors.Unwrap(err))
+		return nil, fmt.Errorf("cannot make %s (%w): choose a directory that you may write to", path, errors.Unwrap(err))
 	}
 	defer func() { _ = os.RemoveAll(private) }()
 	var l *net.UnixListener

@@ -59,7 +59,7 @@ func LoadCluster(dir string) (*Cluster, error) {
 	var c Cluster
 	f, err := decode(ClusterPath(dir), &c)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("no cluster in %s (it has no cluster.toml): run `causeway up`, or point --dir at a cluster's folder", dir)
+		return nil, fmt.Errorf("no cluster in %s (it has no cluster.toml): run `causeway up`, or point --dir at a cluster's directory", dir)
 	} else if err != nil {
 		return nil, err
 	}

@@ -102,7 +102,7 @@ func TestBadSettingIsNamedWithItsLine(t *testing.T) {
 		{cluster.Server, `rack = "r1"`, "", "node.toml: rack: missing"},
 		{cluster.Server, `dir = "data"`, `rack = "r2"`, "node.toml:4: "},
 		{cluster.Server, "12TB", "12 bananas", "node.toml:5: capacity: "},
-		{cluster.Server, "12TB", "12", "node.toml:5: capacity: 12 leaves no room"},
+		{cluster.Server, "12TB", "12", "node.toml:5: capacity: 12 leaves no space"},
 		{cluster.Server, "10.0.1.1:7400", "0.0.0.0:7400", "node.toml:2: address: others cannot dial"},
 		{cluster.Server, "10.0.1.1:7400", "10.0.1.300:7400", "node.toml:2: address: "},
 		{cluster.Server, "10.0.0.2:7400", "10.0.0.2:74000", "node.toml:8: managers.address: "},

@@ -229,7 +229,7 @@ func (n *Node) checkRole() {
 	if role == cluster.Gateway {
 		f.require(!f.has("dir"), "dir", "a gateway stores nothing: remove this setting")
 	} else {
-		f.require(n.Dir != "", "dir", "missing: give the folder for this %s's data", role)
+		f.require(n.Dir != "", "dir", "missing: give the directory for this %s's data", role)
 		n.Dir = f.resolve(n.Dir)
 	}
 	switch role {
@@ -268,7 +268,7 @@ func (n *Node) checkServer() {
 	if n.Capacity != "" {
 		n.CapacityBytes, err = quantity.ParseSize(n.Capacity)
 		f.check("capacity", err)
-		f.require(n.CapacityBytes >= MinCapacity, "capacity", "%s leaves no room for data: give at least 512MiB, or remove the setting to use all of the disk", n.Capacity)
+		f.require(n.CapacityBytes >= MinCapacity, "capacity", "%s leaves no space for data: give at least 512MiB, or remove the setting to use all of the disk", n.Capacity)
 	}
 }
 

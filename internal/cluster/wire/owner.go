@@ -141,7 +141,7 @@ func (r Refusal) Error() string {
 	case Untagged:
 		return "this client has no tag, so it cannot be told from another that owns the volume, or is barred or outdated: open VOLUME/TAG from now on, and see `causeway volume show`"
 	case Rewound:
-		return "the volume has later writes of this very writer, so its machine was put back to a snapshot or cloned: unmount the volume, and connect afresh"
+		return "the volume has later writes of this very writer, so its machine was reverted to a snapshot or cloned: unmount the volume, and connect afresh"
 	case Retaken:
 		return "this client may have been reading an earlier snapshot of that name: start it again under a new tag or initiator's name, or end it and run `causeway volume readmit`, which even a new tag needs after a restore"
 	case Nameless:

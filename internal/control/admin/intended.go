@@ -91,7 +91,7 @@ func (s *Service) checkIntended(h, answer http.Header) *Error {
 			"or if the managers have lost their disks, run `causeway managers restore`"}
 	case !hadServer && len(strangers) > 0:
 		return &Error{Code: Unavailable, Message: s.name + " manages a cluster with no servers, and without " + words.And(strangers) + ". " +
-			"To add it to another, start it on an empty folder, with only that one's managers in its settings. " +
+			"To add it to another, start it on an empty directory, with only that one's managers in its settings. " +
 			"To use this one, put `cluster = \"" + own + "\"` in cluster.toml"}
 	case len(rivals) > 0 && len(rivals) >= len(status.Members):
 		answer.Set(standingHeader, string(outnumbered))

@@ -70,7 +70,7 @@ func collect(s Status, space Capacity, cells string, out chan<- prometheus.Metri
 	count("units_moving", "Units with a move that runs.", s.Units.Moving)
 	count("units_move_paused", "Units with a paused move.", s.Units.Paused)
 	count("snapshots", "Snapshots that are ready.", s.Snapshots.Ready)
-	count("snapshots_deleting", "Deleted snapshots whose room is not yet free.", s.Snapshots.Deleting)
+	count("snapshots_deleting", "Deleted snapshots whose space is not yet free.", s.Snapshots.Deleting)
 	count("snapshot_schedules_behind", "Schedules that are failing, plus those that missed a snapshot in the last day.", s.Snapshots.Overdue+s.Snapshots.Missed)
 	count("faults_settling", "Faults that have no verdict yet.", len(s.Settling))
 	count("fences_pending", "Fences that are not yet in force for every unit.", len(s.PendingFences))

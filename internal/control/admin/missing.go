@@ -128,7 +128,7 @@ func (e evidence) nextForMissing(m *Missing) string {
 	}
 	u := e.State.Unit(m.unit)
 	if len(u.Quarantined) > 0 {
-		return fmt.Sprintf("They are fetched if a copy that is set aside, on %s, has them unchanged and can read them: bring it back, and discard nothing until then. "+
+		return fmt.Sprintf("They are fetched if a quarantined copy, on %s, has them unchanged and can read them: bring it back, and discard nothing until then. "+
 			"Failing that, write those blocks again from a backup.", e.State.List(u.Retained()))
 	}
 	for _, id := range u.Copies() {
@@ -150,11 +150,11 @@ func (s *Status) noteDamaged(e evidence) {
 			continue
 		}
 		if n.KeptFiles || report != nil && report.Status.Kept {
-			s.Notes = append(s.Notes, fmt.Sprintf("%s keeps a stale copy's blocks, which no current copy could read, as kept-* in its folder. They may be old. "+
+			s.Notes = append(s.Notes, fmt.Sprintf("%s keeps a stale copy's blocks, which no current copy could read, as kept-* in its directory. They may be old. "+
 				"To put them back, see docs/runbook.md#bad-blocks. To give them up, delete them.", n.Name))
 		}
 		if report != nil && report.Status.Damaged {
-			s.Notes = append(s.Notes, fmt.Sprintf("%s keeps the files of a store that would not open, as damaged-* in its folder. They go once its units are whole "+
+			s.Notes = append(s.Notes, fmt.Sprintf("%s keeps the files of a store that would not open, as damaged-* in its directory. They go once its units are whole "+
 				"without them. If a unit waits or has lost data, they may have it: see docs/disk-format.md#damage. To give them up, delete them.", n.Name))
 		}
 	}

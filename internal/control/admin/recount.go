@@ -40,7 +40,7 @@ func (s *Service) checkFreeSpace(ctx context.Context, r recount) error {
 		}
 	})
 	if space < need {
-		return errorf(Refused, "a further copy of %s takes %s, and working servers in other racks have room for %s below full-percent: "+
+		return errorf(Refused, "a further copy of %s takes %s, and working servers in other racks have space for %s below full-percent: "+
 			"add a server, or free some space", r.Name, humanize.IBytes(uint64(need)), humanize.IBytes(uint64(space)))
 	}
 	return nil

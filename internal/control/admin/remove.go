@@ -44,24 +44,24 @@ func RemovalLoss(n Node, s Status) string {
 	}
 	if n.Unheard {
 		return loss + fmt.Sprintf("some units are not being served, and %s has not been heard since most managers restarted. "+
-			"If the managers' disks were put back to an earlier state, it may have the only copy of later writes: this gives those up, and serves old data", n.Name)
+			"If the managers' disks were reverted to an earlier state, it may have the only copy of later writes: this gives those up, and serves old data", n.Name)
 	}
 	return loss + fmt.Sprintf("some units are not being served, and %s may be the last to know of their latest writes. "+
-		"If a server's disk was put back to an earlier state, or a running server was cloned, this loses those writes and serves old data", n.Name)
+		"If a server's disk was reverted to an earlier state, or a running server was cloned, this loses those writes and serves old data", n.Name)
 }
 
 // ownLoss is the part of RemovalLoss that holds whether or not the units are served.
 func ownLoss(n Node) string {
 	if n.KeptFiles {
-		return fmt.Sprintf("the kept-* files in the folder of %s may be the last good copy of some blocks: "+
+		return fmt.Sprintf("the kept-* files in the directory of %s may be the last good copy of some blocks: "+
 			"copy them elsewhere before its disk goes, and see docs/runbook.md#bad-blocks", n.Name)
 	}
 	if n.GivenUp && n.Copies == 0 { // with copies, it is refused in any case
 		advice := "keep it running until it has deleted those copies, or keep its disk"
 		if n.Aside > 0 {
-			advice = "it also has copies set aside, and " + placement.QuarantineChoice(n.Name) + "; then drain it again"
+			advice = "it also has quarantined copies, and " + placement.QuarantineChoice(n.Name) + "; then drain it again"
 		}
-		return fmt.Sprintf("%s may have the last good copy of some blocks, in the copies that were given up or in kept-* files in its folder: "+
+		return fmt.Sprintf("%s may have the last good copy of some blocks, in the copies that were given up or in kept-* files in its directory: "+
 			"%s, and see docs/runbook.md#bad-blocks", n.Name, advice)
 	}
 	if n.LastClients > 0 {

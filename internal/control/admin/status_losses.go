@@ -44,7 +44,7 @@ func waysBack(state *placement.State, n *placement.Node, quarantined []*placemen
 		commands := each(slices.Sorted(maps.Keys(units[epoch])), func(volume string) string {
 			return fmt.Sprintf("`causeway node use-aside %s --volume %s --units %s`", n.Name, volume, strings.Join(units[epoch][volume], ","))
 		})
-		notes = append(notes, fmt.Sprintf("Only to undo decision %[2]d (see `causeway decisions`), and set aside all that was written there since: "+
+		notes = append(notes, fmt.Sprintf("Only to undo decision %[2]d (see `causeway decisions`), and quarantine all that was written there since: "+
 			"the copies on %[1]s that served until then come back with %[3]s.",
 			n.Name, epoch, strings.Join(commands, " and ")))
 	}

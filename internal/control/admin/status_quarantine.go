@@ -96,13 +96,13 @@ func quarantineNotes(state *placement.State, n *placement.Node, data quarantined
 	if slices.ContainsFunc(kept, func(u *placement.Unit) bool { return !data[quarantinedCopyOf(n, u)] }) {
 		condition = "unchanged if it still has their disk"
 	}
-	note(kept, "%s's copies of %s are set aside, "+condition+": `causeway node use-aside %[1]s` goes back to them, and `causeway node discard-aside %[1]s` gives them up.")
+	note(kept, "%s's copies of %s are quarantined, "+condition+": `causeway node use-aside %[1]s` goes back to them, and `causeway node discard-aside %[1]s` gives them up.")
 	uncompared := slices.DeleteFunc(kept, func(u *placement.Unit) bool { return !u.QuarantinedOn(n.ID).Uncompared })
 	if len(uncompared) > 0 {
 		notes[0] += fmt.Sprintf(" Those of %s have not been compared, and may have acknowledged writes that no other has: --volume limits either command.",
 			unitsOfVolumes(state, uncompared))
 	}
-	note(blank, "%s's copies of %s are set aside, but its present disk has nothing of them. If it had another, keep that: only there can they be. "+
-		"`causeway node discard-aside %[1]s` gives up all that is set aside on it.")
+	note(blank, "%s's copies of %s are quarantined, but its present disk has nothing of them. If it had another, keep that: only there can they be. "+
+		"`causeway node discard-aside %[1]s` gives up all that is quarantined on it.")
 	return append(notes, waysBack(state, n, units, data)...)
 }

@@ -31,7 +31,7 @@ var mergeWaits = []struct {
 	{wire.NoRoute, "the servers of all their units answer"},
 	{wire.Busy, "all their copies are current, and miss no blocks"},
 	{wire.Corrupt, "a block that no copy can read is read again, or overwritten"},
-	{wire.NoSpace, "their full servers have a little room"},
+	{wire.NoSpace, "their full servers have a little space"},
 }
 
 func (s *Status) noteSnapshots(state *placement.State, m *manager.Manager) {

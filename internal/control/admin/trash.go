@@ -140,7 +140,7 @@ func (s *Status) noteTrash(state *placement.State) {
 		return
 	}
 	if n := len(state.Trash()); n > 0 {
-		s.Notes = append(s.Notes, fmt.Sprintf("A server is full, and the trash holds %s: see `causeway volume list --trash`, and free the room with `causeway volume empty-trash`.", words.Count(n, "volume")))
+		s.Notes = append(s.Notes, fmt.Sprintf("A server is full, and the trash holds %s: see `causeway volume list --trash`, and free the space with `causeway volume empty-trash`.", words.Count(n, "volume")))
 	}
 }
 

@@ -25,7 +25,7 @@ func (n *Node) watchProgress() {
 // stalled says what is wrong with the disk, if anything.
 func (n *Node) stalled() string {
 	if shortage := n.Shortage(); shortage != nil {
-		return fmt.Sprintf("cannot write its log (%v): free some room, file descriptors or memory, and it carries on", shortage)
+		return fmt.Sprintf("cannot write its log (%v): free some space, file descriptors or memory, and it carries on", shortage)
 	}
 	if n.timers.stalled > hungTicks {
 		return "has a disk that finishes nothing: check it, its cable and its controller"

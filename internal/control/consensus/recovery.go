@@ -130,7 +130,7 @@ func (n *Node) summarizePeers() {
 	voters := c.roster.voters()
 	switch {
 	case len(c.foreign) > 0:
-		r.obstacle = fmt.Sprintf("the log on %s is from another cluster than the rest; empty the folder of whichever manager is wrong", list(c.foreign))
+		r.obstacle = fmt.Sprintf("the log on %s is from another cluster than the rest; empty the directory of whichever manager is wrong", list(c.foreign))
 	case len(c.missing) > 0:
 		r.obstacle = fmt.Sprintf("its disk may be old, so it waits for a leader or for %s; start them, or if they are gone for good run %s", list(c.missing), releaseHint)
 		if unknown := slices.DeleteFunc(c.missing, func(name string) bool { return c.roster.find(name) >= 0 }); len(unknown) > 0 {
@@ -178,7 +178,7 @@ func (n *Node) waiting() string {
 	case n.roster.Index > 0 && n.roster.find(n.cfg.Self.Name) < 0:
 		return "it is not one of the cluster's managers; add it or stop it"
 	case n.hasOtherLog():
-		return fmt.Sprintf("its log is from another cluster than that of the leader, %s, so it stores nothing; empty the folder of whichever manager is wrong", r.foreignLeader)
+		return fmt.Sprintf("its log is from another cluster than that of the leader, %s, so it stores nothing; empty the directory of whichever manager is wrong", r.foreignLeader)
 	case r.done && n.last.Index == 0:
 		return "it waits for a leader to send it the log"
 	case r.done:
@@ -209,7 +209,7 @@ func (n *Node) Release(ctx context.Context) error {
 			return errors.New("no manager in reach has a log; start one that has, or restore a backup")
 		}
 		if 2*len(c.foreign) > len(c.roster.voters()) { // it could never follow their leader
-			return fmt.Errorf("this one is not released, since its log is from another cluster than that on %s; empty the folder of whichever manager is wrong", list(c.foreign))
+			return fmt.Errorf("this one is not released, since its log is from another cluster than that on %s; empty the directory of whichever manager is wrong", list(c.foreign))
 		}
 		n.cfg.Log.Warn("an operator released this manager", "unheard", c.missing, "damaged", c.damaged)
 		n.logID = c.log

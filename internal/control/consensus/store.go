@@ -71,7 +71,7 @@ func (s *store) load(log *slog.Logger) error {
 	// With no sound record, nothing shows that a manager wrote the file. It may be somebody else's, so it is kept for good.
 	if end == 0 && len(data) > 0 {
 		kept := fmt.Sprintf("%s.unreadable-%08x", logFile, crc32.ChecksumIEEE(data))
-		log.Warn("this folder has a file that is not readable as the managers' log; it is kept under another name", "was", logFile, "now", kept)
+		log.Warn("this directory has a file that is not readable as the managers' log; it is kept under another name", "was", logFile, "now", kept)
 		if err := disk.WriteFile(s.fs, kept, data); err != nil {
 			return err
 		}
@@ -241,7 +241,7 @@ func seedStore(directory disk.FS, snapshot *pb.Snapshot) error {
 		return err
 	}
 	if len(names) > 0 {
-		return errors.New("the manager's folder is not empty; move its files elsewhere first")
+		return errors.New("the manager's directory is not empty; move its files elsewhere first")
 	}
 	return disk.WriteFile(directory, logFile, encodeRecord(&pb.Message{Snapshot: snapshot}, 0, 0))
 }

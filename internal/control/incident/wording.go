@@ -22,7 +22,7 @@ var causeClauses = map[Kind]string{
 	Slow:      "NODES became slow",
 	Link:      "Links failed among NODES",
 	Disk:      "The disk failed or hung on NODES",
-	Full:      "NODES ran out of room",
+	Full:      "NODES ran out of space",
 	NoLeader:  "The managers had no leader for up to TIME",
 	Outage:    "UNITS could not be served for TIME",
 	Behind:    "Copies on NODES fell behind",

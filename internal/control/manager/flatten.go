@@ -130,7 +130,7 @@ func (l *leader) flattenPrefix(ctx context.Context, gateways *rota, q *inheritan
 		gateways.succeeded(gateway)
 		return nil
 	case errors.Is(err, wire.NoSpace):
-		return fmt.Errorf("the volume is still a clone, because its unit %d has no room: free some, or add servers, "+
+		return fmt.Errorf("the volume is still a clone, because its unit %d has no space: free some, or add servers, "+
 			"and run the command again", q.Unit.Index())
 	case errors.Is(err, wire.Corrupt), errors.Is(err, wire.NotFound), errors.Is(err, wire.NeedsParent):
 		return fmt.Errorf("the volume is still a clone, because part of its parent's unit %d cannot be read: see `causeway status`",

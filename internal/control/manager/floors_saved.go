@@ -109,7 +109,7 @@ func (m *Manager) keepFloors() {
 		err := m.saveFloors()
 		took = min(time.Since(began), time.Second)
 		if err != nil && !failing {
-			m.cfg.Log.Warn("cannot save the file "+floorsFile+", which exposes servers' disks that were put back; trying again", "error", err)
+			m.cfg.Log.Warn("cannot save the file "+floorsFile+", which exposes servers' disks that were reverted; trying again", "error", err)
 		}
 		failing = err != nil
 	}

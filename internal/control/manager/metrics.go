@@ -33,6 +33,6 @@ func (m *Manager) Collector() prometheus.Collector {
 		emit(prometheus.CounterValue, "reports_total", "Reports from servers and gateways.", m.counts.reports.Load())
 		emit(prometheus.CounterValue, "watches_total", "Requests for placement changes.", m.counts.watches.Load())
 		emit(prometheus.CounterValue, "proposals_total", "Commands that this manager proposed.", m.counts.proposals.Load())
-		emit(prometheus.CounterValue, "witness_rounds_total", "Times that witnesses were asked about a server.", m.counts.probeRounds.Load())
+		emit(prometheus.CounterValue, "witness_rounds_total", "Times that probers were asked about a server.", m.counts.probeRounds.Load())
 	})
 }

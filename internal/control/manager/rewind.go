@@ -120,8 +120,8 @@ func (l *leader) checkDisk(ctx context.Context, from cluster.Identity, q wire.Jo
 		return "", err
 	}
 	l.cfg.Log.Error("kept out a server whose disk shows an epoch that the log never had, with no proof", "server", from.Name, "epoch", doubted)
-	return fmt.Sprintf("its disk shows epoch %d, which the managers never issued: if their disks were put back, take a backup and restore it with this server running; "+
-		"otherwise give it an empty folder", doubted), nil
+	return fmt.Sprintf("its disk shows epoch %d, which the managers never issued: if their disks were reverted, take a backup and restore it with this server running; "+
+		"otherwise give it an empty directory", doubted), nil
 }
 
 // believe tells the log of an epoch that it lacks, if a second server has shown one. It returns the epoch if none has.

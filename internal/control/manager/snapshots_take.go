@@ -120,7 +120,7 @@ func (t *taker) check() (err error) {
 			}
 		}
 		if len(full) > 0 {
-			err = fmt.Errorf("no snapshot was taken, because overwrites would then need room, and that is short on %s "+
+			err = fmt.Errorf("no snapshot was taken, because overwrites would then need space, and that is short on %s "+
 				"(full-percent is %d): delete snapshots, empty the trash, or add servers",
 				words.Some(slices.Sorted(maps.Keys(full)), len(full)), s.Settings().FullPercent)
 		}

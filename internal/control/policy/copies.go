@@ -55,11 +55,11 @@ func (p *plan) noteLackingCopies(now, last *obstacles) {
 			p.note("%s cannot get a third copy%s", words.Count(units, "unit"), why)
 		}
 	}
-	note(max(now.tooBig, last.tooBig), ", because no working server in a third rack has room: add one, or free some space.")
+	note(max(now.tooBig, last.tooBig), ", because no working server in a third rack has space: add one, or free some space.")
 	note(max(now.homeless, last.homeless), ", because no server in a third rack is working and in reach of the data: bring one back, or add one.")
 	if occupied := max(now.occupied, last.occupied); occupied > 0 {
 		occupiedServer := p.state.Name(cmp.Or(now.occupiedServer, last.occupiedServer))
-		note(occupied, ", because the servers that could take one, such as "+occupiedServer+", have copies set aside: "+placement.QuarantineChoice(occupiedServer)+". Or add a server.")
+		note(occupied, ", because the servers that could take one, such as "+occupiedServer+", have quarantined copies: "+placement.QuarantineChoice(occupiedServer)+". Or add a server.")
 	}
 	note(max(now.queued, last.queued), " until other moves finish: the settings moves-server, moves-rack and moves-cluster limit how many run at once.")
 }

@@ -128,7 +128,7 @@ func (p *plan) depart(d *departure, units []*placement.Unit, o *obstacles) {
 		p.spend(u, target)
 		r := p.add(u, placement.ActionStartMove, d.verdict, "Units move off %s, because %s.", d.Name, d.why)
 		r.Start = append(r.Start, placement.Move{Ref: u.Ref(), Target: target, Leaving: leaving, Cause: d.cause})
-		r.Evidence = append(r.Evidence, fmt.Sprintf("Unit %d of %s goes from %s to %s, which has room for it.",
+		r.Evidence = append(r.Evidence, fmt.Sprintf("Unit %d of %s goes from %s to %s, which has space for it.",
 			u.ID.Index(), p.state.Volume(u.ID.Volume()).Name, p.state.Name(u.Primary), p.state.Name(target)))
 		if leaving != d.ID {
 			r.Evidence = append(r.Evidence, fmt.Sprintf("It replaces the stale copy on %s first, so that the only current one is not given up.", p.state.Name(leaving)))
@@ -248,14 +248,14 @@ func (p *plan) noteObstacles(d *departure, o *obstacles) {
 	if len(p.trash) > 0 {
 		free = "empty the trash"
 	}
-	note(o.tooBig, ", because no working server in a suitable rack has room%s below %d%%: add one, or %s.", data, p.settings.FullPercent, free)
+	note(o.tooBig, ", because no working server in a suitable rack has space%s below %d%%: add one, or %s.", data, p.settings.FullPercent, free)
 	note(o.homeless, ", because no other server in a suitable rack is working and in reach of the data: bring one back, or add one.")
 	if o.occupied > 0 {
 		occupiedServer := p.state.Name(o.occupiedServer)
-		note(o.occupied, ", because the servers that could take the data, such as %s, have copies of it set aside: %s. Or add a server.", occupiedServer, placement.QuarantineChoice(occupiedServer))
+		note(o.occupied, ", because the servers that could take the data, such as %s, have quarantined copies of it: %s. Or add a server.", occupiedServer, placement.QuarantineChoice(occupiedServer))
 	}
 	note(o.silent, " until a current copy is back to send the data.")
-	note(o.held, " while an ambiguous verdict holds the sender: mend the cut, or run `causeway node drain %s`.", d.Name)
+	note(o.held, " while an ambiguous verdict holds the sender: repair the cut, or run `causeway node drain %s`.", d.Name)
 	note(o.unsized, " until the sender has said how much there is to move.")
 	note(o.queued, " until other moves finish: the settings moves-server, moves-rack and moves-cluster limit how many run at once.")
 }

@@ -168,10 +168,10 @@ func (b *Planner) departures() []*departure {
 		all, handled[n.ID] = append(all, d), d.due || n.Down
 	}
 	if len(braked) > 0 {
-		b.note("%s off %s, because a whole rack or too many servers are failing at once: mend the shared cause, or run `causeway moves approve-rack RACK`.", what, b.state.List(braked))
+		b.note("%s off %s, because a whole rack or too many servers are failing at once: repair the shared cause, or run `causeway moves approve-rack RACK`.", what, b.state.List(braked))
 	}
 	if slow := b.result.SlowBeyondBrake; len(slow) > 0 {
-		b.note("Clients wait for %s, which keep their copies because too many servers are slow at once: mend the shared cause, or run `causeway node drain SERVER`.", b.state.List(slow))
+		b.note("Clients wait for %s, which keep their copies because too many servers are slow at once: repair the shared cause, or run `causeway node drain SERVER`.", b.state.List(slow))
 	}
 	if len(doubted) > 0 {
 		b.note("Nothing moves off %s until the nodes' reports show again that nobody reaches it.", b.state.List(doubted))

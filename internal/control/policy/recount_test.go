@@ -46,7 +46,7 @@ func TestUnitsWithNoRoomForAThirdCopyHoldUpNoOthers(t *testing.T) {
 			t.Errorf("the unit is %+v", u)
 		}
 	}
-	want := fmt.Sprintf("%d units cannot get a third copy, because no working server in a third rack has room", w.state.CountTwoOfThree())
+	want := fmt.Sprintf("%d units cannot get a third copy, because no working server in a third rack has space", w.state.CountTwoOfThree())
 	if notes := w.planner.Status().Notes; len(notes) != 1 || !strings.HasPrefix(notes[0], want) {
 		t.Errorf("the notes are %q, want %q", notes, want)
 	}

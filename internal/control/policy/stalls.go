@@ -48,7 +48,7 @@ func (b *Planner) stalls(handled map[cluster.NodeID]bool) []*departure {
 			d := &departure{Node: n, cause: placement.MoveStalled, why: fmt.Sprintf("%s for %s", b.trouble(n, behind[n.ID]), b.patience())}
 			d.units = slices.DeleteFunc(slices.Clone(behind[n.ID]), func(u *placement.Unit) bool { return !b.stalled(u, n.ID) })
 			if len(d.units) > 0 && longest[n.ID] < b.patience() {
-				d.why = "its copies are set aside"
+				d.why = "its copies are quarantined"
 			}
 			d.due = len(d.units) > 0
 			verdictIsSooner := 0 < b.movesIn[n.ID] && b.movesIn[n.ID] < b.patience()-longest[n.ID]
@@ -80,8 +80,8 @@ func (b *Planner) stalls(handled map[cluster.NodeID]bool) []*departure {
 		}
 	}
 	noteOn(maintained, "maintenance is on: end it once the work is done")
-	noteOn(held, "nothing moves under an ambiguous verdict: mend the cut, or run `causeway moves approve-rack RACK`")
-	noteOn(braked, "a whole rack or too many servers are failing at once: mend the shared cause, or run `causeway node drain SERVER`")
+	noteOn(held, "nothing moves under an ambiguous verdict: repair the cut, or run `causeway moves approve-rack RACK`")
+	noteOn(braked, "a whole rack or too many servers are failing at once: repair the shared cause, or run `causeway node drain SERVER`")
 	return all
 }
 
@@ -124,7 +124,7 @@ func (b *Planner) copiesBehind(handled map[cluster.NodeID]bool) map[cluster.Node
 			behind[n.ID] = slices.DeleteFunc(b.state.Held(n.ID), func(u *placement.Unit) bool { return u.Target == n.ID || u.Degraded && u.Primary == n.ID })
 		}
 		if unsent[n.ID] > 0 {
-			b.note("%s has the only current copy of %s, and no rebuild can start because %s: mend that.", n.Name, words.Count(unsent[n.ID], "unit"), why)
+			b.note("%s has the only current copy of %s, and no rebuild can start because %s: repair that.", n.Name, words.Count(unsent[n.ID], "unit"), why)
 		}
 	}
 	return behind

@@ -80,7 +80,7 @@ func (b *Planner) addForGateways(groups waitGroups, u *placement.Unit, n *placem
 	if len(silent) > 0 {
 		groups.add(u, Wait{Server: n.ID, For: silent[0], Gateway: true},
 			"After a restart, servers wait for %s, which may know of writes that they lack, or may still be served by an earlier process of theirs: bring back or remove those gateways. "+
-				"Removing them loses nothing unless a server's disk was put back to an earlier state, or a server was cloned while it ran.", words.Some(b.state.Names(silent), len(silent)))
+				"Removing them loses nothing unless a server's disk was reverted to an earlier state, or a server was cloned while it ran.", words.Some(b.state.Names(silent), len(silent)))
 	} else if len(running) > 0 {
 		groups.addWhileHeard(u, n, b.state.Node(running[0]))
 	}
@@ -91,7 +91,7 @@ func (g waitGroups) addForManagers(u *placement.Unit, n *placement.Node, awaited
 	if len(awaited) > 0 {
 		g.add(u, Wait{Server: n.ID, Manager: awaited[0]},
 			"After a restart, servers wait for %s, which may know of writes that they lack: bring back those managers, or go on without them. "+
-				"That loses nothing unless a server's disk was put back to an earlier state.", words.And(awaited))
+				"That loses nothing unless a server's disk was reverted to an earlier state.", words.And(awaited))
 	}
 }
 

@@ -74,7 +74,7 @@ func (b *Planner) addForAbsent(g waitGroups, u *placement.Unit, absent *placemen
 	}
 	g.add(u, Wait{Server: b.survivor(u, absent.ID), For: absent.ID, Absent: true},
 		"After a restart, the partners of %s wait for it to confirm that they lack no writes: bring it back, or go on without it. "+
-			"That loses nothing unless other disks were put back to an earlier state, and %[1]s's copies are set aside in case they were.", absent.Name)
+			"That loses nothing unless other disks were reverted to an earlier state, and %[1]s's copies are quarantined in case they were.", absent.Name)
 	return true
 }
 
@@ -136,11 +136,11 @@ func (b *Planner) waits() []Wait {
 				groups.addForManagers(u, n, b.said(n).AwaitedManagers)
 			case w.For == 0 && u.Outrun() != 0:
 				groups.add(u, Wait{Server: n.ID, For: u.Outrun(), Offer: n.ID},
-					"A disk of %s, which the cluster went on without, has turned up with writes that %s is not known to have. If no disk was put back to an earlier state, any that it lacks were never acknowledged, "+
+					"A disk of %s, which the cluster went on without, has turned up with writes that %s is not known to have. If no disk was reverted to an earlier state, any that it lacks were never acknowledged, "+
 						"and accepting %[2]s's copy loses nothing. Otherwise compare the two first: `causeway node use-aside %[1]s` goes back to the one that turned up.", name(u.Outrun()), n.Name)
 			case w.For == 0 && u.Forked():
 				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
-					"%s's disk was put back to an earlier state, and served before that was found out, so no disk has every write: start it on the disk that you want to keep, and accept the loss.", n.Name)
+					"%s's disk was reverted to an earlier state, and served before that was found out, so no disk has every write: start it on the disk that you want to keep, and accept the loss.", n.Name)
 			case w.For == 0 && addForSpare(u, n.ID):
 			case w.For == 0 && staleCopyServes(u):
 				groups.add(u, Wait{Server: n.ID, Offer: stale(u), Or: n.ID},
@@ -148,7 +148,7 @@ func (b *Planner) waits() []Wait {
 					n.Name, name(stale(u)))
 			case w.For == 0 && u.QuarantinedOn(stale(u)) != nil:
 				groups.add(u, Wait{Server: n.ID, For: stale(u), Offer: n.ID},
-					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or %s, whose copy is set aside, or accept the loss.", n.Name, name(stale(u)))
+					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or %s, whose copy is quarantined, or accept the loss.", n.Name, name(stale(u)))
 			case w.For == 0:
 				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept the loss.", n.Name)
@@ -200,7 +200,7 @@ func (b *Planner) waits() []Wait {
 					"for all of a volume, run `causeway node accept-loss` on the servers of the side that you want.")
 			case newest != 0 && !out(newest) && !b.state.Node(newest).DiskLost:
 				groups.add(u, Wait{Server: u.Primary, Offer: newest, Or: stale(u)},
-					"No copy is known to have every write, but the one that is set aside on %s was written after the others: accept it.", name(newest))
+					"No copy is known to have every write, but the one that is quarantined on %s was written after the others: accept it.", name(newest))
 			case addForSpare(u, stale(u)):
 			case !out(u.Primary) && heads.favourPrimary(u, stale(u)):
 				groups.add(u, Wait{Server: u.Primary, Offer: u.Primary, Or: stale(u)},

@@ -64,7 +64,7 @@ func (f Fleet) Next() (step string, finish bool) {
 	case len(gateways) > 0:
 		return nextGateway(gateways), false
 	}
-	return fmt.Sprintf("`causeway upgrade finish` raises the level to %d; after that the old release cannot be put back", target), true
+	return fmt.Sprintf("`causeway upgrade finish` raises the level to %d; after that the cluster cannot be downgraded", target), true
 }
 
 func (f Fleet) nextRack(behind []Member) string {

@@ -53,7 +53,7 @@ func tokenFile(listen string) (attach.TokenFile, error) {
 			err = os.MkdirAll(filepath.Dir(path), 0o700)
 		}
 		if err != nil {
-			return attach.TokenFile{}, fmt.Errorf("there is no folder in which to remember this port's writer (%w): set XDG_CACHE_HOME, or listen on unix:PATH", err)
+			return attach.TokenFile{}, fmt.Errorf("there is no directory in which to remember this port's writer (%w): set XDG_CACHE_HOME, or listen on unix:PATH", err)
 		}
 	}
 	path += ".writer"

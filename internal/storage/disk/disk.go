@@ -18,7 +18,7 @@ var (
 	// ErrFull matches, with errors.Is, the error of a file system without space.
 	ErrFull error = syscall.ENOSPC
 	// ErrLocked means that another process or store has locked the directory.
-	ErrLocked = errors.New("the folder is in use by another process: stop that process or choose another folder")
+	ErrLocked = errors.New("the directory is in use by another process: stop that process or choose another directory")
 )
 
 // FS is one directory. It is safe for concurrent use. A missing file gives an

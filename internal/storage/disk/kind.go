@@ -46,9 +46,9 @@ func KindAt(path string) (Kind, error) {
 	case unix.XFS_SUPER_MAGIC:
 		return examineXFS(dir, info.Bsize), nil
 	case unix.BTRFS_SUPER_MAGIC:
-		return Kind{Unfit: "btrfs, which needs new room for every overwrite, and has lost synced writes at a power cut", CopyOnWrite: true}, nil
+		return Kind{Unfit: "btrfs, which needs new space for every overwrite, and has lost synced writes at a power cut", CopyOnWrite: true}, nil
 	case zfsMagic, unix.BCACHEFS_SUPER_MAGIC:
-		return Kind{Unfit: "a copy-on-write file system, which needs new room for every overwrite", CopyOnWrite: true}, nil
+		return Kind{Unfit: "a copy-on-write file system, which needs new space for every overwrite", CopyOnWrite: true}, nil
 	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC:
 		return Kind{Unfit: "a file system in memory, which keeps nothing through a power cut"}, nil
 	}
@@ -100,10 +100,10 @@ func examineExt4(dir *os.File) Kind {
 	}
 	room, err := syncTrialFile(dir)
 	if errors.Is(err, unix.EOPNOTSUPP) {
-		return Kind{Unfit: "ext3, or ext4 without extents, which cannot reserve room for a file"}
+		return Kind{Unfit: "ext3, or ext4 without extents, which cannot reserve space for a file"}
 	}
 	if room > Alignment {
-		return Kind{Unfit: "ext4 with bigalloc or large blocks, which takes far more room than is written"}
+		return Kind{Unfit: "ext4 with bigalloc or large blocks, which takes far more space than is written"}
 	}
 	stats, _ := os.ReadFile(filepath.Join("/proc/fs/ext4", filepath.Base(link), "fc_info"))
 	var commits int
@@ -145,12 +145,12 @@ const getXattr = 0x801c581f
 
 func examineXFS(dir *os.File, blockSize int64) Kind {
 	if blockSize > Alignment {
-		return Kind{Unfit: "XFS with large blocks, which takes far more room than is written", MayShare: true}
+		return Kind{Unfit: "XFS with large blocks, which takes far more space than is written", MayShare: true}
 	}
 	var attr fsxattr
 	_, _, errno := unix.Syscall(unix.SYS_IOCTL, dir.Fd(), getXattr, uintptr(unsafe.Pointer(&attr)))
 	if errno == 0 && attr.extentSize > Alignment {
-		return Kind{Unfit: "XFS with an extent size hint, which takes far more room than is written", MayShare: true}
+		return Kind{Unfit: "XFS with an extent size hint, which takes far more space than is written", MayShare: true}
 	}
 	return Kind{MayShare: true}
 }

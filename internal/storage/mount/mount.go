@@ -103,7 +103,7 @@ func (g *Guard) Check() error {
 	seen, _ := g.look(now) // Remember says so if that fails
 	for _, file := range g.notes {
 		if was := g.read(file); was.MountPoint == now && uncovered(was, seen) {
-			return fmt.Errorf("%s is empty, and is bound from the folder %s of its file system and not from %s as at the last start, so its disk seems not to be mounted there: "+
+			return fmt.Errorf("%s is empty, and is bound from the directory %s of its file system and not from %s as at the last start, so its disk seems not to be mounted there: "+
 				"mount that disk or its replacement, or if the data belongs there now, delete %s", now, seen.Source, was.Source, file)
 		}
 	}

@@ -53,15 +53,15 @@ func (b *boots) check(file, server string) error {
 		return errVersion(file, b.Version)
 	}
 	if b.Server != "" && b.Server != server {
-		return fmt.Errorf("this folder holds the data of %s, not of %s: start %[1]s on it, or give %[2]s its own folder or an empty one", b.Server, server)
+		return fmt.Errorf("this directory holds the data of %s, not of %s: start %[1]s on it, or give %[2]s its own directory or an empty one", b.Server, server)
 	}
 	return nil
 }
 
 // A store takes no write before its disk is bound to a cluster. So one that has data, and no cluster, has lost both files.
 // Volumes and epochs are numbered alike in every cluster, and nothing would keep these managers from overwriting another's.
-var errNobodys = errors.New("this folder has data, but its files " + bootsFile + " and " + bootsCopy + ", which say whose it is, are both missing or damaged: " +
-	"put one back, or keep the folder and start on an empty one to be refilled from the other copies")
+var errNobodys = errors.New("this directory has data, but its files " + bootsFile + " and " + bootsCopy + ", which say whose it is, are both missing or damaged: " +
+	"put one back, or keep the directory and start on an empty one to be refilled from the other copies")
 
 func recordBoot(fsys disk.FS, server string, hasData bool) (*boots, error) {
 	b, err := readBoots(fsys, "", server)

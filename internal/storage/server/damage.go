@@ -47,7 +47,7 @@ func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
 	}
 	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity, Procs: cfg.Procs, Kind: cfg.Kind, ReadAhead: cfg.ReadAhead}
 	options.MayConvert = func() error {
-		cfg.Log.Info("waiting for the managers to accept this release, before it changes anything in the folder")
+		cfg.Log.Info("waiting for the managers to accept this release, before it changes anything in the directory")
 		return member.AwaitLevel(ctx, member.Config{Link: cfg.Link, Self: cfg.Self.Identity, Managers: cfg.Managers})
 	}
 	st, err := store.Open(cfg.FS, options)
@@ -55,7 +55,7 @@ func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
 	for attempts, settings := (retries{}), cluster.DefaultSettings(); errors.Is(err, syscall.EIO) && !badSector; {
 		pause, again := attempts.next(retryFor(&settings))
 		if !wait.Sleep(ctx, pause) || !again && !failsAlone(cfg.FS, err) {
-			return nil, fmt.Errorf("%w: check the disk and start again, or start on an empty folder to be refilled from the other copies", err)
+			return nil, fmt.Errorf("%w: check the disk and start again, or start on an empty directory to be refilled from the other copies", err)
 		}
 		st, err = store.Open(cfg.FS, options)
 		// The disk has read other things just before and just after this last try, so it is not the cable.
@@ -65,7 +65,7 @@ func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
 		return st, err
 	}
 	if failure := quarantine(cfg.FS, cfg.Self.Name); failure != nil {
-		return nil, fmt.Errorf("%w; and it cannot be set aside: %w", err, failure)
+		return nil, fmt.Errorf("%w; and it cannot be quarantined: %w", err, failure)
 	}
 	cfg.Log.Error("the store's files were renamed to "+damagedPrefix+"*, and its units will be refilled from their other copies", "error", err)
 	return store.Open(cfg.FS, options)

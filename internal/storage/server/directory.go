@@ -37,5 +37,5 @@ func checkDirectory(fsys disk.FS) error {
 			return err
 		}
 	}
-	return fmt.Errorf("this folder has %s, which a server would overwrite, and nothing shows that one wrote them: give the server an empty folder", words.And(names))
+	return fmt.Errorf("this directory has %s, which a server would overwrite, and nothing shows that one wrote them: give the server an empty directory", words.And(names))
 }

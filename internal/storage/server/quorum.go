@@ -113,6 +113,6 @@ func (s *Server) warnOfNoQuorum() {
 	warned := s.quorum.warned.Swap(true)
 	if !warned {
 		s.log.Warn("neither most managers nor most gateways confirm this server, so it serves no unit of which it has the only current copy. " +
-			"Start those, mend its links to them, or follow `causeway status`")
+			"Start those, repair its links to them, or follow `causeway status`")
 	}
 }

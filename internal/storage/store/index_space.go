@@ -100,7 +100,7 @@ func (c *committer) checkpointFits() bool {
 		return true
 	}
 	if !wasStarved {
-		c.log.Warn("the disk has no room to save the index, so only reads and what frees room go on: trim or delete volumes, or enlarge the disk")
+		c.log.Warn("the disk has no space to save the index, so only reads and what frees space go on: trim or delete volumes, or enlarge the disk")
 	}
 	c.starvedUntil = time.Now().Add(starvedRetry)
 	time.AfterFunc(starvedRetry, func() { wait.Signal(c.work) })

@@ -71,7 +71,7 @@ func (r *record) check() error {
 	case r.Terms != nil && r.Kind != Write && r.Kind != Zero && r.Kind != SetState && r.Kind != Relink:
 		return r.invalid("cannot set terms")
 	case r.PendingReplicas != nil && (r.Kind != SetState || len(r.PendingReplicas.Servers) > cluster.MaxCopies):
-		return r.invalid("cannot have these nominees")
+		return r.invalid("cannot have these pending replicas")
 	case r.Log > EndLog || r.Log != 0 && r.Kind != SetState:
 		return r.invalid("cannot set the log of changes")
 	case len(r.Proofs) > MaxProofs || len(r.Proofs) > 0 && r.Kind != SetChunk && (r.Kind != Repair || r.Length > 0):

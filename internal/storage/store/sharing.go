@@ -21,7 +21,7 @@ func (s *Store) watchSharing(rest time.Duration) {
 		case err != nil: // the last finding stands, and a disk that is bad fails its reads too
 		case shared && !was:
 			s.space.copyOnWrite.Store(true)
-			s.log.Warn("the data files share blocks with a copy on the same disk, so overwrites take new room and end when the disk is full: move that copy to another disk")
+			s.log.Warn("the data files share blocks with a copy on the same disk, so overwrites take new space and end when the disk is full: move that copy to another disk")
 		case !shared:
 			s.space.copyOnWrite.Store(false)
 		}

@@ -22,7 +22,7 @@ func TestAcceptLossDoesNotClaimThatCopiesWereSetAside(t *testing.T) {
 		return err == nil
 	})
 	// The command does not know whether there were any, so it may only say where to look.
-	if text := string(said); strings.Contains(text, "copies are set aside") || !strings.Contains(text, "If other copies were set aside, `causeway status` names them") {
+	if text := string(said); strings.Contains(text, "copies are quarantined") || !strings.Contains(text, "If other copies were quarantined, `causeway status` names them") {
 		t.Errorf("it says %q", text)
 	}
 }

@@ -104,7 +104,7 @@ func TestThePageNamesTheVictimAndTheCauseOfAFullDisk(t *testing.T) {
 	page.Shows("headline", "Requests are failing for 1 client, and a server is full")
 	page.Shows("hurt", "failing/ingest on dailies")
 	page.Visit("incidents?search=full+ingest")
-	page.Shows("incident-list", "ran out of room", "/ingest dailies")
+	page.Shows("incident-list", "ran out of space", "/ingest dailies")
 	page.Visit("volumes")
 	page.Shows("volume-list", "dailies out of room")
 	page.Visit("capacity")

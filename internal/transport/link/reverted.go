@@ -24,7 +24,7 @@ import (
 //     this write does not follow the last that arrived. If it moved to another connection, this one's turn is over.
 
 // ErrReverted is why a Node stops by itself.
-var ErrReverted = errors.New("this process was put back to a snapshot of its memory, or cloned with it, and has forgotten what it did since")
+var ErrReverted = errors.New("this process was reverted to a snapshot of its memory, or cloned with it, and has forgotten what it did since")
 
 // Reverted is closed once a peer has proved ErrReverted. The node has then ended all its links, and makes no more.
 func (n *Node) Reverted() <-chan struct{} { return n.reverted }

@@ -60,7 +60,7 @@ func TestARestoreKeepsWhatItsBackupKnewOfAGoneServersFiles(t *testing.T) {
 		s.DrainHolder()
 		time.Sleep(10 * time.Second)
 		s.CrashAndRestore(s.BackUpManagers(), s.B)
-		if _, err := s.Admin().Remove(s.Context(), s.B); err == nil || !strings.Contains(err.Error(), "the kept-* files in the folder of "+s.B) {
+		if _, err := s.Admin().Remove(s.Context(), s.B); err == nil || !strings.Contains(err.Error(), "the kept-* files in the directory of "+s.B) {
 			s.Fatalf("the removal gives %v", err)
 		}
 	})
@@ -73,7 +73,7 @@ func TestARestoreKeepsWhatTheCatalogsKnewOfAGoneServersFiles(t *testing.T) {
 		s.DrainHolder()
 		time.Sleep(10 * time.Second)
 		s.CrashAndRestore(backup, s.B)
-		if _, err := s.Admin().Remove(s.Context(), s.B); err == nil || !strings.Contains(err.Error(), "the kept-* files in the folder of "+s.B) {
+		if _, err := s.Admin().Remove(s.Context(), s.B); err == nil || !strings.Contains(err.Error(), "the kept-* files in the directory of "+s.B) {
 			s.Fatalf("the removal gives %v", err)
 		}
 	})

@@ -127,7 +127,7 @@ func TestDrainSendsNothingThatCannotFit(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		_, err := s.Admin().Drain(s.Context(), s.B, true)
 		s.Must(err)
-		awaitNote(s, "has room for 60 MiB")
+		awaitNote(s, "has space for 60 MiB")
 		time.Sleep(time.Minute)
 		if u, paused := s.Unit(), s.Decided("pause-move"); u.MovingTo != "" || paused > 0 {
 			t.Errorf("the unit is %+v, and %d moves filled their targets", u, paused)

@@ -27,7 +27,7 @@ func TestStatusOffersNoWayBackToAnEmptiedDisk(t *testing.T) {
 
 		s.Must(s.Start(s.A))
 		time.Sleep(10 * time.Second)
-		expect("set aside, unchanged:", true)
+		expect("quarantined, unchanged:", true)
 
 		s.Must(s.Kill(s.A))
 		s.Must(s.Wipe(s.A))

@@ -189,7 +189,7 @@ func TestAFullDiskIsAnIncident(t *testing.T) {
 		c.Close()
 		detach() // before its next report is due
 		time.Sleep(5 * time.Second)
-		soleIncident(s, "ran out of room", "edit1 on v got 1 error")
+		soleIncident(s, "ran out of space", "edit1 on v got 1 error")
 	})
 }
 

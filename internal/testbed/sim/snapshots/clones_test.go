@@ -126,7 +126,7 @@ func TestAFlatteningWithNoRoomLeavesAClone(t *testing.T) {
 			time.Sleep(3 * time.Second)
 		}
 		fill(true)
-		s.ExpectRefusal(f.tryFlatten(clone), "no room")
+		s.ExpectRefusal(f.tryFlatten(clone), "no space")
 		s.ExpectRefusal(f.tryDelete(snapshot), clone)
 		f.check(clone)
 		fill(false)

@@ -42,7 +42,7 @@ func TestADeletionBesideADiskThatIsKeptFullCostsNoCopy(t *testing.T) {
 		if n := s.Decided("degrade"); n > 0 {
 			s.Fatalf("copies were dropped %d times", n)
 		}
-		if !s.Noted("have a little room") {
+		if !s.Noted("have a little space") {
 			s.Error("status does not say why the deletion waits")
 		}
 		s.ExpectAt(c, want)

@@ -29,7 +29,7 @@ func TestTrimsUseTheMarginOfAFullDiskAndNoMore(t *testing.T) {
 		f, _, clone := withClone(s)
 		f.edit(clone, change{2 * sim.MiB, 4 * block, 'c'})
 		leaveFree(s, 0.17)
-		s.ExpectRefusal(f.tryFlatten(clone), "no room")
+		s.ExpectRefusal(f.tryFlatten(clone), "no space")
 		for _, volume := range []string{"v", clone} {
 			f.use(volume, func(c *nbdclient.Client) { s.ExpectError("a write", c.Write(sim.BlockOf('d'), 0), nbd.ENOSPC) })
 			f.edit(volume, change{512, sim.MiB, 0})
@@ -49,7 +49,7 @@ func TestAFullDiskRefusesToFlattenAnEmptyClone(t *testing.T) {
 		f := newFamily(s)
 		clone := f.clone(f.snapshot("v"))
 		leaveFree(s, 0.17)
-		s.ExpectRefusal(f.tryFlatten(clone), "no room")
+		s.ExpectRefusal(f.tryFlatten(clone), "no space")
 		leaveFree(s, 0.5)
 		s.Must(f.tryFlatten(clone))
 	})
