@@ -5,7 +5,7 @@ import "causeway/internal/cluster"
 // Receipt is a primary's word that every current copy has reached a head. It ends
 // the header of each good reply to a Read, ReadParallel, Write or Zero. The sender
 // keeps the highest for each unit, and shows it with its later requests, which
-// exposes copies that have since been put back to an earlier state.
+// exposes copies that have since been reverted to an earlier state.
 type Receipt struct {
 	Head cluster.Head
 	// Since names the term in which this copy has been primary. A later term, on any server, has a higher one.

@@ -7,8 +7,8 @@ import (
 	"causeway/internal/cluster"
 )
 
-// ReceiptKey seals the receipts that gateways give to workstations. A made-up receipt would stop its unit, so
-// a gateway takes back only those with a seal. All gateways have the same key, and it outlasts a restore.
+// ReceiptKey signs the receipts that gateways give to workstations. A made-up receipt would stop its unit, so
+// a gateway takes back only those with a MAC. All gateways have the same key, and it outlasts a restore.
 type ReceiptKey [sha256.Size]byte
 
 // NewReceiptKey derives the key from the log's own, which it does not reveal.
@@ -16,7 +16,7 @@ func NewReceiptKey(key ed25519.PrivateKey) ReceiptKey {
 	return sha256.Sum256(append([]byte("receipts"), key...))
 }
 
-// Seal returns a unit's receipt with its seal. That is a keyed hash, which cannot be extended: its input has a fixed length, and it is cut short.
+// Seal returns a unit's receipt with its MAC. That is a keyed hash, which cannot be extended: its input has a fixed length, and it is cut short.
 func (k *ReceiptKey) Seal(id cluster.UnitID, r Receipt) Receipt {
 	var room [sha256.Size + 8 + ReceiptSize]byte
 	r.Tag = 0
@@ -25,7 +25,7 @@ func (k *ReceiptKey) Seal(id cluster.UnitID, r Receipt) Receipt {
 	return r
 }
 
-// Open returns a unit's receipt without its seal, or the zero Receipt if that is wrong.
+// Open returns a unit's receipt without its MAC, or the zero Receipt if that is wrong.
 func (k *ReceiptKey) Open(id cluster.UnitID, r Receipt) Receipt {
 	if k.Seal(id, r).Tag != r.Tag {
 		return Receipt{}

@@ -22,7 +22,7 @@ const (
 
 // floorBatch holds the floors that servers have reported and that are not yet committed. A server repeats each until it hears that
 // the log has it, but may die first. So every manager keeps them, and whichever leads commits them before it admits that server again.
-// However far the log is behind, a disk that was put back is then held against all that this manager has heard.
+// However far the log is behind, a disk that was reverted is then held against all that this manager has heard.
 type floorBatch struct {
 	mu     sync.Mutex
 	floors map[cluster.UnitID]wire.Floor

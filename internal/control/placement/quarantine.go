@@ -22,7 +22,7 @@ type Discard struct {
 	Whole []cluster.SnapshotID `cbor:",omitempty"`
 }
 
-// QuarantinedUnits returns the units of which a server has a copy set aside, in the order of their IDs.
+// QuarantinedUnits returns the units of which a server has a quarantined copy, in the order of their IDs.
 func (s *State) QuarantinedUnits(id cluster.NodeID) []*Unit {
 	return slices.DeleteFunc(s.index.server(id).retained.sorted(), func(u *Unit) bool { return u.QuarantinedOn(id) == nil })
 }

@@ -13,7 +13,7 @@ import (
 	"causeway/internal/storage/disk"
 )
 
-// Commit 54d7575 made these folders from storedOps. In "mid-turn" it was killed with batches to replay in both journal files.
+// Commit 54d7575 made these directories from storedOps. In "mid-turn" it was killed with batches to replay in both journal files.
 func TestFormat2OutlastsAPowerLossAtEachStepOfItsUpgrade(t *testing.T) {
 	upgrade(t, "testdata/format-2.zip", []string{"closed", "power-loss", "mid-turn"}, func(*Store) bool { return true })
 }
@@ -82,7 +82,7 @@ func TestFormat5OutlastsAPowerLossAtEachStepOfItsUpgrade(t *testing.T) {
 	})
 }
 
-// upgrade checks unit 1 of each folder in an archive, and has restIsWhole check the others.
+// upgrade checks unit 1 of each directory in an archive, and has restIsWhole check the others.
 func upgrade(t *testing.T, file string, endings []string, restIsWhole func(*Store) bool) {
 	var want *modelUnit
 	for _, ops := range storedOps() {

@@ -19,7 +19,7 @@ import (
 
 // These tests start today's program on labs that releases stored, and
 // that were killed with writes in their journals and units on one copy.
-// testdata/make-release-data made them. The folder want/ holds what each volume
+// testdata/make-release-data made them. The directory want/ holds what each volume
 // should read as, and what the release's commands printed.
 
 // releases are in their order.
@@ -31,7 +31,7 @@ type release struct {
 	trash, owned []string
 }
 
-// unpack puts the stored lab in a folder, or the named parts of it.
+// unpack puts the stored lab in a directory, or the named parts of it.
 func (old release) unpack(t *testing.T, dir string, parts ...string) {
 	args := append([]string{"-xzf", "testdata/" + old.commit + ".tar.gz", "--no-same-owner", "-C", dir}, parts...)
 	if out, err := exec.Command("tar", args...).CombinedOutput(); err != nil {
