@@ -127,6 +127,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Stripes](stripes.md)
 - [Ten petabytes](ten-petabytes.md)
 - [Tests that had been loosened](tests-that-had-been-loosened.md)
+- [The field's words replace private ones](the-fields-words.md)
 - [Dropping only the odd one out](the-odd-one-out.md)
 - [A page that names the victim and the cause](the-page.md)
 - [The work of a lost rack](the-work-of-a-lost-rack.md)
