@@ -49,13 +49,15 @@ type KeptReceipt struct {
 	Receipt Receipt
 	// Refused means that the reply which had the caller's receipt must not be passed on. Its request is to be repeated.
 	Refused bool
+	// PastLimit is set with it if the unit has gone on without that write. Otherwise only a copy can judge the receipt.
+	PastLimit bool
 }
 
 const (
 	roundFixedSize  = 8 + 4
 	limitSize       = 8 + 8 + HeadSize
 	unitReceiptSize = 8 + ReceiptSize + HeadSize
-	keptSize        = 1 + ReceiptSize
+	keptSize        = 2 + ReceiptSize
 )
 
 // Append encodes the message.
@@ -94,7 +96,7 @@ func (m *Round) Parse(b []byte) Code {
 func (m *RoundReply) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(m.LogLag))
 	for _, k := range m.Kept {
-		b = k.Receipt.Append(appendBool(b, k.Refused))
+		b = k.Receipt.Append(appendBool(appendBool(b, k.Refused), k.PastLimit))
 	}
 	return b
 }
@@ -106,7 +108,7 @@ func (m *RoundReply) Parse(b []byte, receipts int) Code {
 	}
 	*m = RoundReply{time.Duration(le.Uint64(b)), m.Kept[:0]}
 	for k := range slices.Chunk(b[8:], keptSize) {
-		m.Kept = append(m.Kept, KeptReceipt{ParseReceipt(k), k[0] != 0})
+		m.Kept = append(m.Kept, KeptReceipt{ParseReceipt(k), k[0] != 0, k[1] != 0})
 	}
 	return OK
 }

@@ -20,6 +20,7 @@ import (
 //     out by its counts. A server may replace any, since it weighs the one that it gets back before it answers.
 //   - A copy that goes on without another names a Limit. A higher receipt from an earlier epoch is of a write that only the
 //     dropped copy has. It is refused, so that write is never acknowledged, and the dropped copy may be overwritten.
+//     The limit may be late, so a receipt that a later term's writes have overtaken is refused too.
 //
 // A refusal only has a request repeated. No clock takes part, and model/rounds.pml checks the rules.
 
@@ -36,24 +37,24 @@ type teller struct {
 type keptReceipt struct {
 	highest wire.Receipt
 	toldBy  teller
-	// A server, limitedBy, has gone on in limitEpoch with what it inherited.
+	// The unit has gone on in limitEpoch with what its primary inherited.
 	limitEpoch cluster.Epoch
 	inherited  cluster.Head
-	limitedBy  cluster.NodeID
 }
 
-// take reports whether a receipt is accepted.
-func (k *keptReceipt) take(from teller, isGateway bool, r *wire.UnitReceipt) bool {
-	isHigher := r.Receipt.Head.Compare(k.highest.Head) > 0
-	follows := from == k.toldBy || isHigher && k.highest.Head.Compare(r.Follows) <= 0
-	switch {
-	case r.Receipt == k.highest:
-	case isGateway && !follows, from.node != k.limitedBy && k.isPastLimit(r.Receipt):
-		return false
-	case isHigher:
+// take answers one receipt. At an equal head, that of the later term is the higher.
+func (k *keptReceipt) take(from teller, isGateway bool, r *wire.UnitReceipt) wire.KeptReceipt {
+	answer, order := wire.KeptReceipt{Receipt: k.highest}, r.Receipt.Head.Compare(k.highest.Head)
+	sameWrite := r.Receipt == k.highest || order == 0 && r.Receipt.Tag == k.highest.Tag && r.Receipt.Tag != 0
+	follows := from == k.toldBy || order >= 0 && k.highest.Head.Compare(r.Follows) <= 0
+	answer.PastLimit = !sameWrite && k.isPastLimit(r.Receipt)
+	overtaken := k.highest.Since > r.Receipt.Since && k.highest.Head.Epoch > r.Receipt.Head.Epoch
+	answer.Refused = answer.PastLimit || overtaken || isGateway && !sameWrite && !follows
+	isHigher := order > 0 || order == 0 && r.Receipt.Since > k.highest.Since
+	if isHigher && !answer.Refused {
 		k.highest, k.toldBy = r.Receipt, from
 	}
-	return true
+	return answer
 }
 
 // isPastLimit includes the epochs before the inherited head's, since a later Limit has replaced theirs.
@@ -63,9 +64,9 @@ func (k *keptReceipt) isPastLimit(r wire.Receipt) bool {
 }
 
 // limit keeps the first of an epoch's limits, which is the lowest.
-func (k *keptReceipt) limit(from cluster.NodeID, l wire.Limit) {
+func (k *keptReceipt) limit(l wire.Limit) {
 	if l.Epoch > k.limitEpoch {
-		k.limitEpoch, k.inherited, k.limitedBy = l.Epoch, l.Inherited, from
+		k.limitEpoch, k.inherited = l.Epoch, l.Inherited
 	}
 }
 
@@ -79,7 +80,7 @@ func (k *keptReceipt) forgetUncounted(s *placement.State, u *placement.Unit) {
 		k.highest, k.toldBy = wire.Receipt{}, teller{}
 	}
 	if !counts(k.limitEpoch) {
-		k.limitEpoch, k.inherited, k.limitedBy = 0, cluster.Head{}, 0
+		k.limitEpoch, k.inherited = 0, cluster.Head{}
 	}
 }
 
@@ -111,7 +112,7 @@ func (ks *keptReceipts) unit(s *placement.State, id cluster.UnitID, u *placement
 	}
 	if word := ks.unjudged[id]; word != nil && u != nil && u.HasCopy(word.server) {
 		k.take(word.toldBy, false, &wire.UnitReceipt{Receipt: word.highest})
-		k.limit(word.server, wire.Limit{Epoch: word.limitEpoch, Inherited: word.inherited})
+		k.limit(wire.Limit{Epoch: word.limitEpoch, Inherited: word.inherited})
 		delete(ks.unjudged, id)
 	}
 	k.forgetUncounted(s, u)

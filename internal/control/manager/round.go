@@ -80,13 +80,13 @@ func (m *Manager) exchange(from cluster.Identity, q *wire.Round, a *wire.RoundRe
 func (ks *keptReceipts) takeLimit(s *placement.State, from *placement.Node, l wire.Limit) bool {
 	switch u := s.Unit(l.Unit); {
 	case u != nil && u.HasCopy(from.ID):
-		ks.unit(s, l.Unit, u).limit(from.ID, l)
+		ks.unit(s, l.Unit, u).limit(l)
 	case l.Epoch > s.Epoch():
 		word := ks.wordOf(from.ID, l.Unit)
 		if word == nil {
 			return false
 		}
-		word.limit(from.ID, l)
+		word.limit(l)
 	}
 	return true
 }
@@ -105,6 +105,10 @@ func (ks *keptReceipts) takeReceipt(s *placement.State, from *placement.Node, jo
 			k = ks.wordOf(from.ID, r.Unit)
 		}
 	}
-	before.Refused = k == nil || !k.take(teller{from.ID, joined}, isGateway, r)
+	before.Refused = k == nil
+	if k != nil {
+		answer := k.take(teller{from.ID, joined}, isGateway, r)
+		before.Refused, before.PastLimit = answer.Refused, answer.PastLimit
+	}
 	return before, !before.Refused
 }

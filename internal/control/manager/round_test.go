@@ -112,6 +112,29 @@ func TestAGatewaysReceiptReplacesOnlyOneThatItFollows(t *testing.T) {
 	})
 }
 
+// An idle unit has a new primary, which may have no salt for its head.
+func TestTheSameWriteIsKeptWithItsLatestTerm(t *testing.T) {
+	simulateRounds(t, func(rt *roundTable) {
+		var none cluster.Head
+		first := rt.receipt(1, 'a')
+		salted, unsalted := wire.Receipt{Head: first.Head, Since: first.Since + 1, Tag: 'a'}, wire.Receipt{Head: first.Head, Since: first.Since + 2}
+		rt.expect("g1", first, none, wire.KeptReceipt{})
+		rt.expect("g2", salted, none, wire.KeptReceipt{Receipt: first})
+		rt.expect("g1", unsalted, none, wire.KeptReceipt{Receipt: salted, Refused: true})
+		rt.expect("g1", unsalted, first.Head, wire.KeptReceipt{Receipt: salted})
+		rt.expectKept(unsalted)
+	})
+}
+
+func TestADeposedPrimarysReceiptIsRefusedOnceItsSuccessorHasWritten(t *testing.T) {
+	simulateRounds(t, func(rt *roundTable) {
+		next := rt.unit.Epoch + 1
+		later := wire.Receipt{Head: cluster.Head{Epoch: next, Seq: 2}, Since: next}
+		rt.expect(rt.secondary, later, cluster.Head{}, wire.KeptReceipt{})
+		rt.expect(rt.primary, rt.receipt(2, 'b'), cluster.Head{}, wire.KeptReceipt{Receipt: later, Refused: true})
+	})
+}
+
 func TestALimitRefusesHigherReceiptsOfEarlierEpochs(t *testing.T) {
 	simulateRounds(t, func(rt *roundTable) {
 		var none cluster.Head
@@ -121,13 +144,13 @@ func TestALimitRefusesHigherReceiptsOfEarlierEpochs(t *testing.T) {
 			rt.t.Errorf("a gateway's limit got %v", code)
 		}
 		rt.mustRound(rt.secondary, limit)
-		rt.expect("g1", held, none, wire.KeptReceipt{Refused: true})
-		rt.expect(rt.primary, held, none, wire.KeptReceipt{Refused: true})
+		rt.expect("g1", held, none, wire.KeptReceipt{Refused: true, PastLimit: true})
+		rt.expect(rt.primary, held, none, wire.KeptReceipt{Refused: true, PastLimit: true})
 		rt.expectFloor(none)
 		rt.expect("g1", inherited, none, wire.KeptReceipt{})
-		rt.expect(rt.secondary, held, none, wire.KeptReceipt{Receipt: inherited}) // it has finished a write that was in flight
-		later := wire.Receipt{Head: rt.receipt(3, 0).Head, Since: next}
-		rt.expect("g1", later, held.Head, wire.KeptReceipt{Receipt: held})
+		inFlight := wire.Receipt{Head: held.Head, Since: next, Tag: 'c'}
+		rt.expect("g1", inFlight, none, wire.KeptReceipt{Receipt: inherited})
+		rt.expect("g1", held, none, wire.KeptReceipt{Receipt: inFlight, Refused: true, PastLimit: true})
 	})
 }
 

@@ -136,6 +136,7 @@ func (d *disk) sync() store.Op {
 
 func (d *disk) Usage() store.Usage                                      { return d.usage }
 func (d *disk) State(cluster.UnitID) (cluster.Head, writers.Table)      { return d.head, d.writers.Clone() }
+func (d *disk) LastVersions(cluster.UnitID) []store.Version             { return nil }
 func (d *disk) Terms(cluster.UnitID) cluster.Terms                      { return d.terms }
 func (d *disk) PendingReplicas(cluster.UnitID) cluster.PendingReplicas  { return d.pendingReplicas }
 func (d *disk) Layers(cluster.UnitID) cluster.LayerTable                { return d.layers }

@@ -128,6 +128,7 @@ type Store interface {
 	Overtaken(cluster.UnitID) time.Duration
 	State(cluster.UnitID) (cluster.Head, writers.Table)
 	Terms(cluster.UnitID) cluster.Terms
+	LastVersions(cluster.UnitID) []store.Version
 	PendingReplicas(cluster.UnitID) cluster.PendingReplicas
 	Layers(cluster.UnitID) cluster.LayerTable
 	LayerBytes(cluster.UnitID) map[cluster.LayerNumber]int64

@@ -24,6 +24,7 @@ type local struct {
 	pending            fifo.Queue[pendingOp]
 	tail               tail
 	agreed             agreement
+	salts              salts
 	hedges             hedges
 	// logsChanges is whether the store has a ChangeLog, once it has finished those ops.
 	logsChanges bool
@@ -83,6 +84,11 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 	l.submitted++
 	if advances || replacesTerms {
 		l.noteChange(op, replacesTerms)
+	}
+	if advances {
+		l.salts.add(op)
+	} else if setsHead && op.Head != l.head {
+		l.salts = salts{}
 	}
 	if replacesTerms {
 		l.tail.keep(0)

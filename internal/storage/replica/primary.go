@@ -18,8 +18,17 @@ type term struct {
 	leading bool
 	// since names the term in receipts. A later term, on any server, has a higher one.
 	since cluster.Epoch
+	// latest is the name that its receipts bear now. That is since, or a later epoch in which it has named a limit.
+	latest cluster.Epoch
 	// inherited is the head when the term began, and acknowledged that of the last write, cut or rollback that was committed.
 	inherited, acknowledged cluster.Head
+	// offered is the highest head whose receipt has gone to a quorum, which comes before its write is acknowledged.
+	offered cluster.Head
+}
+
+// given returns the highest head for which this term, or an earlier one, can have given a receipt.
+func (t *term) given() cluster.Head {
+	return cluster.MaxHead(t.inherited, cluster.MaxHead(t.acknowledged, t.offered))
 }
 
 // primary puts writes in order, streams them to the followers, and knows how far all of those have come.
@@ -36,6 +45,8 @@ type primary struct {
 	complete bool
 	// alone is set while the primary uses its approval to acknowledge writes by itself.
 	alone bool
+	// naming is the round that follows a drop. See limit.go.
+	naming naming
 	// quorum stands in for a partner meanwhile. See quorum.go.
 	quorum quorum
 	// reserveUntil is the latest that it then waits for its reserve.
@@ -72,6 +83,7 @@ type primary struct {
 func (p *primary) begin() {
 	p.leading, p.ready = true, p.local.submitted
 	p.since, p.inherited = max(p.Joined, p.rec.Epoch), p.local.head
+	p.latest, p.naming = p.since, naming{}
 	p.local.writingTerm, p.lastShown = p.since, p.local.head
 }
 
@@ -141,7 +153,7 @@ func (p *primary) reviewFollowers() {
 // goAlone starts to use an approval to write alone. It first
 // moves the head into the approval's epoch, above any write that a stale copy had in flight.
 func (p *primary) goAlone() {
-	if !p.rec.Alone() || p.alone || !p.trust.trusted {
+	if !p.rec.Alone() || p.alone || !p.trust.trusted || !p.mayGoAlone() {
 		return
 	}
 	p.beginLog()
@@ -287,4 +299,4 @@ func (p *primary) reached() cluster.Head {
 	return p.acknowledged
 }
 
-func (p *primary) receipt() wire.Receipt { return wire.Receipt{Head: p.reached(), Since: p.since} }
+func (p *primary) receipt() wire.Receipt { return p.local.receiptFor(p.reached(), p.latest) }

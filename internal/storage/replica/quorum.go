@@ -80,7 +80,7 @@ func (c *clients) askQuorum(committed opNumber) {
 	}
 	question := p.quorum.asked
 	if head.Compare(cluster.MaxHead(question.Receipt.Head, p.quorum.keeps)) > 0 {
-		question.Receipt = wire.Receipt{Head: head, Since: p.since}
+		question.Receipt, p.offered = p.local.receiptFor(head, p.latest), head
 	}
 	if c.reads.Len() > 0 {
 		question.reads = p.lastRead

@@ -42,6 +42,7 @@ func New(cfg Config, rec *Record) *Replica {
 	r.local.logsChanges, r.local.layers = cfg.Store.LogsChanges(rec.ID), cfg.Store.Layers(rec.ID)
 	r.local.pendingReplicas = cfg.Store.PendingReplicas(rec.ID)
 	r.local.agreed.startAt(r.local.head)
+	r.local.salts = saltsOf(r.local.head, cfg.Store.LastVersions(rec.ID))
 	r.trust = trust{env: e, log: &r.log, local: &r.local, trusted: bornHere(e)}
 	r.compared = comparison{env: e, local: &r.local, trust: &r.trust}
 	r.receiver = receiver{env: e, local: &r.local, trust: &r.trust, comparison: &r.compared}
@@ -118,6 +119,7 @@ func (r *Replica) lead() {
 			return
 		}
 	}
+	r.primary.nameLimit()
 	r.primary.reviewFollowers()
 	if r.primary.awaitedPendingReplica() != 0 { // it orders nothing either, so that a restore finds its head as it was
 		r.primary.complete = false

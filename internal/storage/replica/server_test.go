@@ -315,6 +315,8 @@ func (p *process) perform(r *replica.Replica, out replica.Output) {
 				p.do(func(r *replica.Replica) { r.QuorumAgrees(out) })
 			}
 		})
+	case replica.NameLimit:
+		r.LimitNamed(w.now, out)
 	case replica.AskGateways:
 		w.send(gateway, p.id, "receipts", func() {
 			if p.replica == r {

@@ -167,9 +167,12 @@ func (t *trust) needed() cluster.Head {
 // both branches, and only an operator can choose. The same goes if the head has passed the
 // receipt's, since no floor could then tell the disks apart.
 //
-// No receipt of the present term is above the head, unless this process was put back together with its memory.
+// No receipt of the present term is above those that it has given, unless this process was reverted together with its memory.
+// The head would not do, since a merge or a write that is not yet agreed moves it too. Such a process may be the only one that
+// was reverted, so it compares itself with the others again before it drops any.
 func (t *trust) weigh(receipt wire.Receipt, term *term) (refuted bool) {
-	harmless := receipt.Since > term.since || receipt.Since == term.since && receipt.Head.Compare(t.local.head) <= 0
+	ofThisTerm, contradicted := term.since <= receipt.Since && receipt.Since <= term.latest, t.local.salts.contradict(receipt)
+	harmless := !contradicted && (receipt.Since > term.latest || ofThisTerm && receipt.Head.Compare(term.given()) <= 0)
 	switch {
 	case t.trusted && (!term.leading || harmless) || !t.rec.Counts(receipt.Head):
 		return false
@@ -183,7 +186,8 @@ func (t *trust) weigh(receipt wire.Receipt, term *term) (refuted bool) {
 	case len(later) > 0:
 		lacking, wrote = receipt.Head.Compare(later[0].Inherited) > 0, later.Wrote()
 	}
-	if lacking && (wrote || t.local.head.Compare(receipt.Head) >= 0) {
+	lacking = lacking || contradicted
+	if contradicted || lacking && (wrote || t.local.head.Compare(receipt.Head) >= 0) {
 		receipt.Head = t.rec.ForkedFloor()
 	}
 	if lacking || !t.trusted {
@@ -191,6 +195,9 @@ func (t *trust) weigh(receipt wire.Receipt, term *term) (refuted bool) {
 	}
 	if refuted = lacking && t.trusted; refuted {
 		t.trusted, t.level = false, level{found: true, vouched: true}
+		if ofThisTerm && !t.rec.Alone() {
+			t.level, t.met = level{}, nil
+		}
 		t.out.push(OldDisk{})
 	}
 	return refuted

@@ -83,6 +83,7 @@ func (s *Server) askGateways(doubted map[*unit]int) {
 			asking.Go(func() { s.askGateway(node.ID, &q) })
 		}
 	}
+	asking.Go(func() { s.weighManagersReceipts(q.Units) }) // for the salts, which floors lack
 	floors := s.awaitFloors()
 	asking.Wait()
 	if s.ctx.Err() != nil {

@@ -114,6 +114,8 @@ func (u *unit) perform(out replica.Output) {
 		u.wantManagers()
 	case replica.AskQuorum:
 		s.quorum.add(u, out)
+	case replica.NameLimit:
+		u.nameLimit(out)
 	case replica.AskGateways:
 		u.doubt = out.Round
 		wait.Signal(s.doubts)

@@ -106,3 +106,17 @@ func (l recentWrites) unwritten(chunk int64, at, since Version) Mask {
 	}
 	return same
 }
+
+// LastVersions returns the versions of a unit's last changes, oldest first, up to its head. A change that has none gives zero.
+func (s *Store) LastVersions(id cluster.UnitID) (versions []Version) {
+	s.index.inspect(id, func(u *unit) {
+		for _, w := range slices.Backward(u.recent.upTo(u.head).writes) {
+			if w.head.Seq+uint64(len(versions)) != u.head.Seq {
+				break
+			}
+			versions = append(versions, w.after)
+		}
+	})
+	slices.Reverse(versions)
+	return versions
+}
