@@ -130,9 +130,12 @@ func releasedFrom(v admin.Volume, how admin.Releasing) string {
 	return some(writersOf(v))
 }
 
-// clearedBy leaves out the outdated guests that a release has kept.
+// clearedBy leaves out the outdated guests, and the clients from before a restore, that a release has kept.
 func clearedBy(before, after admin.Volume, how admin.Releasing) string {
 	before.Outdated = slices.DeleteFunc(slices.Clone(before.Outdated), func(identity string) bool { return slices.Contains(after.Outdated, identity) })
+	if how.NoBar && after.UnlistedClients {
+		before.Restricted, before.UnlistedSharers, before.UnlistedClients = false, false, false
+	}
 	return releasedFrom(before, how)
 }
 
@@ -302,7 +305,7 @@ func (a *app) printBarred(v admin.Volume) {
 	}
 	if v.Restricted {
 		a.printf("Since the managers were restored, the only plain clients that may write are: %s. Once another with a tag or a certificate has unmounted the volume, run `causeway volume readmit %s IDENTITY`. "+
-			"Once all have, `causeway volume release %[2]s --no-bar` ends this.\n", vouchedFor(v), v.Name)
+			"Once all have, `causeway volume release %[2]s --no-bar` of the idle volume ends this.\n", vouchedFor(v), v.Name)
 	}
 	if len(v.Outdated) > 0 {
 		a.printf("Outdated, since another wrote after they opened the volume, or they had an earlier one of its name: %s. They can only read. "+

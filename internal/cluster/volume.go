@@ -79,6 +79,8 @@ type Clients struct {
 	// Hashed dates the last outdated tag that the log kept only as a hash. Listed lacks those.
 	// It is zero if a restore would keep them all out anyway: the volume is not shared, and none has its last writer's identity.
 	Hashed Generation `cbor:",omitempty"`
+	// NamesGuests means, from level 8, that Listed has every outdated guest: none is hashed, or was lost in an earlier restore.
+	NamesGuests bool `cbor:",omitempty" json:",omitempty"`
 }
 
 // Remembered is a client that may return with its cache, as the log lists it.

@@ -30,6 +30,8 @@ type Ownership struct {
 	OwnerUntagged bool `json:"owner_untagged,omitempty"`
 	// Sharers are a shared volume's writers.
 	Sharers []Writer `json:"sharers"`
+	// InUse means that it has an owner, or a shared writer that has neither disconnected cleanly nor been released.
+	InUse bool `json:"in_use,omitempty"`
 	// Barred lists the identities that the volume was released from.
 	Barred []string `json:"barred"`
 	// Released lists the last owners that it was released from, barred or not.
@@ -45,7 +47,7 @@ type Ownership struct {
 	VouchedGuest string `json:"vouched_guest,omitempty"`
 	// UnlistedSharers means that a shared volume may have writers from before a restore, which Sharers and Away lack.
 	UnlistedSharers bool `json:"unlisted_sharers,omitempty"`
-	// UnlistedClients means that clients from before a restore are in doubt, even if none is kept out yet. A release with no bar ends that.
+	// UnlistedClients means that clients from before a restore are in doubt, even if none is kept out yet. A release of the idle volume with no bar ends that.
 	UnlistedClients bool `json:"unlisted_clients,omitempty"`
 }
 
@@ -113,7 +115,7 @@ func describeOwnership(state *placement.State, id cluster.VolumeID, service poli
 	described := Ownership{Sharers: []Writer{}, Barred: list(o.Barred), Released: list(o.Released), Away: list(visitors.Away), Outdated: list(visitors.Outdated)}
 	vouched, restricted := state.Vouched(id)
 	described.Vouched, described.Restricted, described.UnlistedSharers = list(vouched), restricted, state.HasUnlistedSharers(id)
-	described.UnlistedClients = state.HasUnlisted(id)
+	described.UnlistedClients, described.InUse = state.HasUnlisted(id), state.InUse(id)
 	described.VouchedGuest = state.VouchedGuest(id)
 	if o.Owner == nil {
 		described.Sharers = each(o.Writers, describe)

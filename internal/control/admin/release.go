@@ -32,6 +32,8 @@ type release struct {
 	Owner string `json:"owner"`
 	// Shown, unless null, has the only identities that the volume may be taken from.
 	Shown []string `json:"shown"`
+	// InUse repeats the volume's in_use as it was shown. A release with no bar then keeps the clients that may be saved.
+	InUse bool `json:"in_use,omitempty"`
 	// OnlySilent takes the volume from no writer. It then no longer counts as open through an attach that is silent.
 	OnlySilent bool `json:"only_silent,omitempty"`
 	Releasing
@@ -47,7 +49,7 @@ var (
 //
 // A v that has only a Name is released from whoever has it.
 func (c *Client) ReleaseVolume(ctx context.Context, v Volume, how Releasing) (Volume, error) {
-	r := release{Name: v.Name, Releasing: how}
+	r := release{Name: v.Name, InUse: v.InUse, Releasing: how}
 	r.Shown = list(slices.Concat(v.Away, v.Outdated, each(v.Sharers, func(w Writer) string { return w.Identity })))
 	if v.Owner != nil {
 		r.Owner, r.Shown = v.Owner.Identity, append(r.Shown, v.Owner.Identity)
@@ -72,7 +74,9 @@ func (c *Client) Unfenced(ctx context.Context, volume string) ([]string, error) 
 }
 
 func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume, error) {
-	cmd := placement.Command{Release: &placement.Release{Name: r.Name, Owner: r.Owner, NoBar: r.NoBar, Checked: r.Shown != nil, Shown: r.Shown}}
+	cmd := placement.Command{Release: &placement.Release{
+		Name: r.Name, Owner: r.Owner, NoBar: r.NoBar, Checked: r.Shown != nil, Shown: r.Shown, InUse: r.InUse,
+	}}
 	id, before := s.ownership(r.Name)
 	if r.OnlySilent {
 		return s.forgetSilent(ctx, c, r.Name)
@@ -88,6 +92,11 @@ func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume,
 	if r.NoBar {
 		cmd.Release.Connected, cmd.Release.AllAnswered = s.connectedPrincipals(ctx, r.Name)
 	}
+	var unfit error
+	s.manager.View(func(state *placement.State) { unfit = state.FitRelease(cmd.Release) })
+	if unfit != nil && !repeated {
+		return Volume{}, errorf(Refused, "%v", unfit)
+	}
 	v, err := s.commitVolume(ctx, c, cmd)
 	committed, released := err == nil || IsPending(err), releasedPrincipals(before)
 	if committed && !repeated && len(released) > 0 {
@@ -96,13 +105,8 @@ func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume,
 	return v, err
 }
 
-// connectedPrincipals asks the gateways who has a volume open. Below level 7 the log cannot take their answer.
+// connectedPrincipals asks the gateways who has a volume open.
 func (s *Service) connectedPrincipals(ctx context.Context, volume string) (principals []string, allAnswered bool) {
-	var level cluster.Level
-	s.manager.View(func(state *placement.State) { level = state.Level() })
-	if level < 7 {
-		return nil, false
-	}
 	byGateway, silent := s.manager.Activities(ctx)
 	top := TopFilter{Volume: volume, By: "client", Sort: "iops"}.arrange(byGateway)
 	principals = each(top.Connected(), cluster.Principal)

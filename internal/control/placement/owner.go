@@ -71,6 +71,8 @@ type Release struct {
 	// Unless AllAnswered there may be more.
 	Connected   []string `cbor:",omitempty"`
 	AllAnswered bool     `cbor:",omitempty"`
+	// From level 8, InUse means that the volume was in use when the operator was shown it. See forgetting.go.
+	InUse bool `cbor:",omitempty"`
 }
 
 // Readmit lets an identity that is barred or outdated write again.
@@ -456,34 +458,6 @@ func (t *txn) release(c *Release) error {
 	}
 	t.decideOwner(v, ActionRelease, fact.Fact{Kind: fact.Released, Names: from, On: !c.NoBar})
 	return nil
-}
-
-// forgetClients takes an operator's word that the clients which a volume is released from, and those that
-// have no connection, have no cache either.
-//
-// To take a volume from its owner is how a crashed guest is started again, and how a tool that sends no goodbye
-// is ended. That says nothing of a guest that is saved or only frozen, so guests and hashed tags stay then.
-// So do the tags of other workstations' sockets, which may be asleep.
-func (t *txn) forgetClients(v *volume, c *Release, from []string) {
-	if d := t.describeClients(v); d.Restricted || len(d.Listed) > 0 || d.Hashed != 0 {
-		open := t.epoch()
-		open.owners = append(open.owners, v.ID) // or a restore would keep those clients out again
-	}
-	t.forgetUnlisted(v.Name)
-	owned := v.Ownership.Owner != nil
-	if !owned {
-		delete(t.p.Hashed, v.Name)
-	}
-	connected := t.mayBeConnected(v, c) // none is, before level 7
-	t.editRoster(v.Name, func(r roster) roster {
-		tagged := slices.DeleteFunc(slices.Clone(from), func(host string) bool { return !r.hasTagsOf(host, nil) || c.AllAnswered && !c.sees(host) })
-		return r.forget(func(e visit) bool {
-			neighbour := e.Process && !t.lost(e) && !v.Ownership.ownedBy(e.Writer) && slices.Contains(tagged, e.Identity)
-			gone := t.lost(e) && !connected(e) || slices.Contains(from, e.Identity) && !neighbour
-			mayBeFrozen := e.Guest || e.OnSocket && !slices.Contains(from, cluster.Principal(e.Identity))
-			return gone && (!owned || !mayBeFrozen)
-		})
-	})
 }
 
 func (t *txn) readmit(c *Readmit) error {

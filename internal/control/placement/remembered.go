@@ -48,6 +48,7 @@ func (s *State) describeClients(v *volume) (d cluster.Clients) {
 		d.Hashed = hashed.Changed
 	}
 	d.Complete = v.Shared || u == nil || u.GuestsListed || slices.Contains(u.Cleared, v.LastWriter)
+	d.NamesGuests = s.Level() >= 8 && len(s.p.Hashed[v.Name].Tags) == 0 && !u.mayHideGuests()
 	if v.Shared && u != nil {
 		d.Vouched, d.Restricted = s.Vouched(v.ID)
 		d.Released = u.Released
@@ -69,7 +70,7 @@ func clientsOfBoth(ours, theirs cluster.Clients) cluster.Description {
 func (r *restoration) recallClients(v *volume, u *unlisted) {
 	d := r.sharing[v.ID].Clients
 	complete := d.Complete && r.sharing[v.ID].Shared == v.Shared
-	u.GuestsListed = complete && !v.Shared
+	u.GuestsListed, u.NamesGuests = complete && !v.Shared, d.NamesGuests && !r.redefined[v.ID]
 	if v.Shared {
 		u.Spared, u.Restricted, u.Vouched, u.Released = v.ID, d.Restricted, d.Vouched, d.Released
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -77,4 +78,27 @@ func TestARestoreVouchesForNoIdentityWhoseToolItRefuses(t *testing.T) {
 		t.Errorf("after a readmission it vouches for %q and the guest of %q", all, f.VouchedGuest(1))
 	}
 	f.mustTurn("/vm", asTool)
+}
+
+// No catalog names a guest whose tag was hashed, so only the restore's own record keeps it out.
+func TestAReleaseFromAnOwnerKeepsAGuestThatARestoreCouldNotName(t *testing.T) {
+	for restores := 1; restores <= 2; restores++ {
+		f := withVolume(t, false, 1)
+		backup := f.Snapshot()
+		f.mustTurn("/vm", asRun(1))
+		for i := range keptByName + 2 {
+			f.mustTurn(fmt.Sprint("/job", i), asTool)
+		}
+		owner := f.arrive("/hung", asTool)
+		f.expect("the owner's write", owner.write(), 0)
+		owner.end(false)
+		for range restores {
+			f.restore(backup, f.writtenBy(f.disks(), 1))
+		}
+		release := Command{Release: &Release{Name: "v", Owner: "/hung", NoBar: true}}
+		f.must(release)
+		f.expect("the saved guest", f.arrive("/vm", asRun(2)).answer.Refusal, wire.Unlisted)
+		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+		f.expect("the guest, after a release of the idle volume", f.arrive("/vm", asRun(3)).answer.Refusal, 0)
+	}
 }

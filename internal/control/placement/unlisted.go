@@ -24,6 +24,8 @@ type unlisted struct {
 	Cleared []string `cbor:",omitempty"`
 	// GuestsListed means that the restore put every guest that was not outdated on the roster.
 	GuestsListed bool `cbor:",omitempty"`
+	// NamesGuests means that the restore put every outdated guest on the roster too.
+	NamesGuests bool `cbor:",omitempty" json:",omitempty"`
 	// First is the first to write since the restore, unless its identity was outdated by then.
 	First *firstWriter `cbor:",omitempty"`
 	// Spared is the volume that was shared at the restore. Its writers do not outdate each other, and its description named the outdated.
@@ -200,6 +202,9 @@ func (t *txn) releaseUnlisted(v *volume) {
 func (u *unlisted) refusesSocket(q *wire.Register) bool {
 	return u.mayBeOutdated(q.Writer.Identity) && q.Since != 0 && q.Since <= u.Released
 }
+
+// mayHideGuests reports whether this record may be all that keeps an outdated guest out.
+func (u *unlisted) mayHideGuests() bool { return u != nil && !u.NamesGuests }
 
 // forgetUnlisted takes an operator's word that no client from before the restore has the volume mounted.
 func (t *txn) forgetUnlisted(name string) {

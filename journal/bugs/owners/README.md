@@ -33,6 +33,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A write that a relay held past the fence undid a twin's](a-relay-held-a-write-past-the-fence.md)
 - [Releasing a colleague forgot a sleeping workstation's tag](a-release-forgot-a-sleeping-workstations-tag.md)
 - [`release --no-bar` forgot caches that were connected](a-release-forgot-connected-caches.md)
+- [A release forgot more than it showed](a-release-forgot-more-than-it-showed.md)
 - [`release --no-bar` forgot the tags of a host that was connected](a-release-forgot-the-tags-of-a-connected-host.md)
 - [`release --no-bar` kept a dead process, which then shut its socket out](a-release-kept-a-dead-process.md)
 - [A restore spared every tag of the last writer's host](a-restore-spared-the-last-writers-other-tags.md)

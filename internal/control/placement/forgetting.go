@@ -1,0 +1,99 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// A release with no bar forgets clients, and a forgotten client may write from an old cache. So it acts only on what
+// the operator was shown, whatever has happened while the command waited at its question.
+//
+// It has two meanings. To take a volume that is in use is how a crashed guest is started again, and how a tool that
+// does not disconnect cleanly is ended. That says nothing of a guest that is saved or only frozen, or of a workstation
+// that sleeps. So it keeps guests, the tags of other workstations' sockets, and the records that may stand for either:
+// hashed tags, and a restore's record if it lost the names of some guests. Only the release of an idle volume forgets those.
+//
+// The wider meaning needs the volume to be idle both as it was shown and as the entry is applied, with no client
+// listed in between. A change can therefore only make a release forget less.
+
+// InUse reports whether a volume has an owner, or a shared writer that has neither left cleanly nor been released.
+func (s *State) InUse(id cluster.VolumeID) bool {
+	v := s.volumes[id]
+	if v == nil {
+		return false
+	}
+	o := &v.Ownership
+	if o.Owner != nil || len(o.Writers) > 0 {
+		return true
+	}
+	return v.Shared && slices.ContainsFunc(s.p.Rosters[v.Name], func(e visit) bool {
+		mayWrite := e.Volume == v.ID && !e.Viewer && !e.Outdated && !o.bars(e.Identity)
+		return mayWrite && !e.Parted && e.Generation > o.Ended
+	})
+}
+
+// limitsOf reports whether a release has the narrower meaning, and returns the identities that it must keep
+// because the operator was not shown them.
+func (s *State) limitsOf(v *volume, c *Release) (inUse bool, unshown map[string]bool) {
+	unshown = map[string]bool{}
+	if c.Checked {
+		listed := s.Visitors(v.ID)
+		for _, identity := range slices.Concat(listed.Away, listed.Outdated) {
+			unshown[identity] = true
+		}
+		for _, identity := range c.Shown {
+			delete(unshown, identity)
+		}
+	}
+	return c.InUse || c.Owner != "" || s.InUse(v.ID) || len(unshown) > 0, unshown
+}
+
+// FitRelease prepares a release for the log's level. Level 7 has none of the limits above but the present owner's, so
+// a release that would forget more there is refused.
+func (s *State) FitRelease(c *Release) error {
+	v := s.volumeNames[c.Name]
+	if s.Level() >= 8 || v == nil {
+		return nil
+	}
+	inUse, unshown := s.limitsOf(v, c)
+	c.InUse = false
+	mayBeSaved := func(e visit) bool { return e.Guest || e.OnSocket }
+	hasSaved := s.p.Hashed[v.Name].len() > 0 || slices.ContainsFunc(s.p.Rosters[v.Name], mayBeSaved)
+	forgetsMore := len(unshown) > 0 || s.unlistedOn(v.Name).mayHideGuests() || hasSaved && v.Ownership.Owner == nil
+	if c.NoBar && inUse && forgetsMore {
+		return fmt.Errorf("until `causeway upgrade finish`, this release would also forget clients of volume %s that may be "+
+			"saved or asleep, so nothing was done: release it without --no-bar, and then run `causeway volume readmit`", v.Name)
+	}
+	return nil
+}
+
+// forgetClients takes an operator's word that the clients which a volume is released from, and those that
+// have no connection, have no cache either.
+func (t *txn) forgetClients(v *volume, c *Release, from []string) {
+	if d := t.describeClients(v); d.Restricted || len(d.Listed) > 0 || d.Hashed != 0 {
+		open := t.epoch()
+		open.owners = append(open.owners, v.ID) // or a restore would keep those clients out again
+	}
+	inUse, unshown := v.Ownership.Owner != nil, map[string]bool(nil)
+	if !t.before(8) {
+		inUse, unshown = t.limitsOf(v, c)
+	}
+	if !inUse || t.before(8) || !t.unlistedOn(v.Name).mayHideGuests() {
+		t.forgetUnlisted(v.Name)
+	}
+	if !inUse {
+		delete(t.p.Hashed, v.Name)
+	}
+	connected := t.mayBeConnected(v, c) // none is, before level 7
+	t.editRoster(v.Name, func(r roster) roster {
+		tagged := slices.DeleteFunc(slices.Clone(from), func(host string) bool { return !r.hasTagsOf(host, nil) || c.AllAnswered && !c.sees(host) })
+		return r.forget(func(e visit) bool {
+			neighbour := e.Process && !t.lost(e) && !v.Ownership.ownedBy(e.Writer) && slices.Contains(tagged, e.Identity)
+			gone := t.lost(e) && !connected(e) || slices.Contains(from, e.Identity) && !neighbour
+			mayBeFrozen := e.Guest || e.OnSocket && !slices.Contains(from, cluster.Principal(e.Identity))
+			return gone && !unshown[e.Identity] && (!inUse || !mayBeFrozen)
+		})
+	})
+}

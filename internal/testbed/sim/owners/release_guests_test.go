@@ -1,0 +1,126 @@
+package owners
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/sim"
+)
+
+// outdateSavedGuest saves a guest, and has a colleague write after it.
+func outdateSavedGuest(s *sim.Story) {
+	savedGuest{}.resume(s, "first", '1')
+	s.TakeTurn('2')
+}
+
+func expectGuestKeptOut(s *sim.Story, start string) {
+	s.Helper()
+	c := s.Boot(s.Dial("w1", "g1"), start)
+	defer c.Disconnect(s.Context())
+	expectReadOnly(s, c)
+}
+
+func shareIdleVolume(s *sim.Story) {
+	s.Helper()
+	time.Sleep(time.Second)
+	_, err := s.Admin().SetShared(s.Context(), "v", true)
+	s.Must(err)
+}
+
+// releaseAsShown runs the command after its question, which showed this.
+func releaseAsShown(s *sim.Story, shown admin.Volume) error {
+	time.Sleep(time.Second)
+	_, err := s.Admin().ReleaseVolume(s.Context(), shown, admin.Releasing{NoBar: true})
+	time.Sleep(time.Second)
+	return err
+}
+
+// releasesInUse are the ways in which a volume that was in use can have no owner as it is released.
+var releasesInUse = map[string]func(*sim.Story) error{
+	"its owner leaves during the question": func(s *sim.Story) error {
+		owner := s.Tagged(s.Dial("w2", "g2"), "hung")
+		s.Write(owner, '3')
+		shown := s.Volume()
+		owner.Disconnect(s.Context())
+		return releaseAsShown(s, shown)
+	},
+	"it is shared": func(s *sim.Story) error {
+		shareIdleVolume(s)
+		s.Write(s.Tagged(s.Dial("w2", "g2"), "hung"), '3')
+		return releaseAsShown(s, s.Volume())
+	},
+	"its shared writer has crashed": func(s *sim.Story) error {
+		shareIdleVolume(s)
+		writer := s.Tagged(s.Dial("w2", "g2"), "hung")
+		s.Write(writer, '3')
+		writer.Close()
+		time.Sleep(time.Second)
+		return releaseAsShown(s, s.Volume())
+	},
+	"its shared writer leaves during the question": func(s *sim.Story) error {
+		shareIdleVolume(s)
+		writer := s.Tagged(s.Dial("w2", "g2"), "hung")
+		s.Write(writer, '3')
+		shown := s.Volume()
+		writer.Disconnect(s.Context())
+		return releaseAsShown(s, shown)
+	},
+}
+
+func TestOnlyTheReleaseOfAnIdleVolumeForgetsASavedGuest(t *testing.T) {
+	for name, release := range releasesInUse {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+				outdateSavedGuest(s)
+				s.Must(release(s))
+				expectGuestKeptOut(s, "second")
+				time.Sleep(time.Second)
+				s.Release(true)
+				s.Write(s.Boot(s.Dial("w1", "g1"), "third"), '4')
+			})
+		})
+	}
+}
+
+func TestLevel7RefusesAReleaseThatWouldForgetASavedGuest(t *testing.T) {
+	for name, release := range releasesInUse {
+		t.Run(name, func(t *testing.T) {
+			sim.TellOn(t, sim.Shapes[0].AtLevel(7), admin.NewVolume{}, func(s *sim.Story) {
+				outdateSavedGuest(s)
+				if err := release(s); err == nil || !strings.Contains(err.Error(), "upgrade finish") {
+					s.Errorf("the release gave %v", err)
+				}
+				expectGuestKeptOut(s, "second")
+			})
+		})
+	}
+}
+
+func TestAReleaseForgetsNoGuestThatWasSavedDuringItsQuestion(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		s.TakeTurn('1')
+		shown := s.Volume()
+		savedGuest{}.resume(s, "first", '2')
+		s.Must(releaseAsShown(s, shown))
+		s.TakeTurn('3')
+		expectGuestKeptOut(s, "second")
+	})
+}
+
+// A guest that crashed stays listed, and must not keep its shared volume in use for ever.
+func TestASecondReleaseForgetsASharedVolumesCrashedGuest(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		guest := s.Boot(s.Dial("w1", "g1"), "first")
+		s.Write(guest, '1')
+		guest.Close()
+		time.Sleep(time.Second)
+		if s.Release(true); len(s.Volume().Away) != 1 {
+			s.Errorf("after one release the volume is %+v", s.Volume().Ownership)
+		}
+		if s.Release(true); len(s.Volume().Away) != 0 {
+			s.Errorf("after two releases the volume is %+v", s.Volume().Ownership)
+		}
+	})
+}
