@@ -59,7 +59,7 @@ func (g *Gateway) answerAboutVolume(ctx context.Context, from cluster.Caller, q 
 	}
 	if err == nil {
 		err = g.askForAttach(ctx, from, v, &q, &a)
-	} else if q.Leave != nil && (q.Leave.Orderly || q.Leave.Parted) {
+	} else if q.Leave != nil && (q.Leave.Orderly || q.Leave.DisconnectedWithCache) {
 		err = g.partFromFormer(ctx, from, &q, err)
 	}
 	switch {
@@ -81,7 +81,7 @@ func (g *Gateway) partFromFormer(ctx context.Context, from cluster.Caller, q *wi
 	}
 	leave := *q.Leave
 	leave.Name, leave.Identity = q.Volume, identityUnder(from.Credential.Name, leave.Identity)
-	leave.Orderly, leave.Unopened, leave.Parted = false, false, true
+	leave.Orderly, leave.Unopened, leave.DisconnectedWithCache = false, false, true
 	return cmp.Or(g.passOn(ctx, leave), refusal)
 }
 

@@ -280,7 +280,7 @@ func (w *Writer) stillWanted(ctx context.Context) error {
 	switch {
 	case open || err != nil:
 		return err
-	case !outwait(ctx, w.mayLackGoodbye):
+	case !outwait(ctx, w.mayLackCleanDisconnect):
 		return ctx.Err()
 	case wait.Happened(w.ended) && !w.orderly:
 		return wire.Outdated
@@ -288,12 +288,12 @@ func (w *Writer) stillWanted(ctx context.Context) error {
 	return nil
 }
 
-// mayLackGoodbye reports whether it is still unknown how the writer's connections end. A goodbye that has
+// mayLackCleanDisconnect reports whether it is still unknown how the writer's connections end. A goodbye that has
 // been seen ahead counts: the front end may have no room to read up to it until the waiting writes have ended.
-func (w *Writer) mayLackGoodbye() bool {
+func (w *Writer) mayLackCleanDisconnect() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	allSaidIt := len(w.exports) > 0 && !slices.ContainsFunc(w.exports, func(e *export) bool { return !e.saidGoodbye })
+	allSaidIt := len(w.exports) > 0 && !slices.ContainsFunc(w.exports, func(e *export) bool { return !e.disconnectedCleanly })
 	return !allSaidIt && !wait.Happened(w.ended)
 }
 

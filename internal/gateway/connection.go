@@ -23,7 +23,7 @@ type connections struct {
 	// writers has each by its token, from before the log lists it until the log knows of its end.
 	writers map[cluster.Nonce]*Writer
 	// departed has the last sharers to be taken from writers, oldest first.
-	departed []departedSharer
+	departed []departedSharedWriter
 }
 
 func (c *connections) all() []*guarded {

@@ -57,8 +57,8 @@ type export struct {
 	// identity is its client's, by which limits go.
 	identity string
 	// process is its client's, on a Unix socket. Its writer's mu guards the other two. See leftovers.go.
-	process                  frontend.Process
-	saidGoodbye, writesAhead bool
+	process                          frontend.Process
+	disconnectedCleanly, writesAhead bool
 	// patience is the least that its requests wait for a route.
 	patience time.Duration
 	// ended is set once the connection has ended, and its requests are given up.

@@ -37,7 +37,7 @@ func (g *Gateway) handleForward(call *link.Request, source source) {
 			header = []byte(wire.AwaitsCopy)
 		}
 		if code == wire.OK && call.From.Role == cluster.Client && p.io.Op.HasReceipt() {
-			header = g.member.View().ReceiptKey.Seal(p.io.Unit, wire.ParseReceipt(header)).Append(nil)
+			header = g.member.View().ReceiptKey.Sign(p.io.Unit, wire.ParseReceipt(header)).Append(nil)
 		}
 		var space [wire.TimedSize + 2*wire.ReceiptSize]byte
 		if code == wire.OK && p.io.Scheduled {

@@ -14,13 +14,13 @@ import (
 // writer until they have ended. Nobody waits for reads, nor for a connection that stands still because its client takes no replies.
 
 // mayHaveUnreadWrites reports whether a connection can still submit any. The caller holds its writer's mu.
-func (e *export) mayHaveUnreadWrites() bool { return !e.saidGoodbye || e.writesAhead }
+func (e *export) mayHaveUnreadWrites() bool { return !e.disconnectedCleanly || e.writesAhead }
 
-// noteGoodbye is called once a connection is known to have one, and again when no write is left before it.
-func (w *Writer) noteGoodbye(e *export, writesAhead bool) {
+// noteCleanDisconnect is called once a connection is known to have one, and again when no write is left before it.
+func (w *Writer) noteCleanDisconnect(e *export, writesAhead bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	e.saidGoodbye, e.writesAhead = true, writesAhead
+	e.disconnectedCleanly, e.writesAhead = true, writesAhead
 }
 
 // MayWrite implements frontend.Export. Connections that have closed go in the order in which that was seen, so no two wait for each other.
@@ -50,7 +50,7 @@ func (w *Writer) hasUnreadLeftovers() bool {
 
 // HasLeftovers reports whether it has any, unread or unfinished.
 func (w *Writer) HasLeftovers() bool {
-	return w.hasUnreadLeftovers() || w.goodbyeProgress().busy || !w.Standing().Connected && w.unfinished.Load() > 0
+	return w.hasUnreadLeftovers() || w.cleanDisconnectProgress().busy || !w.Standing().Connected && w.unfinished.Load() > 0
 }
 
 // progress is that of the connections which have writes before a goodbye that the front end has yet to take.
@@ -60,7 +60,7 @@ type progress struct {
 	served    uint64
 }
 
-func (w *Writer) goodbyeProgress() (p progress) {
+func (w *Writer) cleanDisconnectProgress() (p progress) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, e := range w.exports {

@@ -44,10 +44,10 @@ func ListCache(ctx, connected context.Context, lister Lister, q wire.Register) (
 type listed struct {
 	frontend.Export
 	*pipeline
-	lister     Lister
-	goodbye    wire.Leave
-	stopAsking context.CancelFunc
-	viewer     bool
+	lister          Lister
+	cleanDisconnect wire.Leave
+	stopAsking      context.CancelFunc
+	viewer          bool
 }
 
 // listReader returns a new export once the log lists it, if that is needed. It withdraws the export if that fails.
@@ -90,7 +90,7 @@ func (v *listed) Close(orderly bool) {
 		case <-time.After(LeaveWait):
 		}
 	} else if v.viewer { // so that a release may forget it
-		v.goodbye.Orderly = false
+		v.cleanDisconnect.Orderly = false
 		v.leave()
 	}
 }
@@ -99,7 +99,7 @@ func (v *listed) Close(orderly bool) {
 func (v *listed) Withdraw() {
 	v.Export.Withdraw()
 	v.stopAsking()
-	v.goodbye.Unopened = true
+	v.cleanDisconnect.Unopened = true
 	v.leave()
 }
 
@@ -108,7 +108,7 @@ func (v *listed) leave() (told <-chan struct{}) {
 	done := make(chan struct{})
 	v.tasks.Go(func() {
 		defer close(done)
-		_ = v.lister.Leave(v.ctx, v.goodbye) // it then stays outdated
+		_ = v.lister.Leave(v.ctx, v.cleanDisconnect) // it then stays outdated
 	})
 	return done
 }

@@ -14,7 +14,7 @@ import (
 // Parting implements frontend.Export.
 func (e *export) Parting(writesAhead bool) {
 	if e.writer != nil { // last, so that no other connection's write overtakes those that are held back here
-		defer e.writer.noteGoodbye(e, writesAhead)
+		defer e.writer.noteCleanDisconnect(e, writesAhead)
 	}
 	if e.parting.Swap(true) {
 		return

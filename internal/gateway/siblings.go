@@ -154,14 +154,14 @@ func (w *Writer) startUnlessUnfenced(j *job, began time.Time) {
 // departedKept is how many sharers' final counts a gateway keeps. The siblings of earlier ones are in doubt.
 const departedKept = 4096
 
-type departedSharer struct {
+type departedSharedWriter struct {
 	token  cluster.Nonce
 	writes uint64
 }
 
 // forget is called once the log knows of a writer's end. A sibling that opened before then may still ask for its count.
 func (c *connections) forget(w *Writer) {
-	last := departedSharer{w.request.Writer.Token, w.CountWrites(true)}
+	last := departedSharedWriter{w.request.Writer.Token, w.CountWrites(true)}
 	c.change(func() {
 		delete(c.writers, last.token)
 		if w.volume.Shared {

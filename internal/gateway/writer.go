@@ -235,7 +235,7 @@ func (w *Writer) leave() {
 	if w.listed { // it retries until this process stops, or the volume is gone
 		err = w.registry.Leave(w.ctx, wire.Leave{
 			Volume: w.volume.ID, Name: w.volume.Name, Identity: w.record.Identity, Token: w.record.Token, Incarnation: w.record.Incarnation,
-			Generation: w.record.Generation, Orderly: w.cleared && w.orderly, Parted: !w.cleared && w.orderly,
+			Generation: w.record.Generation, Orderly: w.cleared && w.orderly, DisconnectedWithCache: !w.cleared && w.orderly,
 			Unopened: w.cleared && (w.unopened || w.Cacheless), Drained: !w.doubtful.Load(), Idle: w.volume.Shared && w.CountWrites(false) == 0,
 		})
 	}
@@ -266,9 +266,9 @@ func (w *Writer) Life(ctx context.Context, prove bool) wire.Life {
 		return wire.Unsure
 	}
 	for !wait.Happened(w.ended) {
-		before := w.goodbyeProgress()
+		before := w.cleanDisconnectProgress()
 		life, open := w.probe(ctx, prove)
-		after := w.goodbyeProgress()
+		after := w.cleanDisconnectProgress()
 		drains := after.any && (!open || after.busy || after.served != before.served)
 		if drains && life != wire.Alive { // a fence would drop the writes before its goodbye
 			return wire.Unsure

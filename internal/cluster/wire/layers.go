@@ -79,7 +79,7 @@ type Pruned struct {
 	Began map[int]cluster.Epoch `cbor:",omitempty"`
 }
 
-// SnapshotSpace is what one snapshot takes in some units. KindSnapshotRoom takes a list of units of one
+// SnapshotSpace is what one snapshot takes in some units. KindSnapshotSpace takes a list of units of one
 // volume, and is answered with a map from each snapshot that any of them has.
 type SnapshotSpace struct {
 	// Held is the data that no later snapshot has, nor the volume. Own is the part that no earlier one has either.

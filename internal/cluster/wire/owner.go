@@ -195,8 +195,8 @@ type Leave struct {
 	Unopened bool `cbor:",omitempty"`
 	// Orderly means that the client sent NBD's disconnect. Only that frees the volume.
 	Orderly bool `cbor:",omitempty"`
-	// Parted means that it sent one which does not count, since it may keep its cache.
-	Parted bool `cbor:",omitempty"`
+	// DisconnectedWithCache means that it sent one which does not count, since it may keep its cache.
+	DisconnectedWithCache bool `cbor:"Parted,omitempty" json:"Parted"`
 	// Drained means that a primary answered each of its writes, so none can still land.
 	Drained bool `cbor:",omitempty"`
 	// Idle means that its client never sent a write.

@@ -16,8 +16,8 @@ func NewReceiptKey(key ed25519.PrivateKey) ReceiptKey {
 	return sha256.Sum256(append([]byte("receipts"), key...))
 }
 
-// Seal returns a unit's receipt with its MAC. That is a keyed hash, which cannot be extended: its input has a fixed length, and it is cut short.
-func (k *ReceiptKey) Seal(id cluster.UnitID, r Receipt) Receipt {
+// Sign returns a unit's receipt with its MAC. That is a keyed hash, which cannot be extended: its input has a fixed length, and it is cut short.
+func (k *ReceiptKey) Sign(id cluster.UnitID, r Receipt) Receipt {
 	var room [sha256.Size + 8 + ReceiptSize]byte
 	r.Tag = 0
 	sum := sha256.Sum256(r.Append(le.AppendUint64(append(room[:0], k[:]...), uint64(id))))
@@ -27,7 +27,7 @@ func (k *ReceiptKey) Seal(id cluster.UnitID, r Receipt) Receipt {
 
 // Open returns a unit's receipt without its MAC, or the zero Receipt if that is wrong.
 func (k *ReceiptKey) Open(id cluster.UnitID, r Receipt) Receipt {
-	if k.Seal(id, r).Tag != r.Tag {
+	if k.Sign(id, r).Tag != r.Tag {
 		return Receipt{}
 	}
 	r.Tag = 0

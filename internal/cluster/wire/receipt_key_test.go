@@ -9,7 +9,7 @@ import (
 func TestASealFitsOneReceiptOfOneUnit(t *testing.T) {
 	key, other := NewReceiptKey([]byte("one")), NewReceiptKey([]byte("another"))
 	given := Receipt{Head: cluster.Head{Epoch: 3, Seq: 4}, Since: 2}
-	sealed := ParseReceipt(key.Seal(1, given).Append(nil))
+	sealed := ParseReceipt(key.Sign(1, given).Append(nil))
 	if got := key.Open(1, sealed); got != given {
 		t.Errorf("%v came back as %v", given, got)
 	}

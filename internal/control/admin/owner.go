@@ -107,14 +107,14 @@ func gatewayDown(state *placement.State, w cluster.Writer) bool {
 }
 
 func describeOwnership(state *placement.State, id cluster.VolumeID, service policy.Service) Ownership {
-	o, visitors := state.Ownership(id), state.Visitors(id)
+	o, listedClients := state.Ownership(id), state.ListedClients(id)
 	describe := func(w cluster.Writer) Writer {
 		connected := state.Connected(w) && service.Absent(id, w) == 0
 		return Writer{w.Identity, state.Name(w.Gateway), connected, !connected && gatewayDown(state, w)}
 	}
-	described := Ownership{Sharers: []Writer{}, Barred: list(o.Barred), Released: list(o.Released), Away: list(visitors.Away), Outdated: list(visitors.Outdated)}
+	described := Ownership{Sharers: []Writer{}, Barred: list(o.Barred), Released: list(o.Released), Away: list(listedClients.Away), Outdated: list(listedClients.Outdated)}
 	vouched, restricted := state.Vouched(id)
-	described.Vouched, described.Restricted, described.UnlistedSharers = list(vouched), restricted, state.HasUnlistedSharers(id)
+	described.Vouched, described.Restricted, described.UnlistedSharers = list(vouched), restricted, state.HasUnlistedSharedWriters(id)
 	described.UnlistedClients, described.InUse = state.HasUnlisted(id), state.InUse(id)
 	described.VouchedGuest = state.VouchedGuest(id)
 	if o.Owner == nil {

@@ -33,7 +33,7 @@ func (m *Manager) AllSnapshotsSpace(ctx context.Context) (bytes int64, partial b
 
 // SnapshotSpace asks the primaries what some volumes' snapshots hold. silent counts the units whose servers did not say.
 func (m *Manager) SnapshotSpace(ctx context.Context, volumes ...cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotSpace, silent int) {
-	return m.askPrimaries(ctx, wire.KindSnapshotRoom, m.unitsOf(volumes...))
+	return m.askPrimaries(ctx, wire.KindSnapshotSpace, m.unitsOf(volumes...))
 }
 
 // SnapshotUnits is SnapshotSpace for one who needs only Units and Whole, and so need not wait for the bytes to be counted.

@@ -61,7 +61,7 @@ func (v *volume) onlyLooked(o *openArrival) bool { return o.Looks && o.Generatio
 
 // arrived takes a registration, or a repeat of one. It reports whether the writer must ask before its first write.
 func (t *txn) arrived(v *volume, w cluster.Writer, q *wire.Register) (asks bool) {
-	if v.arrivalOf(w.Identity) == nil && !q.Plain && len(v.Arrivals) < maxVisits {
+	if v.arrivalOf(w.Identity) == nil && !q.Plain && len(v.Arrivals) < maxClientRecords {
 		v.Arrivals = append(v.Arrivals, arrival{Identity: w.Identity})
 	}
 	a := v.arrivalOf(w.Identity)
@@ -147,7 +147,7 @@ func (v *volume) overtaken(q *wire.Register, reincarnated bool) bool {
 	w := q.Writer
 	a := v.arrivalOf(w.Identity)
 	if a == nil {
-		return len(v.Arrivals) >= maxVisits
+		return len(v.Arrivals) >= maxClientRecords
 	}
 	if a.Generation > q.Since {
 		return true

@@ -28,9 +28,9 @@ func (s *State) InUse(id cluster.VolumeID) bool {
 	if o.Owner != nil || len(o.Writers) > 0 {
 		return true
 	}
-	return v.Shared && slices.ContainsFunc(s.p.Rosters[v.Name], func(e visit) bool {
+	return v.Shared && slices.ContainsFunc(s.p.ClientTables[v.Name], func(e clientRecord) bool {
 		mayWrite := e.Volume == v.ID && !e.Viewer && !e.Outdated && !o.bars(e.Identity)
-		return mayWrite && !e.Parted && e.Generation > o.Ended
+		return mayWrite && !e.DisconnectedCleanly && e.Generation > o.Ended
 	})
 }
 
@@ -39,7 +39,7 @@ func (s *State) InUse(id cluster.VolumeID) bool {
 func (s *State) limitsOf(v *volume, c *Release) (inUse bool, unshown map[string]bool) {
 	unshown = map[string]bool{}
 	if c.Checked {
-		listed := s.Visitors(v.ID)
+		listed := s.ListedClients(v.ID)
 		for _, identity := range slices.Concat(listed.Away, listed.Outdated) {
 			unshown[identity] = true
 		}
@@ -59,8 +59,8 @@ func (s *State) FitRelease(c *Release) error {
 	}
 	inUse, unshown := s.limitsOf(v, c)
 	c.InUse = false
-	mayBeSaved := func(e visit) bool { return e.Guest || e.OnSocket }
-	hasSaved := s.p.Hashed[v.Name].len() > 0 || slices.ContainsFunc(s.p.Rosters[v.Name], mayBeSaved)
+	mayBeSaved := func(e clientRecord) bool { return e.Guest || e.OnSocket }
+	hasSaved := s.p.Hashed[v.Name].len() > 0 || slices.ContainsFunc(s.p.ClientTables[v.Name], mayBeSaved)
 	forgetsMore := len(unshown) > 0 || s.unlistedOn(v.Name).mayHideGuests() || hasSaved && v.Ownership.Owner == nil
 	if c.NoBar && inUse && forgetsMore {
 		return fmt.Errorf("until `causeway upgrade finish`, this release would also forget clients of volume %s that may be "+
@@ -87,9 +87,9 @@ func (t *txn) forgetClients(v *volume, c *Release, from []string) {
 		delete(t.p.Hashed, v.Name)
 	}
 	connected := t.mayBeConnected(v, c) // none is, before level 7
-	t.editRoster(v.Name, func(r roster) roster {
+	t.editClientTable(v.Name, func(r clientTable) clientTable {
 		tagged := slices.DeleteFunc(slices.Clone(from), func(host string) bool { return !r.hasTagsOf(host, nil) || c.AllAnswered && !c.sees(host) })
-		return r.forget(func(e visit) bool {
+		return r.forget(func(e clientRecord) bool {
 			neighbour := e.Process && !t.lost(e) && !v.Ownership.ownedBy(e.Writer) && slices.Contains(tagged, e.Identity)
 			gone := t.lost(e) && !connected(e) || slices.Contains(from, e.Identity) && !neighbour
 			mayBeFrozen := e.Guest || e.OnSocket && !slices.Contains(from, cluster.Principal(e.Identity))

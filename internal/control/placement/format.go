@@ -70,7 +70,7 @@ func (t *txn) upgradeEarlyFormats() {
 
 func (t *txn) upgradeTo5() {
 	t.respellSerials()
-	t.listSharers()
+	t.listSharedWriters()
 	t.markUntagged()
 	t.inferDestroyed()
 	t.dateVolumes()

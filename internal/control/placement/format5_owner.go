@@ -43,7 +43,7 @@ func (t *txn) register5(q *wire.Register) error {
 		})
 		switch {
 		case v.Shared && !t.before(5):
-			*a = t.admitSharer5(v, q)
+			*a = t.admitSharedWriter5(v, q)
 		case (q.Plain || q.Guest) && !v.Shared:
 			*a = t.admitPlain5(v, q)
 		default:
@@ -86,7 +86,7 @@ func (t *txn) outdated5(v *volume, q *wire.Register) bool {
 func (t *txn) mayReturn5(v *volume, q wire.Register) bool {
 	owns := v.Ownership.ownedBy(q.Writer)
 	q.Writer.Token++ // a new connection has another
-	return (v.Shared || owns && v.Ownership.admits(q.Writer)) && t.vet5(t.p.Rosters[v.Name], v, &q).Refusal == 0
+	return (v.Shared || owns && v.Ownership.admits(q.Writer)) && t.vet5(t.p.ClientTables[v.Name], v, &q).Refusal == 0
 }
 
 // admitWriter5 returns a writer's generation, or why it gets none.
@@ -153,7 +153,7 @@ func (t *txn) own5(q wire.Own) (a wire.Owning) {
 		}
 		o.Owner = &w
 		t.noteWriter(v, w)
-		t.editRoster(v.Name, func(r roster) roster { return r.wrote5(v.ID, w, !t.before(5)) })
+		t.editClientTable(v.Name, func(r clientTable) clientTable { return r.wrote5(v.ID, w, !t.before(5)) })
 	}
 	a.Owner = o.ownerName()
 	return a
@@ -162,7 +162,7 @@ func (t *txn) own5(q wire.Own) (a wire.Owning) {
 func (t *txn) leave5(q *wire.Leave) error {
 	itself := func(w cluster.Writer) bool { return q.Token != 0 && w.Token == q.Token && w.Identity == q.Identity }
 	same := func(w cluster.Writer) bool { return itself(w) && w.Incarnation == q.Incarnation }
-	t.editRoster(q.Name, func(r roster) roster { return r.left5(q, same) })
+	t.editClientTable(q.Name, func(r clientTable) clientTable { return r.left5(q, same) })
 	v, err := t.writable(q.Volume)
 	if err != nil {
 		return err
@@ -191,7 +191,7 @@ func (t *txn) release5(c *Release) error {
 	t.result.Volume = v.Volume
 	var from []string
 	if !t.before(5) {
-		from = t.absentSharers5(v)
+		from = t.absentSharedWriters5(v)
 	}
 	for _, w := range o.Writers {
 		from = append(from, w.Identity)
@@ -213,9 +213,9 @@ func (t *txn) release5(c *Release) error {
 			open.owners = append(open.owners, v.ID) // or a restore would keep those clients out again
 		}
 		t.forgetUnlisted(v.Name)
-		t.editRoster(v.Name, func(r roster) roster {
+		t.editClientTable(v.Name, func(r clientTable) clientTable {
 			followed := r.followedRuns()
-			return r.forget(func(e visit) bool {
+			return r.forget(func(e clientRecord) bool {
 				// This is how a guest that seems to have crashed is started again. Its old run may yet return, and shuts no other out unless a stranger writes first.
 				// It is also how a tool that sends no goodbye is ended, which says nothing of a guest that the tool has outdated.
 				// A run that has taken the place of one that is kept stays too, or that one would shut every start out.
@@ -253,7 +253,7 @@ func (t *txn) readmit5(c *Readmit) error {
 	}
 	o := &v.Ownership
 	t.result.Volume = v.Volume
-	outdated := func(e visit) bool {
+	outdated := func(e clientRecord) bool {
 		return e.Identity == c.Identity && (e.outdatedOn(v.ID) || v.outdates(e) && !t.before(5))
 	}
 	barred := o.bars(c.Identity)
@@ -268,17 +268,17 @@ func (t *txn) readmit5(c *Readmit) error {
 		}
 		unknown = nil
 	}
-	if !barred && !unknown.mayBeOutdated(c.Identity) && !slices.ContainsFunc(t.p.Rosters[v.Name], outdated) {
+	if !barred && !unknown.mayBeOutdated(c.Identity) && !slices.ContainsFunc(t.p.ClientTables[v.Name], outdated) {
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
 	}
-	t.editRoster(v.Name, func(r roster) roster {
+	t.editClientTable(v.Name, func(r clientTable) clientTable {
 		// A run whose place a later one has taken shuts out only itself, and may only be frozen. So both stay.
 		staying := slices.Clone(r).forget(outdated)
-		succeeded := func(e visit) bool {
+		succeeded := func(e clientRecord) bool {
 			return e.Identity == c.Identity && e.Start != 0 && staying.succeeded(e) && !t.before(5)
 		}
 		followed := slices.ContainsFunc(r, succeeded)
-		return r.forget(func(e visit) bool {
+		return r.forget(func(e clientRecord) bool {
 			// A guest that was not shut out is not what the operator speaks for. It may be saved, and the next write must outdate it.
 			kept := e.Start != 0 || e.Guest && e.current() && (!barred || followed) && !t.before(5)
 			return outdated(e) && !succeeded(e) || e.Identity == c.Identity && t.lost(e) && !kept

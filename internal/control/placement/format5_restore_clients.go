@@ -34,8 +34,8 @@ func (r *restoration5) doubtClients() {
 		r.recallClients(v, u)
 		// Whatever the backup's roster holds against the last writer has since been cleared: see lastWriterOf.
 		// What the description lists has not. That is an earlier run, which may only be frozen, or a client that is no guest.
-		r.editRoster(v.Name, func(visits roster) roster {
-			return visits.forget(func(e visit) bool {
+		r.editClientTable(v.Name, func(records clientTable) clientTable {
+			return records.forget(func(e clientRecord) bool {
 				return u.Last != "" && e.Identity == u.Last && e.outdatedOn(v.ID) && !slices.Contains(r.sharing[v.ID].Clients.Listed, e.remembered())
 			})
 		})
@@ -101,20 +101,20 @@ func (r *restoration5) recallClients(v *volume, u *unlisted) {
 	for _, c := range d.Listed {
 		described[c], guests[c.Identity] = true, guests[c.Identity] || c.Guest
 	}
-	r.editRoster(v.Name, func(visits roster) roster {
-		visits = visits.forget(func(e visit) bool { // it has since been readmitted, or the description has it as it is now
+	r.editClientTable(v.Name, func(records clientTable) clientTable {
+		records = records.forget(func(e clientRecord) bool { // it has since been readmitted, or the description has it as it is now
 			return v.Shared && complete && !described[e.remembered()] && (v.outdates(e) || e.Guest && guests[e.Identity])
 		})
-		for _, e := range visits {
+		for _, e := range records {
 			delete(described, e.remembered())
 		}
 		for _, c := range d.Listed {
 			if described[c] {
-				visits = append(visits, lostVisit(c))
+				records = append(records, lostRecord(c))
 			}
 			delete(described, c)
 		}
-		return visits
+		return records
 	})
 }
 

@@ -27,11 +27,11 @@ type hashedTags struct {
 	Changed cluster.Generation
 	// Bare has the same tags without their certificates, in order. No readmission removes one. See moved_tags.go.
 	Bare []uint64 `cbor:",omitempty" json:",omitempty"`
-	// Sharers are not outdated yet.
-	Sharers sharerHashes `cbor:",omitzero" json:",omitzero"`
+	// SharedWriters are not outdated yet.
+	SharedWriters sharedWriterHashes `cbor:"Sharers,omitzero" json:"Sharers,omitzero"`
 }
 
-func (h hashedTags) len() int { return max(len(h.Tags), len(h.Bare)) + len(h.Sharers.Tags) }
+func (h hashedTags) len() int { return max(len(h.Tags), len(h.Bare)) + len(h.SharedWriters.Tags) }
 
 // hashedByName has no empty entry.
 type hashedByName map[string]hashedTags
@@ -84,7 +84,7 @@ func (h hashedTags) mention(identity string) bool {
 }
 
 // hashRun shuts out one run, even after its identity is readmitted.
-func (t *txn) hashRun(name string, run visit) {
+func (t *txn) hashRun(name string, run clientRecord) {
 	t.hash(name, hashTag(run.Identity, run.Start, true))
 	t.hash(name, hashTag(run.Identity, anyRun, true))
 }
@@ -134,15 +134,15 @@ func (t *txn) unhash(name, identity string) bool {
 // hashOldTags moves the oldest of a roster's outdated tags to its hashes. A mount stays, since the next one has its tag.
 // So does a client that may start afresh on a namesake.
 func (t *txn) hashOldTags(name string) {
-	r := t.p.Rosters[name]
-	spent := func(e visit) bool {
-		return e.Parted && !e.current() && (e.Boot == 0 || !e.Departed) && !e.mayStartAfresh()
+	r := t.p.ClientTables[name]
+	spent := func(e clientRecord) bool {
+		return e.DisconnectedCleanly && !e.current() && (e.Boot == 0 || !e.Departed) && !e.mayStartAfresh()
 	}
 	excess := r.count(spent) - keptByName
 	if excess <= 0 {
 		return
 	}
-	kept := make(roster, 0, len(r)-excess)
+	kept := make(clientTable, 0, len(r)-excess)
 	for _, e := range r {
 		if excess == 0 || !spent(e) {
 			kept = append(kept, e)
@@ -157,5 +157,5 @@ func (t *txn) hashOldTags(name string) {
 			t.hashUnderAnyCertificate(name, e.Identity)
 		}
 	}
-	t.p.Rosters[name] = kept
+	t.p.ClientTables[name] = kept
 }

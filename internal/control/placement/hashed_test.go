@@ -21,7 +21,7 @@ func TestOldTagsAreKeptAsHashesAndStayOutdated(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := withVolume(t, false, 1)
 			f.mountMany(shape)
-			if got := len(f.p.Rosters["v"]); got != keptByName+1 {
+			if got := len(f.p.ClientTables["v"]); got != keptByName+1 {
 				t.Errorf("the roster has %d visits", got)
 			}
 			snapshot := f.Snapshot()
@@ -54,7 +54,7 @@ func TestAGuestBootsAnyNumberOfTimesAndNoEarlierRunReturns(t *testing.T) {
 	for start := range cluster.Nonce(3*keptByName - 1) {
 		f.expect("an earlier run", f.turn("/vm", asRun(start+1)), wire.Interrupted)
 	}
-	if outdated := f.Visitors(1).Outdated; len(outdated) > 0 {
+	if outdated := f.ListedClients(1).Outdated; len(outdated) > 0 {
 		t.Errorf("the outdated are %q", outdated)
 	}
 }
@@ -98,7 +98,7 @@ func TestALaterMountEndsTheEarlierOnesOfItsTag(t *testing.T) {
 	f.mustTurn("/other", asMount(4))
 	f.expect("a mount that reconnects", f.turn("/desk", asMount(3)), wire.Interrupted)
 	f.mustTurn("/desk", asMount(5))
-	if r := f.p.Rosters["v"]; len(r) != 2 || r[0].Boot != 4 || r[1].Boot != 5 {
+	if r := f.p.ClientTables["v"]; len(r) != 2 || r[0].Boot != 4 || r[1].Boot != 5 {
 		t.Errorf("want only the last mount of each tag, and have %+v", r)
 	}
 }

@@ -13,7 +13,7 @@ const (
 	// maxViewerSessions bounds the sessions of one viewer that are told apart. Past that, no logout clears it.
 	maxViewerSessions = 8
 	// maxViewers keeps those who may only read from filling a roster.
-	maxViewers = maxVisits / 2
+	maxViewers = maxClientRecords / 2
 )
 
 // list takes a registration that asks only to be remembered.
@@ -21,7 +21,7 @@ func (t *txn) list(v *volume, q *wire.Register) (refusal wire.Refusal) {
 	if q.Lists == wire.ListSnapshotReader {
 		return t.listSnapshotReader(v, q)
 	}
-	t.editRoster(v.Name, func(r roster) roster {
+	t.editClientTable(v.Name, func(r clientTable) clientTable {
 		if q.Lists == wire.ListViewer {
 			r, refusal = t.listViewer(r, v, q)
 		} else {
@@ -29,25 +29,25 @@ func (t *txn) list(v *volume, q *wire.Register) (refusal wire.Refusal) {
 		}
 		return r
 	})
-	t.hashOldSharers(v)
+	t.hashOldSharedWriters(v)
 	return refusal
 }
 
 // listViewer remembers an initiator that is given a write-protected disk. Unlike an NBD client, it asks again whether
 // it may write whenever it has reconnected. The log does not see the owner's further writes, so it is outdated at once.
 // On a shared volume it is outdated only as a sharer is.
-func (t *txn) listViewer(r roster, v *volume, q *wire.Register) (roster, wire.Refusal) {
+func (t *txn) listViewer(r clientTable, v *volume, q *wire.Register) (clientTable, wire.Refusal) {
 	if v.Ownership.ownerName() == q.Writer.Identity { // which must be able to return
 		return r, 0
 	}
-	own := visit{Writer: q.Writer, Boot: q.Boot, Volume: v.ID, Viewer: true, Lost: true, Outdated: !v.Shared}
-	sibling := func(e visit) bool { return e.Viewer && e.Identity == own.Identity && e.Volume == v.ID }
+	own := clientRecord{Writer: q.Writer, Boot: q.Boot, Volume: v.ID, Viewer: true, Lost: true, Outdated: !v.Shared}
+	sibling := func(e clientRecord) bool { return e.Viewer && e.Identity == own.Identity && e.Volume == v.ID }
 	switch {
-	case slices.ContainsFunc(r, func(e visit) bool { return sibling(e) && (e.Token == 0 || e.Token == own.Token) }):
+	case slices.ContainsFunc(r, func(e clientRecord) bool { return sibling(e) && (e.Token == 0 || e.Token == own.Token) }):
 		return r, 0
 	case r.count(sibling) >= maxViewerSessions:
 		r, own.Token = r.forget(sibling), 0
-	case len(r) >= maxVisits, r.count(func(e visit) bool { return e.Viewer }) >= maxViewers:
+	case len(r) >= maxClientRecords, r.count(func(e clientRecord) bool { return e.Viewer }) >= maxViewers:
 		return r, wire.Crowded
 	}
 	return append(r, own), 0
@@ -55,40 +55,40 @@ func (t *txn) listViewer(r roster, v *volume, q *wire.Register) (roster, wire.Re
 
 // listTag vets and remembers the tag of a process on an attach's socket. Its cache may go on in another process, as a
 // saved guest's does. The process owns the volume, and names its tags when it claims that, so that they stay current.
-func (t *txn) listTag(r roster, v *volume, q *wire.Register) (roster, wire.Refusal) {
+func (t *txn) listTag(r clientTable, v *volume, q *wire.Register) (clientTable, wire.Refusal) {
 	t.p.Generation++
-	own := tagVisit(v, q.Writer, q.Boot)
+	own := tagRecord(v, q.Writer, q.Boot)
 	own.Generation = t.p.Generation
 	// Only a process that connected before the upgrade was finished can be outdated already. It has its export, whatever the answer.
-	if slices.ContainsFunc(r, func(e visit) bool { return e.Process && e.Token == q.Writer.Token && v.outdates(e) }) {
+	if slices.ContainsFunc(r, func(e clientRecord) bool { return e.Process && e.Token == q.Writer.Token && v.outdates(e) }) {
 		own.Outdated = true
-		return append(r.forget(func(e visit) bool { return e.Lost && e.alike(own) }), own), wire.Interrupted
+		return append(r.forget(func(e clientRecord) bool { return e.Lost && e.alike(own) }), own), wire.Interrupted
 	}
 	if o := &v.Ownership; !v.Shared && len(o.Writers) > 0 && o.Writers[0].Token != q.Writer.Token { // its writes would go unnoticed
 		return r, wire.Owned
 	}
 	refusal := t.vetTag(r, v, q)
 	switch {
-	case refusal != 0, slices.ContainsFunc(r, func(e visit) bool { return e.Lost && e.alike(own) }):
+	case refusal != 0, slices.ContainsFunc(r, func(e clientRecord) bool { return e.Lost && e.alike(own) }):
 		return r, refusal
-	case len(r) >= maxVisits:
+	case len(r) >= maxClientRecords:
 		return r, wire.Crowded
 	}
 	return append(r.forget(own.outlives), own), 0
 }
 
-func tagVisit(v *volume, w cluster.Writer, mount cluster.Nonce) visit {
-	own := visit{Writer: w, Boot: mount, Volume: v.ID, Sharer: v.Shared, Lost: true, OnSocket: true}
+func tagRecord(v *volume, w cluster.Writer, mount cluster.Nonce) clientRecord {
+	own := clientRecord{Writer: w, Boot: mount, Volume: v.ID, SharedWriter: v.Shared, Lost: true, OnSocket: true}
 	own.Token = 0
 	own.part()
 	return own
 }
 
 // listOwnersTags lists those tags of a new owner that a restore or an operator has made the log forget. They are current, since it has just written.
-func (r roster) listOwnersTags(v *volume, tags []string) roster {
+func (r clientTable) listOwnersTags(v *volume, tags []string) clientTable {
 	for _, identity := range tags { // no entry before level 7 has any
-		if !slices.ContainsFunc(r, func(e visit) bool { return e.Identity == identity }) && len(r) < maxVisits {
-			r = append(r, tagVisit(v, cluster.Writer{Identity: identity}, 0))
+		if !slices.ContainsFunc(r, func(e clientRecord) bool { return e.Identity == identity }) && len(r) < maxClientRecords {
+			r = append(r, tagRecord(v, cluster.Writer{Identity: identity}, 0))
 		}
 	}
 	return r
@@ -97,14 +97,14 @@ func (r roster) listOwnersTags(v *volume, tags []string) roster {
 // mayBeConnected reports whether a cache that is listed as lost from the start may still have its connection.
 // The log does not know which process of a socket has a tag. So any counts. Nor does it know when the last of a viewer's many sessions ends.
 // A process that lives can lose its visit, so the gateways' word for its host counts too.
-func (t *txn) mayBeConnected(v *volume, c *Release) func(visit) bool {
+func (t *txn) mayBeConnected(v *volume, c *Release) func(clientRecord) bool {
 	hosts := map[string]bool{}
-	for _, e := range t.p.Rosters[v.Name] {
+	for _, e := range t.p.ClientTables[v.Name] {
 		if e.Process && !t.lost(e) {
 			hosts[e.Identity] = true
 		}
 	}
-	return func(e visit) bool {
+	return func(e clientRecord) bool {
 		viewing := e.Viewer && (e.Token == 0 || !e.Dropped && (e.Attach || t.runs(e.Writer)))
 		host := cluster.Principal(e.Identity)
 		return v.openedBy(e) && (viewing || e.OnSocket && (hosts[host] || c.sees(host)))
@@ -112,14 +112,14 @@ func (t *txn) mayBeConnected(v *volume, c *Release) func(visit) bool {
 }
 
 // hasTagsOf reports whether a host's socket has listed tags besides some. Its processes' visits are all that shows those to be connected.
-func (r roster) hasTagsOf(host string, besides []string) bool {
-	return slices.ContainsFunc(r, func(e visit) bool {
+func (r clientTable) hasTagsOf(host string, besides []string) bool {
+	return slices.ContainsFunc(r, func(e clientRecord) bool {
 		return e.OnSocket && cluster.Principal(e.Identity) == host && !slices.Contains(besides, e.Identity)
 	})
 }
 
 // vetTag refuses the tag of a process that may have its cache from before another's write.
-func (t *txn) vetTag(r roster, v *volume, q *wire.Register) wire.Refusal {
+func (t *txn) vetTag(r clientTable, v *volume, q *wire.Register) wire.Refusal {
 	host, u := cluster.Principal(q.Writer.Identity), t.unlistedFor(v)
 	if v.Ownership.ownedBy(cluster.Writer{Identity: host, Token: q.Writer.Token}) { // it has made the latest write
 		return 0

@@ -79,7 +79,7 @@ func TestAReadmissionShutsNoLaterMountOut(t *testing.T) {
 func TestASharedVolumesViewerIsOutdatedOnItsNamesake(t *testing.T) {
 	f := withVolume(t, true, 1)
 	f.arrive("/iscsi", func(q *wire.Register) { q.Lists = wire.ListViewer })
-	if all := f.Visitors(1); len(all.Away)+len(all.Outdated) > 0 {
+	if all := f.ListedClients(1); len(all.Away)+len(all.Outdated) > 0 {
 		t.Errorf("it is listed as %+v", all)
 	}
 	f.makeAgain()

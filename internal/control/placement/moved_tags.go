@@ -13,7 +13,7 @@ import (
 // every write since. Otherwise a guest that has rightly moved would be shut out by what it left behind.
 
 // tagIsOutdated reports whether a client's tag is outdated under any identity. Boot is its mount, if it names one.
-func (t *txn) tagIsOutdated(r roster, v *volume, identity string, boot cluster.Nonce) bool {
+func (t *txn) tagIsOutdated(r clientTable, v *volume, identity string, boot cluster.Nonce) bool {
 	tag := cluster.TagOf(identity)
 	if t.before(7) || tag == "" || identity == v.LastWriter { // after a restore, the last writer may have no visit
 		return false
@@ -33,12 +33,12 @@ func (t *txn) tagIsOutdated(r roster, v *volume, identity string, boot cluster.N
 
 // readmitTag lets an identity use its tag, though that is still outdated under another.
 func (t *txn) readmitTag(v *volume, identity string) {
-	t.editRoster(v.Name, func(r roster) roster {
+	t.editClientTable(v.Name, func(r clientTable) clientTable {
 		const newMount = ^cluster.Nonce(0) // which needs no operator, and which this visit would shut out in its turn
 		if !t.tagIsOutdated(r, v, identity, newMount) {
 			return r
 		}
-		own := visit{Writer: cluster.Writer{Identity: identity}, Volume: v.ID, Sharer: v.Shared, Lost: true}
+		own := clientRecord{Writer: cluster.Writer{Identity: identity}, Volume: v.ID, SharedWriter: v.Shared, Lost: true}
 		own.part()
 		return append(r, own)
 	})

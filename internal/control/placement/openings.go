@@ -69,12 +69,12 @@ func (v *volume) noteOpening(next opening) {
 	if slices.ContainsFunc(v.Openings, succeeded) {
 		return
 	}
-	full := len(v.Openings) >= maxVisits
+	full := len(v.Openings) >= maxClientRecords
 	v.Openings = slices.DeleteFunc(v.Openings, func(o opening) bool {
 		spent := !o.Open() && (full || next.Heard-o.Heard > int64(wire.LastWordKept))
 		return spent || next.Follows(o.LastWord)
 	})
-	if len(v.Openings) < maxVisits {
+	if len(v.Openings) < maxClientRecords {
 		v.Openings = append(v.Openings, next)
 	}
 }

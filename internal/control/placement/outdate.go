@@ -10,15 +10,15 @@ import "slices"
 // forgotten lose their last writer (unlisted.go). Hashed tags are outdated on every volume of their name already.
 
 // outdateCaches is called when a volume's name comes to mean other data, with no new owner. Stale picks the visits that have not seen it.
-func (t *txn) outdateCaches(v *volume, stale func(visit) bool) {
-	t.outdateVisits(v.Name, v, stale)
+func (t *txn) outdateCaches(v *volume, stale func(clientRecord) bool) {
+	t.outdateRecords(v.Name, v, stale)
 	t.forgetWriter(v)
 }
 
-// outdateVisits marks some of a name's visits as outdated on a volume.
-func (t *txn) outdateVisits(name string, v *volume, stale func(visit) bool) {
-	t.outdateHashedSharers(name, stale)
-	r := t.p.Rosters[name]
+// outdateRecords marks some of a name's visits as outdated on a volume.
+func (t *txn) outdateRecords(name string, v *volume, stale func(clientRecord) bool) {
+	t.outdateHashedSharedWriters(name, stale)
+	r := t.p.ClientTables[name]
 	for i := range r {
 		if stale(r[i]) {
 			r[i].outdate(v.ID)
@@ -27,8 +27,8 @@ func (t *txn) outdateVisits(name string, v *volume, stale func(visit) bool) {
 }
 
 // openedBy reports whether a visit is to this volume, and unseenBy whether it is to another of its name.
-func (v *volume) openedBy(e visit) bool { return e.Volume == v.ID }
-func (v *volume) unseenBy(e visit) bool { return e.Volume != v.ID }
+func (v *volume) openedBy(e clientRecord) bool { return e.Volume == v.ID }
+func (v *volume) unseenBy(e clientRecord) bool { return e.Volume != v.ID }
 
 // outdateOnNew keeps the clients of a name's earlier volumes off one that has just been made.
 //
@@ -40,7 +40,7 @@ func (t *txn) outdateOnNew(v *volume) {
 		return
 	}
 	admitted := t.admittedTo(v)
-	t.outdateCaches(v, func(e visit) bool {
+	t.outdateCaches(v, func(e clientRecord) bool {
 		spared := (e.Process || e.mayStartAfresh()) && v.Inherited == 0
 		return v.unseenBy(e) && !spared && !admitted[e.Identity]
 	})
@@ -50,7 +50,7 @@ func (t *txn) outdateOnNew(v *volume) {
 // They may have it mounted, and an upgrade stops nobody.
 func (t *txn) admittedTo(v *volume) map[string]bool {
 	admitted, forgotten := map[string]bool{}, t.unlistedOn(v.Name)
-	for _, e := range t.p.Rosters[v.Name] {
+	for _, e := range t.p.ClientTables[v.Name] {
 		if !v.openedBy(e) || !e.current() {
 			continue
 		}
@@ -75,22 +75,22 @@ func (t *txn) outdateOnUnwritten() {
 		// A restore doubts the clients of every name. Those of an empty volume that it found have seen no other data, unless it has had a namesake.
 		foundEmpty := v.Inherited == 0 && v.Records[0].Born <= t.p.Restored
 		anyDestroyed := len(t.p.Destroyed) > 0 // nothing keeps their names
-		if !foundEmpty || anyDestroyed || inTrash[v.Name] || slices.ContainsFunc(t.p.Rosters[v.Name], v.unseenBy) {
+		if !foundEmpty || anyDestroyed || inTrash[v.Name] || slices.ContainsFunc(t.p.ClientTables[v.Name], v.unseenBy) {
 			t.outdateOnNew(v)
 		}
 	}
 }
 
-// returnToRosters is called as a volume leaves the trash or is renamed. It has data that the clients of other volumes of its
+// returnToClientTables is called as a volume leaves the trash or is renamed. It has data that the clients of other volumes of its
 // new name have not seen. And if that is not its old name, its own clients will not learn of further writes.
-func (t *txn) returnToRosters(v *volume, name string) {
-	t.outdateVisits(name, v, v.unseenBy)
+func (t *txn) returnToClientTables(v *volume, name string) {
+	t.outdateRecords(name, v, v.unseenBy)
 	if name != v.Name {
-		t.outdateVisits(v.Name, v, v.openedBy)
+		t.outdateRecords(v.Name, v, v.openedBy)
 	}
 }
 
 // hasOutdated reports whether any client is outdated on a volume, or may be.
 func (s *State) hasOutdated(v *volume) bool {
-	return slices.ContainsFunc(s.p.Rosters[v.Name], v.outdates) || len(s.p.Hashed[v.Name].Tags) > 0 || s.keepsUnlistedOut(v)
+	return slices.ContainsFunc(s.p.ClientTables[v.Name], v.outdates) || len(s.p.Hashed[v.Name].Tags) > 0 || s.keepsUnlistedOut(v)
 }

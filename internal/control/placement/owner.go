@@ -93,7 +93,7 @@ func (s *State) Writers(id cluster.VolumeID) []cluster.Writer {
 	if o.Owner == nil || len(o.Writers) > 0 {
 		return o.Writers
 	}
-	return slices.DeleteFunc(s.Visitors(id).Open, func(w cluster.Writer) bool { return !o.Owner.MayReturnAs(w) })
+	return slices.DeleteFunc(s.ListedClients(id).Open, func(w cluster.Writer) bool { return !o.Owner.MayReturnAs(w) })
 }
 
 // Connected reports whether a writer's gateway still runs. An attach outlives its gateways.
@@ -179,9 +179,9 @@ func (t *txn) register(q *wire.Register) error {
 		})
 		switch {
 		case v.Shared:
-			*a = t.admitSharer(v, q)
+			*a = t.admitSharedWriter(v, q)
 		case q.Plain || q.Boot != 0:
-			*a = t.admitVisitor(v, q)
+			*a = t.admitClient(v, q)
 		default:
 			a.Generation, a.Refusal = t.admitWriter(v, q)
 		}
@@ -225,7 +225,7 @@ func (o *Ownership) lastFreedBy(w cluster.Writer) bool {
 func (t *txn) mayReturn(v *volume, q wire.Register) bool {
 	owns := v.Ownership.ownedBy(q.Writer)
 	q.Writer.Token++ // a new connection has another
-	return (v.Shared || owns && v.Ownership.admits(q.Writer)) && t.vet(t.p.Rosters[v.Name], v, &q).Refusal == 0
+	return (v.Shared || owns && v.Ownership.admits(q.Writer)) && t.vet(t.p.ClientTables[v.Name], v, &q).Refusal == 0
 }
 
 // admitWriter returns a writer's generation, or why it gets none.
@@ -307,7 +307,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 		}
 		o.Owner = &w
 		t.noteWriter(v, w)
-		t.editRoster(v.Name, func(r roster) roster { return r.wrote(v.ID, w, q.Tags, t.lost).listOwnersTags(v, q.Tags) })
+		t.editClientTable(v.Name, func(r clientTable) clientTable { return r.wrote(v.ID, w, q.Tags, t.lost).listOwnersTags(v, q.Tags) })
 		t.hashOldTags(v.Name)
 	}
 	a.Owner = o.ownerName()
@@ -321,16 +321,16 @@ func (t *txn) leave(q *wire.Leave) error {
 	itself := func(w cluster.Writer) bool { return q.Token != 0 && w.Token == q.Token && w.Identity == q.Identity }
 	same := func(w cluster.Writer) bool { return itself(w) && w.Incarnation == q.Incarnation }
 	t.snapshotReaderLeft(q)
-	left := roster.left
+	left := clientTable.left
 	if t.before(7) {
-		left = roster.left6
+		left = clientTable.left6
 	}
-	t.editRoster(q.Name, func(r roster) roster { return left(r, q, same) })
+	t.editClientTable(q.Name, func(r clientTable) clientTable { return left(r, q, same) })
 	v, err := t.writable(q.Volume)
 	if err != nil {
 		return err
 	}
-	t.hashOldSharers(v)
+	t.hashOldSharedWriters(v)
 	t.arrivalLeft(v, q)
 	o := &v.Ownership
 	final := q.Orderly || v.Shared // it ends a generation whose answer never arrived, too
@@ -420,7 +420,7 @@ func (t *txn) release(c *Release) error {
 	}
 	o := &v.Ownership
 	t.result.Volume = v.Volume
-	from := t.absentSharers(v)
+	from := t.absentSharedWriters(v)
 	for _, w := range o.Writers {
 		from = append(from, w.Identity)
 	}
@@ -478,8 +478,8 @@ func (t *txn) readmit(c *Readmit) error {
 		}
 		unknown = nil
 	}
-	outdated := func(e visit) bool { return e.Identity == c.Identity && v.outdates(e) }
-	listed := o.bars(c.Identity) || slices.ContainsFunc(t.p.Rosters[v.Name], outdated) || t.tagIsOutdated(t.p.Rosters[v.Name], v, c.Identity, 0)
+	outdated := func(e clientRecord) bool { return e.Identity == c.Identity && v.outdates(e) }
+	listed := o.bars(c.Identity) || slices.ContainsFunc(t.p.ClientTables[v.Name], outdated) || t.tagIsOutdated(t.p.ClientTables[v.Name], v, c.Identity, 0)
 	hashed := t.unhash(v.Name, c.Identity)
 	reader := t.readmitSnapshotReader(c)
 	if !listed && !hashed && !unknown.mayBeOutdated(c.Identity) {
@@ -489,9 +489,9 @@ func (t *txn) readmit(c *Readmit) error {
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
 	}
 	t.hashEarlierRuns(v, c.Identity)
-	t.editRoster(v.Name, func(r roster) roster {
+	t.editClientTable(v.Name, func(r clientTable) clientTable {
 		// A guest that is not outdated stays. It may be saved, and the next write must outdate it.
-		return r.forget(func(e visit) bool { return outdated(e) || e.Identity == c.Identity && t.lost(e) && !e.Guest })
+		return r.forget(func(e clientRecord) bool { return outdated(e) || e.Identity == c.Identity && t.lost(e) && !e.Guest })
 	})
 	t.readmitTag(v, c.Identity)
 	unknown.clear(c.Identity)
@@ -503,7 +503,7 @@ func (t *txn) readmit(c *Readmit) error {
 // OutdatedConnections returns an identity's outdated connections to a volume whose ends the log has not heard of.
 func (s *State) OutdatedConnections(id cluster.VolumeID, identity string) (open []cluster.Writer) {
 	v := s.volumes[id]
-	for _, e := range s.p.Rosters[v.Name] {
+	for _, e := range s.p.ClientTables[v.Name] {
 		if e.Identity == identity && v.outdates(e) && !s.lost(e) {
 			open = append(open, e.Writer)
 		}

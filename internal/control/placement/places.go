@@ -14,12 +14,12 @@ import (
 // So from level 7 such a connection is placeless. Its generation is fenced from the start, and its first write asks for
 // another, which takes the old connection's place. If that place comes free meanwhile, it is kept for its identity.
 
-// placeSharer is admitWriter for a shared volume.
-func (t *txn) placeSharer(r roster, v *volume, q *wire.Register) (cluster.Generation, wire.Refusal) {
+// placeSharedWriter is admitWriter for a shared volume.
+func (t *txn) placeSharedWriter(r clientTable, v *volume, q *wire.Register) (cluster.Generation, wire.Refusal) {
 	o, w := &v.Ownership, q.Writer
-	own := visit{Writer: w, Volume: v.ID}
+	own := clientRecord{Writer: w, Volume: v.ID}
 	own.Generation = t.p.Generation + 1
-	at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
+	at := slices.IndexFunc(r, func(e clientRecord) bool { return e.Is(w) })
 	if at >= 0 {
 		own = r[at]
 	}
@@ -28,7 +28,7 @@ func (t *txn) placeSharer(r roster, v *volume, q *wire.Register) (cluster.Genera
 		delete(kept, w.Identity)
 	}
 	full := func() bool { return len(o.Writers)+len(kept) >= writers.MaxShared && o.find(w) < 0 }
-	passesPlaceOn := func(e visit) bool {
+	passesPlaceOn := func(e clientRecord) bool {
 		return own.replaces(e) && !t.Connected(e.Writer) && (t.awaitsPlace(e) || o.find(e.Writer) >= 0)
 	}
 	mayWait := !t.before(7) && q.Plain && q.Since == 0 && !q.EndsSiblings() // a login fences its earlier sessions anyway
@@ -39,7 +39,7 @@ func (t *txn) placeSharer(r roster, v *volume, q *wire.Register) (cluster.Genera
 		return o.Fence.Horizon, 0
 	case own.Placeless && q.Since != 0: // its first write replaces them, whatever their gateways' state
 		t.endWriters(v, true, func(old cluster.Writer) bool {
-			return old.Identity == w.Identity && slices.ContainsFunc(r, func(e visit) bool { return e.Is(old) && own.replaces(e) })
+			return old.Identity == w.Identity && slices.ContainsFunc(r, func(e clientRecord) bool { return e.Is(old) && own.replaces(e) })
 		})
 	default:
 		t.endStranded(v, w.Identity)
@@ -62,10 +62,10 @@ func (t *txn) endStranded(v *volume, identity string) {
 	t.endWriters(v, true, func(old cluster.Writer) bool { return old.Identity == identity && !t.Connected(old) })
 }
 
-func (s *State) awaitsPlace(e visit) bool { return e.Placeless && !e.retired() && !s.lost(e) }
+func (s *State) awaitsPlace(e clientRecord) bool { return e.Placeless && !e.retired() && !s.lost(e) }
 
 // keptPlaces returns the identities that have a placeless connection, and no writer whose place that could take.
-func (s *State) keptPlaces(r roster, v *volume) map[string]bool {
+func (s *State) keptPlaces(r clientTable, v *volume) map[string]bool {
 	kept := map[string]bool{}
 	for _, e := range r {
 		if s.awaitsPlace(e) && e.Volume == v.ID {

@@ -12,7 +12,7 @@ import (
 // A description is saved when the owner changes, and not for each connection. But a guest becomes the owner as it opens,
 // so the guests are all there. So are a shared volume's outdated clients, since no write there outdates anybody.
 
-func (v *visit) remembered() cluster.Remembered {
+func (v *clientRecord) remembered() cluster.Remembered {
 	return cluster.Remembered{
 		Identity: v.Identity, Start: v.Start, Boot: v.Boot, Generation: v.Generation,
 		Volume: v.Volume, Outdated: v.Outdated, Replaced: v.Replaced, Guest: v.Guest, Untagged: v.Untagged,
@@ -20,11 +20,11 @@ func (v *visit) remembered() cluster.Remembered {
 	}
 }
 
-func lostVisit(c cluster.Remembered) visit {
-	return visit{
+func lostRecord(c cluster.Remembered) clientRecord {
+	return clientRecord{
 		Writer: cluster.Writer{Identity: c.Identity, Start: c.Start, Generation: c.Generation, Untagged: c.Untagged},
 		Boot:   c.Boot, Volume: c.Volume, Outdated: c.Outdated, Replaced: c.Replaced, Guest: c.Guest, Lost: true,
-		Parted: c.Departed, Departed: c.Departed,
+		DisconnectedCleanly: c.Departed, Departed: c.Departed,
 	}
 }
 
@@ -32,12 +32,12 @@ func (s *State) describeClients(v *volume) (d cluster.Clients) {
 	if v.Trash != nil {
 		return d
 	}
-	r, u := s.p.Rosters[v.Name], s.unlistedOn(v.Name)
+	r, u := s.p.ClientTables[v.Name], s.unlistedOn(v.Name)
 	tool := s.outdatedBesideGuest(v)
-	described := func(e visit) bool { return e.Guest || tool(e) } // outdated guests too: a release with no bar keeps those, and nothing that only stands for them
+	described := func(e clientRecord) bool { return e.Guest || tool(e) } // outdated guests too: a release with no bar keeps those, and nothing that only stands for them
 	if v.Shared {
 		followed := r.followedRuns() // without its successor, such a run would shut every start out
-		described = func(e visit) bool { return v.outdates(e) || e.Guest && followed[e.Identity] }
+		described = func(e clientRecord) bool { return v.outdates(e) || e.Guest && followed[e.Identity] }
 	}
 	for _, e := range r {
 		if described(e) && !e.Process {
@@ -86,19 +86,19 @@ func (r *restoration) recallClients(v *volume, u *unlisted) {
 	for _, c := range d.Listed {
 		described[c], guests[c.Identity] = true, guests[c.Identity] || c.Guest
 	}
-	r.editRoster(v.Name, func(visits roster) roster {
-		visits = visits.forget(func(e visit) bool { // it has since been readmitted, or the description has it as it is now
+	r.editClientTable(v.Name, func(records clientTable) clientTable {
+		records = records.forget(func(e clientRecord) bool { // it has since been readmitted, or the description has it as it is now
 			return v.Shared && complete && !described[e.remembered()] && (v.outdates(e) || e.Guest && guests[e.Identity])
 		})
-		for _, e := range visits {
+		for _, e := range records {
 			delete(described, e.remembered())
 		}
 		for _, c := range d.Listed {
 			if described[c] {
-				visits = append(visits, lostVisit(c))
+				records = append(records, lostRecord(c))
 			}
 			delete(described, c)
 		}
-		return visits
+		return records
 	})
 }

@@ -176,7 +176,7 @@ func TestAnAddressThatAnEarlierReleaseOutdatedIsListedAndCanBeReadmitted(t *test
 	f.p.Format = 0
 	f.must(f.start("g1", ""))
 	f.expect("a client at a new address", f.arrive("10.0.0.3", asUntagged).answer.Refusal, wire.Untagged)
-	for _, identity := range f.Visitors(1).Outdated {
+	for _, identity := range f.ListedClients(1).Outdated {
 		f.must(Command{Readmit: &Readmit{Name: "v", Identity: identity}})
 	}
 	f.expect("a tool after the step", f.turn("10.0.0.2", asUntagged), 0)

@@ -35,7 +35,7 @@ func (t *txn) renameVolume(c *RenameVolume) error {
 	if v.ID != c.ID {
 		return fmt.Errorf("the name %s has passed to another volume, so nothing was done: run the command again", c.Name)
 	}
-	if err := cmp.Or(t.checkNewName(c.To), v.needsSizes(), t.roomForRoster(c.Name)); err != nil {
+	if err := cmp.Or(t.checkNewName(c.To), v.needsSizes(), t.roomForClientTable(c.Name)); err != nil {
 		return err
 	}
 	if users := t.Users(v.ID); len(users) > 0 {
@@ -60,8 +60,8 @@ func (t *txn) renameVolume(c *RenameVolume) error {
 
 // roomToPassOn refuses a new name under which the log could not remember a volume's clients.
 func (t *txn) roomToPassOn(v *volume, to string) error {
-	visits, tags := len(t.p.Rosters[v.Name])+len(t.p.Rosters[to]), t.p.Hashed[v.Name].len()+t.p.Hashed[to].len()
-	if t.hasClients(to) && (visits > maxVisits || tags > maxHashed) {
+	records, tags := len(t.p.ClientTables[v.Name])+len(t.p.ClientTables[to]), t.p.Hashed[v.Name].len()+t.p.Hashed[to].len()
+	if t.hasClients(to) && (records > maxClientRecords || tags > maxHashed) {
 		return fmt.Errorf("the log cannot remember the clients of both %s and %s under one name: choose a name that no volume has had", v.Name, to)
 	}
 	if t.hasClients(v.Name) && len(v.FormerNames) >= maxFormerNames && !slices.Contains(v.FormerNames, v.Name) {
@@ -77,11 +77,11 @@ func (t *txn) passClientsOn(v *volume, to string) {
 	t.fenceAll(v)
 	v.SharedAt = v.Ownership.Fence.Horizon
 	t.copyClients(v, to)
-	t.returnToRosters(v, to)
-	for i, e := range t.p.Rosters[from] {
+	t.returnToClientTables(v, to)
+	for i, e := range t.p.ClientTables[from] {
 		// A socket serves a deleted volume's namesake, and its attach keeps the old processes off that. Marking one would shut all out.
 		leftToAttach := e.Process && v.Trash != nil
-		t.p.Rosters[from][i].Renamed = e.Renamed || e.Volume == v.ID && !leftToAttach && !e.mayStartAfresh()
+		t.p.ClientTables[from][i].Renamed = e.Renamed || e.Volume == v.ID && !leftToAttach && !e.mayStartAfresh()
 	}
 	t.copyUnlisted(from, to)
 	if u := t.unlistedOn(from); u != nil {
@@ -113,11 +113,11 @@ func (s *State) namesakeOf(v *volume) *volume {
 // that has taken the name meanwhile, since those have no reason to follow.
 func (t *txn) copyClients(v *volume, to string) {
 	from, namesake := v.Name, t.namesakeOf(v)
-	listed, identities := map[visit]bool{}, map[string]bool{}
-	for _, e := range t.p.Rosters[to] {
+	listed, identities := map[clientRecord]bool{}, map[string]bool{}
+	for _, e := range t.p.ClientTables[to] {
 		listed[e], identities[e.Identity] = true, true
 	}
-	for _, e := range t.p.Rosters[from] {
+	for _, e := range t.p.ClientTables[from] {
 		if namesake != nil && e.Volume == namesake.ID {
 			continue
 		}
@@ -127,16 +127,16 @@ func (t *txn) copyClients(v *volume, to string) {
 		}
 		if !e.Socket && !listed[e] {
 			listed[e] = true
-			t.editRoster(to, func(r roster) roster { return append(r, e) })
+			t.editClientTable(to, func(r clientTable) clientTable { return append(r, e) })
 		}
 	}
 	for _, tag := range t.p.Hashed[from].Tags {
 		t.hash(to, tag)
 	}
-	t.outdateHashedSharers(to, func(visit) bool { return true }) // they are another volume's
+	t.outdateHashedSharedWriters(to, func(clientRecord) bool { return true }) // they are another volume's
 	hashed := t.p.Hashed[to]
-	if sharers := t.p.Hashed[from].Sharers; sharers.Volume == v.ID {
-		hashed.Sharers = sharerHashes{v.ID, slices.Clone(sharers.Tags), slices.Clone(sharers.Bare)}
+	if sharedWriters := t.p.Hashed[from].SharedWriters; sharedWriters.Volume == v.ID {
+		hashed.SharedWriters = sharedWriterHashes{v.ID, slices.Clone(sharedWriters.Tags), slices.Clone(sharedWriters.Bare)}
 	}
 	hashed.Bare = distinct(slices.Concat(hashed.Bare, t.p.Hashed[from].Bare))
 	t.setHashed(to, hashed)

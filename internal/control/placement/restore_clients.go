@@ -13,12 +13,12 @@ import (
 
 // hasClients reports whether a client may return by a name, with what it cached under that.
 func (s *State) hasClients(name string) bool {
-	return len(s.p.Rosters[name]) > 0 || len(s.p.Hashed[name].Tags) > 0 || s.unlistedOn(name) != nil
+	return len(s.p.ClientTables[name]) > 0 || len(s.p.Hashed[name].Tags) > 0 || s.unlistedOn(name) != nil
 }
 
 // vacated returns, for the catalogs, the names that have clients and no volume. Nothing else would tell a restore of those.
 func (s *State) vacated() []string {
-	names := slices.AppendSeq(slices.Collect(maps.Keys(s.p.Rosters)), maps.Keys(s.p.Hashed))
+	names := slices.AppendSeq(slices.Collect(maps.Keys(s.p.ClientTables)), maps.Keys(s.p.Hashed))
 	for _, u := range s.p.Unlisted {
 		names = append(names, u.Name)
 	}
@@ -63,8 +63,8 @@ func (r *restoration) doubtClients() {
 		r.recallClients(v, u)
 		// Whatever the backup's roster holds against the last writer has since been cleared: see lastWriterOf.
 		// What the description lists has not. That is an earlier run, which may only be frozen, or a client that is no guest.
-		r.editRoster(v.Name, func(visits roster) roster {
-			return visits.forget(func(e visit) bool {
+		r.editClientTable(v.Name, func(records clientTable) clientTable {
+			return records.forget(func(e clientRecord) bool {
 				return u.Last != "" && e.Identity == u.Last && e.outdatedOn(v.ID) && !slices.Contains(r.sharing[v.ID].Clients.Listed, e.remembered())
 			})
 		})

@@ -13,14 +13,14 @@ import (
 // a later one has taken its place and is not outdated. Only an earlier release listed guests with no START.
 
 // succeeded reports whether an outdated guest has a later run that is not outdated.
-func (r roster) succeeded(v visit) bool {
-	return !v.current() && slices.ContainsFunc(r, func(e visit) bool {
+func (r clientTable) succeeded(v clientRecord) bool {
+	return !v.current() && slices.ContainsFunc(r, func(e clientRecord) bool {
 		return e.Guest && e.Identity == v.Identity && e.Generation > v.Generation && e.current()
 	})
 }
 
 // followedRuns returns the identities that have an outdated run with a start, whose place a later run has taken.
-func (r roster) followedRuns() map[string]bool {
+func (r clientTable) followedRuns() map[string]bool {
 	identities := map[string]bool{}
 	for _, e := range r {
 		if e.Start != 0 && r.succeeded(e) {
@@ -32,20 +32,20 @@ func (r roster) followedRuns() map[string]bool {
 
 // mayResume reports whether a new start of a guest may go on from an outdated run's memory. That run may have been saved
 // with no goodbye that the log heard, so its start shows nothing. Only a later run that is not outdated does.
-func (r roster) mayResume(v visit, q *wire.Register) bool {
+func (r clientTable) mayResume(v clientRecord, q *wire.Register) bool {
 	return v.Guest && q.Guest && v.Identity == q.Writer.Identity && !r.succeeded(v)
 }
 
 // answersForTools reports whether a guest's connection may be the return of an outdated client that had its tag, and was no guest.
 // It is not once a guest has taken that tag over, as after a tool has filled its disk.
-func (r roster) answersForTools(q *wire.Register) bool {
-	return q.Guest && !slices.ContainsFunc(r, func(e visit) bool { return e.Guest && e.Identity == q.Writer.Identity && e.current() })
+func (r clientTable) answersForTools(q *wire.Register) bool {
+	return q.Guest && !slices.ContainsFunc(r, func(e clientRecord) bool { return e.Guest && e.Identity == q.Writer.Identity && e.current() })
 }
 
 // hashEarlierRuns keeps an identity's outdated runs, all but the last, from being readmitted with it.
 // Each then shuts out only itself.
 func (t *txn) hashEarlierRuns(v *volume, identity string) {
-	r := t.p.Rosters[v.Name]
+	r := t.p.ClientTables[v.Name]
 	for _, e := range r {
 		if e.Identity == identity && v.outdates(e) && r.hasLaterRun(e) {
 			t.hashRun(v.Name, e)
@@ -54,8 +54,8 @@ func (t *txn) hashEarlierRuns(v *volume, identity string) {
 }
 
 // hasLaterRun reports whether a visit is a run, and not the last of its identity.
-func (r roster) hasLaterRun(v visit) bool {
-	return v.Start != 0 && slices.ContainsFunc(r, func(e visit) bool {
+func (r clientTable) hasLaterRun(v clientRecord) bool {
+	return v.Start != 0 && slices.ContainsFunc(r, func(e clientRecord) bool {
 		return e.Guest && e.Identity == v.Identity && e.Generation > v.Generation
 	})
 }

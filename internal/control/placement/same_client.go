@@ -17,7 +17,7 @@ import (
 // Those are all that a client keeps when it moves. Every step that orders writers asks clientNames.has, so no way in
 // (a gateway, a port, a socket) needs a rule for each of the others. The steps are:
 //
-//   - A first write replaces the client's earlier plain connections (sharers.go).
+//   - A first write replaces the client's earlier plain connections (shared_writers.go).
 //   - A registration has the client's other writers asked whether a write that was given up can still land, and
 //     fences those that cannot say no (toSettle). Its writes carry that fence.
 //   - A process that stays connected to two sockets registers again before each write (gateway/twins.go).
@@ -58,7 +58,7 @@ func (t *txn) clientOf(v *volume, q *wire.Register) clientNames {
 }
 
 // client returns the names by which a visit replaces plain connections. Those have no process.
-func (v *visit) client() clientNames {
+func (v *clientRecord) client() clientNames {
 	c := clientNames{identity: v.Identity}
 	if v.ByTag {
 		c.tag = cluster.TagOf(v.Identity)

@@ -22,7 +22,7 @@ func (t *txn) earlierSessions(v *volume, q *wire.Register) (earlier []cluster.Wr
 	if !t.isInitiator(q) || q.Since != 0 || v.Shared {
 		return nil
 	}
-	for _, e := range t.p.Rosters[v.Name] {
+	for _, e := range t.p.ClientTables[v.Name] {
 		mayWrite := v.openedBy(e) && !t.lost(e) && !v.outdates(e)
 		if mayWrite && e.MayReturnAs(q.Writer) && !e.Is(q.Writer) && v.Ownership.find(e.Writer) < 0 {
 			earlier = append(earlier, e.Writer)
@@ -36,7 +36,7 @@ func (t *txn) sessionEnded(v *volume, w cluster.Writer) bool {
 	if w.Attach && v.Ownership.ownedBy(w) { // an attach of an earlier release would not hang up, and would leave its disk write-protected
 		return false
 	}
-	r := t.p.Rosters[v.Name]
-	initiator := slices.ContainsFunc(r, func(e visit) bool { return e.Initiator && e.Identity == w.Identity })
-	return initiator && !v.Shared && !slices.ContainsFunc(r, func(e visit) bool { return e.Is(w) && !e.Lost })
+	r := t.p.ClientTables[v.Name]
+	initiator := slices.ContainsFunc(r, func(e clientRecord) bool { return e.Initiator && e.Identity == w.Identity })
+	return initiator && !v.Shared && !slices.ContainsFunc(r, func(e clientRecord) bool { return e.Is(w) && !e.Lost })
 }

@@ -45,8 +45,8 @@ func (t *txn) setShared(c *SetShared) error {
 		t.edit(u, func() { u.Shared = v.Shared })
 	}
 	if !v.Shared { // the log does not see a shared volume's writes
-		t.outdateVisits(v.Name, v, func(visit) bool { return true })
-		t.editRoster(v.Name, func(r roster) roster { return r.forget(func(e visit) bool { return e.Socket }) })
+		t.outdateRecords(v.Name, v, func(clientRecord) bool { return true })
+		t.editClientTable(v.Name, func(r clientTable) clientTable { return r.forget(func(e clientRecord) bool { return e.Socket }) })
 	}
 	t.decideVolume(v, ActionShare, fact.Fact{Kind: fact.SharingSet, On: v.Shared})
 	return nil

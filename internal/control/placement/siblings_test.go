@@ -39,7 +39,7 @@ func TestAnOutdatedAddressShutsOutOthersOnASharedVolumeThoughItIsNotLost(t *test
 	old := f.client("10.0.0.1").Writer
 	old.Untagged = true
 	f.must(Command{Register: &wire.Register{Volume: 1, Shared: true, Plain: true, Writer: old}})
-	f.p.Rosters["v"][0].Outdated = true
+	f.p.ClientTables["v"][0].Outdated = true
 	moved := f.client("10.0.0.2").Writer
 	moved.Untagged = true
 	f.expect("another address", f.must(Command{Register: &wire.Register{Volume: 1, Shared: true, Plain: true, Writer: moved}}).Registered.Refusal, wire.Untagged)

@@ -25,7 +25,8 @@ type snapshotReader struct {
 	Volume   cluster.VolumeID
 	Snapshot cluster.SnapshotID
 	// Stays means that it stays listed past its goodbye, and Parted that it has said one.
-	Stays, Parted bool `cbor:",omitempty"`
+	Stays               bool `cbor:",omitempty"`
+	DisconnectedCleanly bool `cbor:"Parted,omitempty" json:"Parted"`
 	// Scheduled means that a schedule named the snapshot.
 	Scheduled bool `cbor:",omitempty"`
 }
@@ -58,7 +59,7 @@ func (t *txn) listSnapshotReader(v *volume, q *wire.Register) wire.Refusal {
 	}
 	all := t.p.SnapshotReaders
 	if len(all) >= maxSnapshotReaders {
-		oldest := max(slices.IndexFunc(all, func(e snapshotReader) bool { return e.Parted }), 0)
+		oldest := max(slices.IndexFunc(all, func(e snapshotReader) bool { return e.DisconnectedCleanly }), 0)
 		all = slices.Delete(all, oldest, oldest+1)
 	}
 	t.p.SnapshotReaders = append(all, own)
@@ -74,18 +75,18 @@ func (t *txn) forgetSnapshotReaders(which func(snapshotReader) bool) bool {
 
 // snapshotReaderLeft takes note of a connection's end. A tag names one cache, so its goodbye speaks for its earlier connections too.
 func (t *txn) snapshotReaderLeft(q *wire.Leave) {
-	if q.Generation != 0 || !q.Orderly && !q.Parted {
+	if q.Generation != 0 || !q.Orderly && !q.DisconnectedWithCache {
 		return
 	}
 	all := t.p.SnapshotReaders
 	at := slices.IndexFunc(all, func(e snapshotReader) bool { return e.Token == q.Token && e.Identity == q.Identity })
-	if at < 0 || all[at].Parted {
+	if at < 0 || all[at].DisconnectedCleanly {
 		return
 	}
 	own, forEarlier := all[at], cluster.TagOf(q.Identity) != "" && !q.Unopened
 	kept := slices.DeleteFunc(all[:at], func(e snapshotReader) bool { return forEarlier && own.mayBe(e) })
 	if own.Stays && !q.Unopened {
-		own.Parted = true
+		own.DisconnectedCleanly = true
 		kept = append(kept, own)
 	}
 	t.p.SnapshotReaders = append(kept, all[at+1:]...)

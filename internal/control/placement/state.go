@@ -49,7 +49,7 @@ type persistent struct {
 	Spent []cluster.Nonce `cbor:",omitempty"`
 
 	RevokedNames []cluster.RevokedName `cbor:",omitempty"`
-	Rosters      rosters               `cbor:",omitempty"`
+	ClientTables clientTables          `cbor:"Rosters,omitempty" json:"Rosters"`
 	Hashed       hashedByName          `cbor:",omitempty"`
 	// SnapshotReaders has the oldest first.
 	SnapshotReaders []snapshotReader `cbor:",omitempty" json:",omitempty"`

@@ -61,5 +61,5 @@ func (t *txn) takeBack(v *volume) {
 	v.SharedAt = v.Ownership.Fence.Horizon // for the processes behind an attach, which no roster lists
 	c := t.epoch()
 	v.Swapped, c.volumes = t.p.Epoch, append(c.volumes, v.ID) // for open connections: see wire.Origin
-	t.outdateCaches(v, func(e visit) bool { return v.openedBy(e) || v.Trash == nil })
+	t.outdateCaches(v, func(e clientRecord) bool { return v.openedBy(e) || v.Trash == nil })
 }

@@ -127,7 +127,7 @@ func (t *txn) trashVolume(c *TrashVolume) error {
 	if users := t.Users(v.ID); len(users) > 0 && !c.Force {
 		return InUse(v.Name, users)
 	}
-	if err := t.roomForRoster(v.Name); err != nil {
+	if err := t.roomForClientTable(v.Name); err != nil {
 		return err
 	}
 	if c.Now {
@@ -164,7 +164,7 @@ func (t *txn) undelete(c *Undelete) error {
 		return err
 	}
 	if name == v.Name || t.before(6) {
-		t.returnToRosters(v, name)
+		t.returnToClientTables(v, name)
 	} else {
 		if err := t.roomToPassOn(v, name); err != nil {
 			return err

@@ -118,7 +118,7 @@ func (t *txn) noteWriter(v *volume, w cluster.Writer) {
 		return
 	}
 	if !u.mayBeOutdated(w.Identity) && !slices.Contains(u.Cleared, w.Identity) {
-		guest := slices.ContainsFunc(t.p.Rosters[v.Name], func(e visit) bool { return e.Is(w) && e.Guest })
+		guest := slices.ContainsFunc(t.p.ClientTables[v.Name], func(e clientRecord) bool { return e.Is(w) && e.Guest })
 		u.First = &firstWriter{Identity: w.Identity, Start: w.Start, Guest: guest, Plain: !w.Untagged && w.Start == 0 && w.Incarnation == 0}
 		if u.First.Plain && u.GuestsListed {
 			u.clear(w.Identity)
@@ -147,8 +147,8 @@ func (u *unlisted) forgetWriter() {
 // If only those of its clients that are no guests are outdated, or doubted by an earlier restore, the volume is left to its guests.
 func (s *State) lastWriterOf(v *volume) (identity string, guestsOnly bool) {
 	last := cluster.Writer{Identity: v.LastWriter, Untagged: v.Ownership.Owner == nil || v.Ownership.Owner.Untagged}
-	r, tool := s.p.Rosters[v.Name], s.outdatedBesideGuest(v)
-	outdated := func(e visit) bool {
+	r, tool := s.p.ClientTables[v.Name], s.outdatedBesideGuest(v)
+	outdated := func(e clientRecord) bool {
 		// A run whose place a later one has taken shuts out only itself. The description lists both, so it still does after a restore.
 		if e.Identity == last.Identity && e.Guest && e.Start != 0 && r.succeeded(e) {
 			return false
@@ -165,9 +165,11 @@ func (s *State) lastWriterOf(v *volume) (identity string, guestsOnly bool) {
 
 // outdatedBesideGuest picks the last writer's outdated clients that are no guests, if it has a guest that is not outdated.
 // The description lists them with the guests, so after a restore they shut out all that they did before.
-func (s *State) outdatedBesideGuest(v *volume) func(visit) bool {
-	hasGuest := slices.ContainsFunc(s.p.Rosters[v.Name], func(e visit) bool { return e.Identity == v.LastWriter && e.Guest && e.current() })
-	return func(e visit) bool { return hasGuest && e.Identity == v.LastWriter && !e.Guest && e.outdatedOn(v.ID) }
+func (s *State) outdatedBesideGuest(v *volume) func(clientRecord) bool {
+	hasGuest := slices.ContainsFunc(s.p.ClientTables[v.Name], func(e clientRecord) bool { return e.Identity == v.LastWriter && e.Guest && e.current() })
+	return func(e clientRecord) bool {
+		return hasGuest && e.Identity == v.LastWriter && !e.Guest && e.outdatedOn(v.ID)
+	}
 }
 
 // HasUnlisted reports whether a restore has left clients in doubt for a volume's name, even if it keeps none out yet.
@@ -176,8 +178,8 @@ func (s *State) HasUnlisted(id cluster.VolumeID) bool {
 	return v != nil && v.Trash == nil && s.unlistedOn(v.Name) != nil
 }
 
-// HasUnlistedSharers reports whether a shared volume may have writers from before a restore that a release has yet to stop.
-func (s *State) HasUnlistedSharers(id cluster.VolumeID) bool {
+// HasUnlistedSharedWriters reports whether a shared volume may have writers from before a restore that a release has yet to stop.
+func (s *State) HasUnlistedSharedWriters(id cluster.VolumeID) bool {
 	v := s.volumes[id]
 	if v == nil || !v.Shared || v.Trash != nil {
 		return false
@@ -189,7 +191,7 @@ func (s *State) HasUnlistedSharers(id cluster.VolumeID) bool {
 // releaseUnlisted takes a shared volume from the writers that a restore has forgotten. A release cannot
 // bar them by name, so any identity may be one until it is readmitted. The restore has fenced them already.
 func (t *txn) releaseUnlisted(v *volume) {
-	if t.before(5) || !t.HasUnlistedSharers(v.ID) {
+	if t.before(5) || !t.HasUnlistedSharedWriters(v.ID) {
 		return
 	}
 	u, open := t.unlistedOn(v.Name), t.epoch()
@@ -236,7 +238,7 @@ func (s *State) VouchedGuest(id cluster.VolumeID) string {
 		return ""
 	}
 	u := s.unlistedFor(v)
-	for _, e := range s.p.Rosters[v.Name] {
+	for _, e := range s.p.ClientTables[v.Name] {
 		if e.Guest && u.mayBeOutdated(e.Identity) && u.sparesGuestsOf(e.Identity) {
 			return e.Identity
 		}

@@ -31,7 +31,7 @@ func TestAClientThatBecameOutdatedAfterTheBackupStaysSo(t *testing.T) {
 	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/a"}})
 	for _, identity := range []string{"/a", "/b", "/a"} {
 		f.expect("a turn after the readmission", f.session(identity), 0)
-		f.must(Command{Readmit: &Readmit{Name: "v", Identity: f.Visitors(1).Outdated[0]}})
+		f.must(Command{Readmit: &Readmit{Name: "v", Identity: f.ListedClients(1).Outdated[0]}})
 	}
 	f.expect("a third client", f.session("/c"), wire.Unlisted)
 	f.must(Command{Release: &Release{Name: "v", NoBar: true}})

@@ -16,15 +16,15 @@ func TestVisitorsShareAnAnswerUntilItIsOld(t *testing.T) {
 			return asked, time.Second, nil
 		}}
 		for want := 1; want <= 2; want++ {
-			var visitors sync.WaitGroup
+			var listedClients sync.WaitGroup
 			for range 20 {
-				visitors.Go(func() {
+				listedClients.Go(func() {
 					if got, err := s.get(t.Context()); got != want || err != nil {
 						t.Errorf("got answer %d and %v, want %d", got, err, want)
 					}
 				})
 			}
-			visitors.Wait()
+			listedClients.Wait()
 			time.Sleep(2 * time.Second)
 		}
 	})

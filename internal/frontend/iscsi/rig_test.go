@@ -32,10 +32,10 @@ type rig struct {
 	server *iscsi.Server
 	pipes  *nbdtest.Pipes
 
-	mu       sync.Mutex
-	clients  []frontend.ClientInfo
-	goodbyes []bool // of the exports that have ended
-	held     []*frontend.Request
+	mu               sync.Mutex
+	clients          []frontend.ClientInfo
+	cleanDisconnects []bool // of the exports that have ended
+	held             []*frontend.Request
 }
 
 type recorded struct {
@@ -48,7 +48,7 @@ func (e recorded) Withdraw() { e.Close(false) }
 func (e recorded) Close(orderly bool) {
 	e.r.mu.Lock()
 	defer e.r.mu.Unlock()
-	e.r.goodbyes = append(e.r.goodbyes, orderly)
+	e.r.cleanDisconnects = append(e.r.cleanDisconnects, orderly)
 }
 
 func (r *rig) Open(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Export, error) {
@@ -76,8 +76,8 @@ func withRig(t *testing.T, f func(*rig)) {
 			stop()
 			r.must(<-served)
 			r.release()
-			if len(r.clients) != len(r.goodbyes) || !r.server.Budget.Unused() {
-				t.Errorf("%d of %d exports were closed, and the budget's being unused is %v", len(r.goodbyes), len(r.clients), r.server.Budget.Unused())
+			if len(r.clients) != len(r.cleanDisconnects) || !r.server.Budget.Unused() {
+				t.Errorf("%d of %d exports were closed, and the budget's being unused is %v", len(r.cleanDisconnects), len(r.clients), r.server.Budget.Unused())
 			}
 		}()
 		f(r)

@@ -132,8 +132,8 @@ func TestOnlyClosingASessionWhoseWritesHaveEndedIsAGoodbye(t *testing.T) {
 		time.AfterFunc(time.Second, func() { r.release() })
 		r.must(c.Logout())
 		synctest.Wait()
-		if !slices.Equal(r.goodbyes, []bool{true, false, false, false}) {
-			r.Fatalf("the goodbyes are %v", r.goodbyes)
+		if !slices.Equal(r.cleanDisconnects, []bool{true, false, false, false}) {
+			r.Fatalf("the goodbyes are %v", r.cleanDisconnects)
 		}
 	})
 }

@@ -24,8 +24,8 @@ type conn struct {
 	budget     *core.Budget
 	log        *slog.Logger
 
-	// parting is set once the client's stream is known to have a goodbye in it, and goodbyeAhead once that stream has ended too. Only the reader uses them.
-	parting, goodbyeAhead bool
+	// parting is set once the client's stream is known to have a goodbye in it, and disconnectAhead once that stream has ended too. Only the reader uses them.
+	parting, disconnectAhead bool
 	// writesAhead counts the writes before that goodbye which have yet to be started, and present is the request that is being started.
 	writesAhead int
 	present     proto.Header
@@ -65,7 +65,7 @@ func transmit(ctx context.Context, h *handshake) error {
 	c.over.Store(true)
 	c.In.Release()
 	c.unspill()
-	c.export.Close(err == nil || c.goodbyeAhead) // a client that has closed takes no replies, so the reader may never get that far
+	c.export.Close(err == nil || c.disconnectAhead) // a client that has closed takes no replies, so the reader may never get that far
 	if err == nil || errors.Is(err, io.EOF) {
 		c.Linger(ctx)
 	} else {

@@ -10,16 +10,16 @@ import (
 	"causeway/internal/frontend/stream"
 )
 
-// lookForGoodbyeEvery is how often a connection that waits for room looks through the requests that have arrived, which copies them all.
-const lookForGoodbyeEvery = time.Second
+// lookForDisconnectEvery is how often a connection that waits for room looks through the requests that have arrived, which copies them all.
+const lookForDisconnectEvery = time.Second
 
 // lookAhead returns what a connection does now and then while it waits for room, and so reads nothing.
 func (c *conn) lookAhead(payload int64) func() error {
 	looked := time.Now()
 	return func() error {
-		if time.Since(looked) >= lookForGoodbyeEvery {
+		if time.Since(looked) >= lookForDisconnectEvery {
 			looked = time.Now()
-			c.lookForGoodbye(payload)
+			c.lookForDisconnect(payload)
 		}
 		return c.checkEnd(payload)
 	}
@@ -31,26 +31,26 @@ func (c *conn) lookAhead(payload int64) func() error {
 // A client has left if its stream ends with no goodbye in it. One that says goodbye may close at once, and is still served. Its TCP
 // then answers any reply with a reset, which on Linux leaves what has arrived to be read. payload is how much of the present request is unread.
 func (c *conn) checkEnd(payload int64) error {
-	if c.goodbyeAhead || !stream.Ended(c.Socket) {
+	if c.disconnectAhead || !stream.Ended(c.Socket) {
 		return nil
 	}
-	c.goodbyeAhead = c.findGoodbye(c.In.ReadAhead(), payload)
-	if !c.goodbyeAhead {
+	c.disconnectAhead = c.findDisconnect(c.In.ReadAhead(), payload)
+	if !c.disconnectAhead {
 		return io.EOF
 	}
 	return nil
 }
 
-// lookForGoodbye finds one that has arrived on a stream that has not ended. That only shortens the wait
+// lookForDisconnect finds one that has arrived on a stream that has not ended. That only shortens the wait
 // of the requests before it. Whether they may start is still for checkEnd to say.
-func (c *conn) lookForGoodbye(payload int64) {
+func (c *conn) lookForDisconnect(payload int64) {
 	if !c.parting {
-		c.findGoodbye(c.peek(), payload)
+		c.findDisconnect(c.peek(), payload)
 	}
 }
 
-// findGoodbye looks through the requests in a stream, from an offset. It tells the export of the first that it finds.
-func (c *conn) findGoodbye(unread []byte, at int64) (found bool) {
+// findDisconnect looks through the requests in a stream, from an offset. It tells the export of the first that it finds.
+func (c *conn) findDisconnect(unread []byte, at int64) (found bool) {
 	writes := 0
 	for h := c.present; h.Command != proto.CmdDisconnect; at += proto.HeaderSize + payloadOf(h) {
 		if isWrite(h) {

@@ -16,7 +16,7 @@ import (
 // The server reads the writes only after the client has closed its side.
 func TestWritesBeforeAHalfCloseStartOnlyIfAGoodbyeFollows(t *testing.T) {
 	const writes = 8
-	goodbye := proto.Header{Command: proto.CmdDisconnect}.Append(nil)
+	cleanDisconnect := proto.Header{Command: proto.CmdDisconnect}.Append(nil)
 	for _, orderly := range []bool{false, true} {
 		var started atomic.Int64
 		disk, reading, closed := &nbdtest.Disk{Size: diskSize}, make(chan struct{}), make(chan struct{})
@@ -34,11 +34,11 @@ func TestWritesBeforeAHalfCloseStartOnlyIfAGoodbyeFollows(t *testing.T) {
 		c.write(proto.Header{Command: proto.CmdRead, Length: 1}.Append(nil))
 		<-reading
 		for range writes { // whose data only looks like a goodbye
-			c.write(append(proto.Header{Command: proto.CmdWrite, Length: proto.HeaderSize}.Append(nil), goodbye...))
+			c.write(append(proto.Header{Command: proto.CmdWrite, Length: proto.HeaderSize}.Append(nil), cleanDisconnect...))
 		}
 		want := int64(0)
 		if orderly {
-			c.write(goodbye)
+			c.write(cleanDisconnect)
 			want = writes
 		}
 		must(t, c.Conn.(*net.TCPConn).CloseWrite())

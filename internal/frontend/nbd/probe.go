@@ -191,8 +191,8 @@ func (r *request) resume(head []byte) []byte {
 
 // endEarlyReply finishes a reply that a probe began, as an answer to the goodbye.
 // Otherwise libnbd would report that the server hung up in the middle of a reply.
-func (c *conn) endEarlyReply(ctx context.Context, goodbye proto.Header) {
+func (c *conn) endEarlyReply(ctx context.Context, cleanDisconnect proto.Header) {
 	if c.early.Load() > 0 {
-		_ = c.answerAtOnce(ctx, goodbye, OK) // it fails only if the client has gone
+		_ = c.answerAtOnce(ctx, cleanDisconnect, OK) // it fails only if the client has gone
 	}
 }

@@ -57,19 +57,19 @@ type Config struct {
 // It belongs to the cluster that it started in, and names that in every call. Its volume's ID,
 // its generations and its receipts would mean something else in one that was made afresh.
 type Attachment struct {
-	outage   outage
-	cfg      Config
-	snapshot string // if set, the only export: it was started for VOLUME@SNAPSHOT
-	process  cluster.Nonce
-	remote   *gateway.Remote
-	tokens   tokens
-	sharers  sharers
-	home     home
-	opening  opening
-	turn     *semaphore.Weighted // held while a handshake chooses its writer
-	running  context.Context     // ends with stop
-	stop     context.CancelFunc
-	reached  atomic.Pointer[string] // the last gateway to have had its turn in a lap of questions
+	outage        outage
+	cfg           Config
+	snapshot      string // if set, the only export: it was started for VOLUME@SNAPSHOT
+	process       cluster.Nonce
+	remote        *gateway.Remote
+	tokens        tokens
+	sharedWriters sharedWriters
+	home          home
+	opening       opening
+	turn          *semaphore.Weighted // held while a handshake chooses its writer
+	running       context.Context     // ends with stop
+	stop          context.CancelFunc
+	reached       atomic.Pointer[string] // the last gateway to have had its turn in a lap of questions
 	// Since askSpares last looked, a gateway that hears a leader has answered, or one that hears none.
 	led, unled atomic.Bool
 
@@ -92,7 +92,7 @@ func Start(ctx context.Context, cfg Config) (*Attachment, error) {
 		return nil, gateway.ErrMalformedSnapshot
 	}
 	cfg.Volume = volume
-	a := &Attachment{cfg: cfg, snapshot: snapshot, cluster: cfg.Cluster, process: cluster.NewNonce(), turn: semaphore.NewWeighted(1), sharers: sharers{open: map[sharerKey]*sharer{}}}
+	a := &Attachment{cfg: cfg, snapshot: snapshot, cluster: cfg.Cluster, process: cluster.NewNonce(), turn: semaphore.NewWeighted(1), sharedWriters: sharedWriters{open: map[sharedWriterKey]*sharedWriter{}}}
 	cfg.Link.Learn(cfg.Gateways...)
 	var names []string
 	for _, g := range cfg.Gateways {

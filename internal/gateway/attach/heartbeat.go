@@ -39,7 +39,7 @@ func (a *Attachment) beat(ctx context.Context) {
 		}
 		if err == nil && !found.ReadOnly {
 			if time.Since(answered) >= frontend.SilentAfter/2 { // it may have missed a question, or lost its access for a while
-				a.doubtSharers()
+				a.doubtSharedWriters()
 			}
 			answered = time.Now().Round(0)
 			for _, p := range a.allPrograms() {

@@ -330,7 +330,7 @@ func (a *Attachment) tokenOf(process frontend.Process) func(token) bool {
 // for one volume, so its new connection counts as that return only once it has written, as a plain client's does.
 func (p *program) mayBeCached() bool {
 	if p.Request().Shared {
-		return p.a.remembersSharers(p.Request().Volume)
+		return p.a.remembersSharedWriters(p.Request().Volume)
 	}
 	return p.Standing().Away
 }

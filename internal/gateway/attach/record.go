@@ -63,11 +63,11 @@ func (a *Attachment) record(ctx context.Context, programs []*program) {
 	}
 }
 
-// doubtSharers has the heartbeat record a shared volume's socket again, which shows whether it has been fenced.
+// doubtSharedWriters has the heartbeat record a shared volume's socket again, which shows whether it has been fenced.
 //
 // On a shared volume a write that meets a fence cannot always be repeated, so it is better to hear of the fence first. That only
 // spares an error: no write is sent again, and the log still decides whether the writer gets another generation.
-func (a *Attachment) doubtSharers() {
+func (a *Attachment) doubtSharedWriters() {
 	programs := slices.DeleteFunc(a.writingPrograms(), func(p *program) bool { return !p.isSharedSocket() })
 	for _, p := range programs {
 		p.recorded.Store(new(cluster.Caller))

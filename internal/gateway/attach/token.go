@@ -46,8 +46,8 @@ type token struct {
 	Generation cluster.Generation `json:"generation"`
 	// Outdated means that what it has read is of another volume.
 	Outdated bool `json:"outdated,omitempty"`
-	// Parted means that it has left a shared volume in order.
-	Parted bool `json:"parted,omitempty"`
+	// DisconnectedCleanly means that it has left a shared volume in order.
+	DisconnectedCleanly bool `json:"parted,omitempty"`
 }
 
 // outdatedOn reports whether a process may not write to a shared volume. The log never sees its token there.

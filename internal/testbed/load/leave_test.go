@@ -12,16 +12,16 @@ import (
 	"causeway/internal/testbed/load"
 )
 
-// goodbyeConn counts the requests to disconnect that are written to it.
-type goodbyeConn struct {
+// disconnectCounter counts the requests to disconnect that are written to it.
+type disconnectCounter struct {
 	net.Conn
-	goodbyes *atomic.Int64
+	cleanDisconnects *atomic.Int64
 }
 
-func (c goodbyeConn) Write(p []byte) (int, error) {
+func (c disconnectCounter) Write(p []byte) (int, error) {
 	if len(p) == proto.HeaderSize {
 		if h, ok := proto.ParseHeader((*[proto.HeaderSize]byte)(p)); ok && h.Command == proto.CmdDisconnect {
-			c.goodbyes.Add(1)
+			c.cleanDisconnects.Add(1)
 		}
 	}
 	return c.Conn.Write(p)
@@ -29,14 +29,14 @@ func (c goodbyeConn) Write(p []byte) (int, error) {
 
 func TestEveryConnectionEndsInOrder(t *testing.T) {
 	withRig(t, false, func(r *rig) {
-		var goodbyes atomic.Int64
+		var cleanDisconnects atomic.Int64
 		r.add(load.Workload{Mix: load.Small(0.5, 0), Depth: 4}).Dial = func(ctx context.Context) (net.Conn, error) {
 			conn, err := r.pipes.Dial(ctx)
-			return goodbyeConn{conn, &goodbyes}, err
+			return disconnectCounter{conn, &cleanDisconnects}, err
 		}
 		r.must(load.Fill(r.t.Context(), r.clients))
 		r.must(r.finish(r.run(time.Second)))
-		within(r.t, "the goodbyes of the fill, the run and the read-back", goodbyes.Load(), 3, 3)
+		within(r.t, "the goodbyes of the fill, the run and the read-back", cleanDisconnects.Load(), 3, 3)
 	})
 }
 

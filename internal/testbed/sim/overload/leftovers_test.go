@@ -74,12 +74,12 @@ func TestASharersNextConnectionDropsNoWriteBeforeItsGoodbye(t *testing.T) {
 		setLimit(s, admin.Limit{IOPS: 5})
 		old, want := s.Tagged(dial, "editor"), map[int64]byte{}
 		s.Write(old, '0')
-		for i := range int64(blocksBeforeGoodbye) {
+		for i := range int64(blocksBeforeDisconnect) {
 			s.BeginWrite(old, i*4096, 4096, '1')
 			want[i*4096] = '1'
 		}
 		leaveInHaste(s, old)
-		next, last := s.Tagged(dial, "editor"), int64(blocksBeforeGoodbye-1)*4096
+		next, last := s.Tagged(dial, "editor"), int64(blocksBeforeDisconnect-1)*4096
 		s.Must(next.Write(sim.BlockOf('2'), last))
 		want[last] = '2'
 		time.Sleep(10 * time.Second)

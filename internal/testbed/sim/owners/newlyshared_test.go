@@ -19,9 +19,9 @@ func TestSharersWaitForAPrimaryThatMissedTheChangeToShared(t *testing.T) {
 		s.Isolate(true, s.A, s.B)
 		_, err := s.Admin().SetShared(s.Context(), "v", true)
 		s.Must(err)
-		sharers := []*nbdclient.Client{s.Connect("w1", "g1"), s.Connect("w2", "g2")}
-		answers := make(chan error, len(sharers))
-		for _, c := range sharers {
+		sharedWriters := []*nbdclient.Client{s.Connect("w1", "g1"), s.Connect("w2", "g2")}
+		answers := make(chan error, len(sharedWriters))
+		for _, c := range sharedWriters {
 			go func() { answers <- c.Write(sim.BlockOf('2'), 0) }()
 		}
 		time.Sleep(time.Second)
@@ -30,7 +30,7 @@ func TestSharersWaitForAPrimaryThatMissedTheChangeToShared(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		s.EachManager(func(name string) error { return s.Pause(name, false) })
 		time.Sleep(5 * time.Second)
-		for _, c := range sharers {
+		for _, c := range sharedWriters {
 			s.Must(<-answers)
 			s.Write(c, '3')
 		}

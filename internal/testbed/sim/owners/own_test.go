@@ -48,13 +48,13 @@ func TestAGuestThatGaveUpAHandshakeIsRemembered(t *testing.T) {
 		s.Await("the claim", func() bool { return s.Ownership().Owner.Generation != before })
 		s.Must(conn.Close())
 		time.Sleep(time.Second)
-		if away := visitors(s).Away; len(away) != 1 {
+		if away := listedClients(s).Away; len(away) != 1 {
 			s.Fatalf("the log remembers %v", away)
 		}
 	})
 }
 
-func visitors(s *sim.Story) (v placement.Visitors) {
-	s.View(func(state *placement.State) { v = state.Visitors(state.VolumeNamed("v").ID) })
+func listedClients(s *sim.Story) (v placement.ListedClients) {
+	s.View(func(state *placement.State) { v = state.ListedClients(state.VolumeNamed("v").ID) })
 	return v
 }

@@ -11,9 +11,9 @@ import (
 
 // These rules replay the entries of formats up to 5, and never change.
 
-// visit5 is what those formats noted to guess whether a client had left an open connection for another.
+// clientRecord5 is what those formats noted to guess whether a client had left an open connection for another.
 // It is zero from format 6 on.
-type visit5 struct {
+type clientRecord5 struct {
 	// Covered means that its identity has written on another connection while this one was open. Its client
 	// has probably moved to that one, so it is forgotten when it ends. An outdated visit is never covered.
 	Covered bool `cbor:",omitempty"`
@@ -26,7 +26,7 @@ type visit5 struct {
 }
 
 // sharesGateway reports whether two plain connections lead to one process of a gateway.
-func (v *visit) sharesGateway(e visit) bool {
+func (v *clientRecord) sharesGateway(e clientRecord) bool {
 	return !v.Attach && !e.Attach && v.Gateway == e.Gateway && v.Joined == e.Joined
 }
 
@@ -34,17 +34,17 @@ func (v *visit) sharesGateway(e visit) bool {
 //
 // A guest that says goodbye may have been saved, whatever errors it has had, and any later start may be the one that
 // resumes it. So it gives its start up, unless it would then shut out the run that has taken its place.
-func (r roster) left5(q *wire.Leave, itself func(cluster.Writer) bool) roster {
+func (r clientTable) left5(q *wire.Leave, itself func(cluster.Writer) bool) clientTable {
 	for i := range r {
-		if (q.Orderly || q.Parted) && r[i].Guest && itself(r[i].Writer) && !r.succeeded(r[i]) {
+		if (q.Orderly || q.DisconnectedWithCache) && r[i].Guest && itself(r[i].Writer) && !r.succeeded(r[i]) {
 			r[i].Start = 0
 		}
 	}
-	return r.forget(func(v visit) bool { return itself(v.Writer) && (q.Orderly && !v.Guest || q.Unopened && !v.Lost) }).lose5(itself)
+	return r.forget(func(v clientRecord) bool { return itself(v.Writer) && (q.Orderly && !v.Guest || q.Unopened && !v.Lost) }).lose5(itself)
 }
 
 // lose5 marks connections as lost. Each client keeps one visit for all those that it has lost on a volume.
-func (r roster) lose5(which func(cluster.Writer) bool) roster {
+func (r clientTable) lose5(which func(cluster.Writer) bool) clientTable {
 	for i := len(r) - 1; i >= 0; i-- {
 		v := r[i]
 		if v.Lost || !which(v.Writer) {
@@ -54,7 +54,7 @@ func (r roster) lose5(which func(cluster.Writer) bool) roster {
 			r = slices.Delete(r, i, i+1)
 			continue
 		}
-		at := slices.IndexFunc(r, func(o visit) bool {
+		at := slices.IndexFunc(r, func(o clientRecord) bool {
 			return o.Lost && !o.Socket && !v.Socket && o.Identity == v.Identity && o.Boot == v.Boot && o.Start == v.Start && o.Guest == v.Guest && o.Volume == v.Volume
 		})
 		if at < 0 {
@@ -73,14 +73,14 @@ func (r roster) lose5(which func(cluster.Writer) bool) roster {
 // An owner with no visit of its own takes nobody's place. Its claim may have arrived
 // after its connection's end, and those visits are then all that remembers its client. So it may
 // be a guest, unless it has an incarnation: then it is a process behind an attach.
-func (r roster) wrote5(id cluster.VolumeID, owner cluster.Writer, keepOpen bool) roster {
-	var own visit
-	at := slices.IndexFunc(r, func(v visit) bool { return v.Is(owner) })
+func (r clientTable) wrote5(id cluster.VolumeID, owner cluster.Writer, keepOpen bool) clientTable {
+	var own clientRecord
+	at := slices.IndexFunc(r, func(v clientRecord) bool { return v.Is(owner) })
 	listed := at >= 0
 	if listed {
 		own = r[at]
 	}
-	followed := func(v visit) bool {
+	followed := func(v clientRecord) bool {
 		return listed && v.Identity == owner.Identity && !v.Is(owner) && own.standsFor(v, id)
 	}
 	for i := range r {
@@ -92,7 +92,7 @@ func (r roster) wrote5(id cluster.VolumeID, owner cluster.Writer, keepOpen bool)
 			r[i].Beside = own.beside(r[i])
 		}
 	}
-	return r.forget(func(v visit) bool { return followed(v) && !v.Covered })
+	return r.forget(func(v clientRecord) bool { return followed(v) && !v.Covered })
 }
 
 // settleCovered returns the covered connections that a new writer would outdate, to be asked for a sign of life.
@@ -100,13 +100,13 @@ func (r roster) wrote5(id cluster.VolumeID, owner cluster.Writer, keepOpen bool)
 //
 // A gateway's silence says nothing of a client that has not left that gateway. Such a connection is an ordinary one again.
 func (t *txn) settleCovered(v *volume, q *wire.Register) (ask []cluster.Writer) {
-	t.editRoster(v.Name, func(r roster) roster {
+	t.editClientTable(v.Name, func(r clientTable) clientTable {
 		for i, e := range r {
 			if e.Beside && !t.abandoned(e) && slices.Contains(q.Unheard, e.Generation) {
 				r[i].Covered = false
 			}
 		}
-		r = r.forget(func(e visit) bool { return e.Covered && slices.Contains(q.Silent, e.Generation) })
+		r = r.forget(func(e clientRecord) bool { return e.Covered && slices.Contains(q.Silent, e.Generation) })
 		for _, e := range r {
 			if e.Covered && !e.MayReturnAs(q.Writer) && !e.returnsAs(q.Writer, q.Guest) {
 				ask = append(ask, e.Writer)
@@ -118,10 +118,10 @@ func (t *txn) settleCovered(v *volume, q *wire.Register) (ask []cluster.Writer) 
 }
 
 // abandoned reports whether a covered connection has ended with its gateway.
-func (s *State) abandoned(v visit) bool { return v.Covered && !v.Attach && !s.runs(v.Writer) }
+func (s *State) abandoned(v clientRecord) bool { return v.Covered && !v.Attach && !s.runs(v.Writer) }
 
 // loseEarlier5 marks as lost those of a client's connections that showed no life, or whose gateway has restarted.
-func (t *txn) loseEarlier5(r roster, q *wire.Register) roster {
+func (t *txn) loseEarlier5(r clientTable, q *wire.Register) clientTable {
 	return r.lose5(func(old cluster.Writer) bool {
 		return old.Identity == q.Writer.Identity && !old.Is(q.Writer) && (slices.Contains(q.Fence, old.Generation) || !old.Attach && !t.runs(old))
 	})
@@ -130,9 +130,9 @@ func (t *txn) loseEarlier5(r roster, q *wire.Register) roster {
 // admitPlain5 registers a plain client, or a guest, of a volume that is not shared.
 func (t *txn) admitPlain5(v *volume, q *wire.Register) (a wire.Registered) {
 	w := q.Writer
-	t.editRoster(v.Name, func(r roster) roster {
+	t.editClientTable(v.Name, func(r clientTable) clientTable {
 		r = t.loseEarlier5(r, q)
-		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
+		at := slices.IndexFunc(r, func(e clientRecord) bool { return e.Is(w) })
 		switch {
 		case at >= 0 && q.Since == 0: // the call was repeated
 			a.Generation = r[at].Generation
@@ -147,7 +147,7 @@ func (t *txn) admitPlain5(v *volume, q *wire.Register) (a wire.Registered) {
 			return r
 		}
 		w.Generation = a.Generation
-		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Volume: v.ID}
+		own := clientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, Volume: v.ID}
 		switch {
 		case t.before(5):
 		case at >= 0:
@@ -155,13 +155,13 @@ func (t *txn) admitPlain5(v *volume, q *wire.Register) (a wire.Registered) {
 		case q.Plain && q.Since != 0: // its visit was merged or forgotten, so it may have opened before any other
 			own.First = 1
 		}
-		return append(r.forget(func(e visit) bool { return e.Is(w) }), own)
+		return append(r.forget(func(e clientRecord) bool { return e.Is(w) }), own)
 	})
 	return a
 }
 
 // vet5 refuses a new connection that may be the return of an outdated client. It names those whose goodbye may be on its way.
-func (t *txn) vet5(r roster, v *volume, q *wire.Register) (a wire.Registered) {
+func (t *txn) vet5(r clientTable, v *volume, q *wire.Register) (a wire.Registered) {
 	if t.unlistedFor(v).refuses(q) {
 		return wire.Registered{Refusal: wire.Unlisted}
 	}
@@ -179,7 +179,7 @@ func (t *txn) vet5(r roster, v *volume, q *wire.Register) (a wire.Registered) {
 			a.Refusal, a.Earlier = wire.Interrupted, append(a.Earlier, e.Writer)
 		}
 	}
-	if len(r) >= maxVisits && !v.Shared { // there it is asked about listed connections too
+	if len(r) >= maxClientRecords && !v.Shared { // there it is asked about listed connections too
 		return wire.Registered{Refusal: wire.Crowded}
 	}
 	return a
@@ -189,18 +189,18 @@ func (t *txn) vet5(r roster, v *volume, q *wire.Register) (a wire.Registered) {
 const maxElsewhere = 8
 
 // opened returns the generation that the visit's connection first had.
-func (v *visit) opened() cluster.Generation { return cmp.Or(v.First, v.Generation) }
+func (v *clientRecord) opened() cluster.Generation { return cmp.Or(v.First, v.Generation) }
 
 // beside reports whether a connection came through the same gateway as this one, or was open at some time since this
 // one opened. Then this one is not where its client went when its gateway died.
-func (v *visit) beside(e visit) bool {
+func (v *clientRecord) beside(e clientRecord) bool {
 	return v.sharesGateway(e) || max(e.Generation, e.Seen) >= v.opened()
 }
 
 // noteKept takes note of which other connections of a new one's identity are still open. Only so many were asked about.
 func (t *txn) noteKept(v *volume, q *wire.Register, granted cluster.Generation) {
 	var ask []cluster.Writer
-	r, own := t.p.Rosters[v.Name], visit{Writer: q.Writer, visit5: visit5{First: granted}}
+	r, own := t.p.ClientTables[v.Name], clientRecord{Writer: q.Writer, clientRecord5: clientRecord5{First: granted}}
 	for i, e := range slices.Backward(r) {
 		if e.Volume != v.ID || e.Socket || e.Is(q.Writer) || e.Identity != q.Writer.Identity || e.Untagged || t.lost(e) {
 			continue
@@ -220,16 +220,16 @@ func (t *txn) noteKept(v *volume, q *wire.Register, granted cluster.Generation) 
 
 // dropGuesses makes every covered connection an ordinary one, which is remembered when it is lost.
 func (t *txn) dropGuesses() {
-	for _, r := range t.p.Rosters {
+	for _, r := range t.p.ClientTables {
 		for i := range r {
-			r[i].visit5 = visit5{}
+			r[i].clientRecord5 = clientRecord5{}
 		}
 	}
 }
 
 // markUntagged marks an earlier release's plain clients that have no tag.
 func (t *txn) markUntagged() {
-	for _, r := range t.p.Rosters {
+	for _, r := range t.p.ClientTables {
 		for i, e := range r {
 			r[i].Untagged = !e.Guest && !e.Socket && !strings.Contains(e.Identity, "/")
 			if v := t.volumes[e.Volume]; v != nil && v.Ownership.ownerName() == e.Identity && (v.Ownership.ownedBy(e.Writer) || !v.Ownership.Owner.Attach) {

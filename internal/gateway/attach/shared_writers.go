@@ -13,18 +13,18 @@ import (
 // must not reach a later volume of the name, and which keeps the writer's goodbye from counting. So each also has
 // a token, from its first connection until it exits. That token is never shown to the log.
 
-// sharers are the processes that have a shared volume open.
-type sharers struct {
+// sharedWriters are the processes that have a shared volume open.
+type sharedWriters struct {
 	mu   sync.Mutex // held while their tokens change
-	open map[sharerKey]*sharer
+	open map[sharedWriterKey]*sharedWriter
 }
 
-type sharerKey struct {
+type sharedWriterKey struct {
 	volume  cluster.VolumeID
 	process frontend.Process
 }
 
-type sharer struct {
+type sharedWriter struct {
 	connections int
 	// lost means that a connection of the process has ended without a goodbye, and that it has not written since.
 	lost bool
@@ -35,27 +35,27 @@ type sharing struct {
 	frontend.Export
 	writer *gateway.Writer
 	a      *Attachment
-	key    sharerKey
+	key    sharedWriterKey
 	wrote  bool
 }
 
 // share stores a process's token before it can read.
 func (a *Attachment) share(e frontend.Export, w *gateway.Writer, process frontend.Process) (frontend.Export, error) {
-	key, generation := sharerKey{w.Request().Volume, process}, w.Identity().Generation
-	a.sharers.mu.Lock()
-	defer a.sharers.mu.Unlock()
-	s := a.sharers.open[key]
+	key, generation := sharedWriterKey{w.Request().Volume, process}, w.Identity().Generation
+	a.sharedWriters.mu.Lock()
+	defer a.sharedWriters.mu.Unlock()
+	s := a.sharedWriters.open[key]
 	if s == nil {
-		s = &sharer{}
+		s = &sharedWriter{}
 		err := a.changeTokens(key.volume, func(list []token) []token {
-			s.lost = slices.ContainsFunc(list, func(k token) bool { return a.tokenOf(process)(k) && !k.Parted })
+			s.lost = slices.ContainsFunc(list, func(k token) bool { return a.tokenOf(process)(k) && !k.DisconnectedCleanly })
 			return a.withToken(list, token{Process: process, Token: cluster.NewNonce(), Generation: generation})
 		})
 		if err != nil {
 			e.Withdraw()
 			return nil, err
 		}
-		a.sharers.open[key] = s
+		a.sharedWriters.open[key] = s
 	}
 	s.connections++
 	return &sharing{Export: e, writer: w, a: a, key: key}, nil
@@ -81,27 +81,29 @@ func (c *sharing) Withdraw() {
 
 func (c *sharing) part(orderly bool) {
 	a := c.a
-	a.sharers.mu.Lock()
-	defer a.sharers.mu.Unlock()
-	s := a.sharers.open[c.key]
+	a.sharedWriters.mu.Lock()
+	defer a.sharedWriters.mu.Unlock()
+	s := a.sharedWriters.open[c.key]
 	s.lost = !orderly || s.lost && !c.wrote
 	if s.connections--; s.connections > 0 {
 		return
 	}
-	delete(a.sharers.open, c.key)
+	delete(a.sharedWriters.open, c.key)
 	if s.lost {
 		return
 	}
 	a.tidyTokens(c.key.volume, func(list []token) []token {
 		for i, k := range list {
-			list[i].Parted = k.Parted || a.tokenOf(c.key.process)(k)
+			list[i].DisconnectedCleanly = k.DisconnectedCleanly || a.tokenOf(c.key.process)(k)
 		}
 		return list
 	})
 }
 
-// remembersSharers reports whether a process that still runs has a shared volume open, or has lost its connection to it.
-func (a *Attachment) remembersSharers(volume cluster.VolumeID) bool {
+// remembersSharedWriters reports whether a process that still runs has a shared volume open, or has lost its connection to it.
+func (a *Attachment) remembersSharedWriters(volume cluster.VolumeID) bool {
 	list, err := a.tokens.of(volume)
-	return err != nil || slices.ContainsFunc(list, func(k token) bool { return k.Process != "" && !k.Outdated && !k.Parted && !a.cfg.Exited(k.Process) })
+	return err != nil || slices.ContainsFunc(list, func(k token) bool {
+		return k.Process != "" && !k.Outdated && !k.DisconnectedCleanly && !a.cfg.Exited(k.Process)
+	})
 }

@@ -8,27 +8,27 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// maxGoodbyes bounds the ends of attaches' writers that a gateway holds for the leader.
-const maxGoodbyes = 16_384
+// maxCleanDisconnects bounds the ends of attaches' writers that a gateway holds for the leader.
+const maxCleanDisconnects = 16_384
 
-// goodbyes are on their way to the leader. A workstation that powers off cannot wait for one to be elected.
-type goodbyes struct {
+// cleanDisconnects are on their way to the leader. A workstation that powers off cannot wait for one to be elected.
+type cleanDisconnects struct {
 	mu      sync.Mutex
-	pending map[wire.Leave]*goodbye
+	pending map[wire.Leave]*cleanDisconnect
 }
 
-type goodbye struct {
+type cleanDisconnect struct {
 	done chan struct{}
 	err  error
 }
 
 // passOn tells the log of a writer's end. It goes on trying after ctx ends, for as long as the gateway runs.
 func (g *Gateway) passOn(ctx context.Context, q wire.Leave) error {
-	all := &g.goodbyes
+	all := &g.cleanDisconnects
 	all.mu.Lock()
 	b := all.pending[q]
-	if b == nil && len(all.pending) < maxGoodbyes {
-		b = &goodbye{done: make(chan struct{})}
+	if b == nil && len(all.pending) < maxCleanDisconnects {
+		b = &cleanDisconnect{done: make(chan struct{})}
 		all.pending[q] = b
 		go func() {
 			b.err = g.member.Leave(g.pipeline.ctx, q)

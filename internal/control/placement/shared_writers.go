@@ -26,25 +26,25 @@ import (
 // network, and the attach remembers its processes.
 
 // outdates reports whether a visit's client may have a cache that is not of this volume's data.
-func (v *volume) outdates(e visit) bool {
+func (v *volume) outdates(e clientRecord) bool {
 	return e.outdatedOn(v.ID) || v.Shared && !e.Socket && e.Volume != v.ID
 }
 
 // retired reports whether a sharer's connection may never write again.
-func (v *visit) retired() bool { return v.Lost || v.Ousted }
+func (v *clientRecord) retired() bool { return v.Lost || v.Ousted }
 
-// admitSharer registers a writer of a shared volume.
-func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
+// admitSharedWriter registers a writer of a shared volume.
+func (t *txn) admitSharedWriter(v *volume, q *wire.Register) (a wire.Registered) {
 	w, client := q.Writer, t.clientOf(v, q)
-	t.editRoster(v.Name, func(r roster) roster {
+	t.editClientTable(v.Name, func(r clientTable) clientTable {
 		r = r.lose(func(old cluster.Writer) bool {
 			return old.Identity != w.Identity && slices.Contains(q.Fence, old.Generation) && client.has(old)
 		})
-		r = t.loseEarlier(r, q).forget(func(e visit) bool {
+		r = t.loseEarlier(r, q).forget(func(e clientRecord) bool {
 			rebooted := e.Lost && e.Identity == w.Identity && e.before(q.Boot)
 			return e.Socket && (t.volumes[e.Volume] == nil || rebooted)
 		})
-		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
+		at := slices.IndexFunc(r, func(e clientRecord) bool { return e.Is(w) })
 		switch {
 		case !q.Plain && t.unlistedFor(v).refusesSocket(q):
 			a.Refusal = wire.Unlisted
@@ -59,21 +59,21 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 		default:
 			a = t.vet(r, v, q)
 		}
-		if at < 0 && len(r) >= maxVisits || !t.before(8) && len(q.Processes) > maxProcesses {
+		if at < 0 && len(r) >= maxClientRecords || !t.before(8) && len(q.Processes) > maxProcesses {
 			a.Refusal = wire.Crowded
 		}
 		if a.Refusal == 0 {
-			a.Generation, a.Refusal = t.placeSharer(r, v, q)
+			a.Generation, a.Refusal = t.placeSharedWriter(r, v, q)
 		}
 		if a.Refusal != 0 {
 			return r
 		}
 		w.Generation = a.Generation
-		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, Sharer: true, Volume: v.ID, Initiator: t.isInitiator(q)}
+		own := clientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, SharedWriter: true, Volume: v.ID, Initiator: t.isInitiator(q)}
 		own.ByTag = client.tag != ""
 		reincarnated := at >= 0 && !r[at].Same(w)
 		if own.Socket || at < 0 {
-			r = append(r.forget(func(e visit) bool { return e.Is(w) }), own)
+			r = append(r.forget(func(e clientRecord) bool { return e.Is(w) }), own)
 		}
 		a.Follows = slices.ContainsFunc(r, own.replaces)
 		if !t.before(7) {
@@ -105,7 +105,7 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 }
 
 // replaces reports whether a sharer's first write takes the place of another visit.
-func (v *visit) replaces(e visit) bool {
+func (v *clientRecord) replaces(e clientRecord) bool {
 	plainWriter := !e.Socket && !e.Process && !e.Departed && !e.Viewer
 	earlier := e.Volume == v.Volume && e.Generation < v.Generation && !e.Is(v.Writer)
 	return plainWriter && earlier && v.client().has(e.Writer)
@@ -118,8 +118,8 @@ func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation
 		token    cluster.Nonce
 	}
 	replaced := map[connection]bool{}
-	t.editRoster(v.Name, func(r roster) roster {
-		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
+	t.editClientTable(v.Name, func(r clientTable) clientTable {
+		at := slices.IndexFunc(r, func(e clientRecord) bool { return e.Is(w) })
 		if at < 0 || r[at].retired() {
 			refusal = wire.Replaced
 			return r
@@ -132,7 +132,7 @@ func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation
 				replaced[connection{e.Identity, e.Token}], r[i].Ousted = true, true
 			}
 		}
-		return r.forget(func(e visit) bool {
+		return r.forget(func(e clientRecord) bool {
 			ended := t.lost(e) || e.before(own.Boot)
 			sameIdentity := e.Identity == own.Identity // a release must still bar the tag's other certificates
 			return own.replaces(e) && sameIdentity && ended && !own.Socket && own.standsFor(e, v.ID)
@@ -152,7 +152,7 @@ func (t *txn) toSettle(v *volume, q *wire.Register) (earlier []cluster.Writer) {
 	client := t.clientOf(v, q)
 	joins := !q.Plain && q.Since != 0 && !t.before(8)
 	replaceable := map[cluster.Nonce]bool{}
-	for _, e := range t.p.Rosters[v.Name] {
+	for _, e := range t.p.ClientTables[v.Name] {
 		if v.Shared && !e.Socket && !joins && client.has(e.Writer) {
 			replaceable[e.Token] = true
 		}
@@ -165,10 +165,10 @@ func (t *txn) toSettle(v *volume, q *wire.Register) (earlier []cluster.Writer) {
 	return earlier
 }
 
-// absentSharers returns the identities that may return to a shared volume with a cache, or with a write to repeat.
-func (s *State) absentSharers(v *volume) (identities []string) {
-	for _, e := range s.p.Rosters[v.Name] {
-		if e.Parted && !e.Guest || e.Viewer {
+// absentSharedWriters returns the identities that may return to a shared volume with a cache, or with a write to repeat.
+func (s *State) absentSharedWriters(v *volume) (identities []string) {
+	for _, e := range s.p.ClientTables[v.Name] {
+		if e.DisconnectedCleanly && !e.Guest || e.Viewer {
 			continue
 		}
 		absent := s.lost(e) || e.Ousted || e.Generation <= v.Ownership.Ended

@@ -16,14 +16,14 @@ import (
 // of the name is open to it until another writes.
 
 // left takes note of a connection's end.
-func (r roster) left(q *wire.Leave, itself func(cluster.Writer) bool) roster {
-	at := slices.IndexFunc(r, func(v visit) bool { return itself(v.Writer) })
+func (r clientTable) left(q *wire.Leave, itself func(cluster.Writer) bool) clientTable {
+	at := slices.IndexFunc(r, func(v clientRecord) bool { return itself(v.Writer) })
 	if at < 0 {
 		return r
 	}
 	own := r[at]
 	// A process that may have kept its cache past its goodbye has kept its token too.
-	leftToAttach := q.Orderly && own.Socket || (q.Orderly || q.Parted) && own.Process
+	leftToAttach := q.Orderly && own.Socket || (q.Orderly || q.DisconnectedWithCache) && own.Process
 	cleared := q.Orderly && (own.Viewer || r.overtakenByOwnTool(own))
 	neverOpened := q.Unopened && !own.Lost
 	if leftToAttach || cleared || neverOpened {
@@ -38,46 +38,48 @@ func (r roster) left(q *wire.Leave, itself func(cluster.Writer) bool) roster {
 }
 
 // left6 is left for the entries before level 7.
-func (r roster) left6(q *wire.Leave, itself func(cluster.Writer) bool) roster {
-	r = r.forget(func(v visit) bool {
-		uncached := q.Orderly && !v.outlastsGoodbye6() || q.Parted && v.Process || q.Unopened && !v.Lost
+func (r clientTable) left6(q *wire.Leave, itself func(cluster.Writer) bool) clientTable {
+	r = r.forget(func(v clientRecord) bool {
+		uncached := q.Orderly && !v.outlastsCleanDisconnect6() || q.DisconnectedWithCache && v.Process || q.Unopened && !v.Lost
 		return itself(v.Writer) && uncached
 	})
 	for i := range r {
 		if q.Orderly && itself(r[i].Writer) {
-			r[i].Parted = true
+			r[i].DisconnectedCleanly = true
 		}
 	}
 	return r.lose(itself)
 }
 
-func (v *visit) outlastsGoodbye6() bool {
-	return v.Guest || !v.Untagged && v.Boot == 0 && !v.Sharer && !v.Socket
+func (v *clientRecord) outlastsCleanDisconnect6() bool {
+	return v.Guest || !v.Untagged && v.Boot == 0 && !v.SharedWriter && !v.Socket
 }
 
 // part takes note of a goodbye.
-func (v *visit) part() { v.Parted, v.Departed = true, !v.outlastsGoodbye6() }
+func (v *clientRecord) part() {
+	v.DisconnectedCleanly, v.Departed = true, !v.outlastsCleanDisconnect6()
+}
 
 // mayStartAfresh reports whether a client has said goodbye, and has only this name to come by when it has no cache.
-func (v *visit) mayStartAfresh() bool {
+func (v *clientRecord) mayStartAfresh() bool {
 	system := v.Initiator && v.Boot != 0
 	return v.Departed && (v.Untagged || system)
 }
 
 // mayHaveMovedTo reports whether a writer may be the visit's client, at a new address.
-func (v *visit) mayHaveMovedTo(w cluster.Writer) bool {
+func (v *clientRecord) mayHaveMovedTo(w cluster.Writer) bool {
 	return w.MayHaveMovedFrom(v.Identity) && !v.Departed
 }
 
 // outlives reports whether a visit is a later mount than another of its identity, which has said goodbye.
-func (v *visit) outlives(e visit) bool {
+func (v *clientRecord) outlives(e clientRecord) bool {
 	return e.Departed && e.Identity == v.Identity && e.Generation < v.Generation && e.before(v.Boot)
 }
 
 // overtakenByOwnTool reports whether a client with no tag was outdated only by a tool of its own
 // identity. Any other write would have outdated that tool too, which stays listed for both.
-func (r roster) overtakenByOwnTool(v visit) bool {
-	return v.Untagged && !v.current() && slices.ContainsFunc(r, func(e visit) bool {
+func (r clientTable) overtakenByOwnTool(v clientRecord) bool {
+	return v.Untagged && !v.current() && slices.ContainsFunc(r, func(e clientRecord) bool {
 		return e.Untagged && e.Identity == v.Identity && e.Volume == v.Volume && e.Boot == v.Boot && e.current()
 	})
 }

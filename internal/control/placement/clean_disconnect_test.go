@@ -36,7 +36,7 @@ func TestAMachinesNewMountsNeedNoOperatorAndLeaveOneVisit(t *testing.T) {
 		for mount := range cluster.Nonce(10) {
 			f.arrive("/desk", asMount(mount+1)).end(true)
 		}
-		if r := f.p.Rosters["v"]; len(r) != 1 {
+		if r := f.p.ClientTables["v"]; len(r) != 1 {
 			t.Fatalf("ten mounts left %d visits", len(r))
 		}
 		f.mountMany(asTool)
@@ -75,7 +75,7 @@ func TestTagsThatLeftASharedVolumeAreOutdatedByOtherDataUnderItsName(t *testing.
 		for i := range 2 * tags {
 			f.mustTurn(fmt.Sprint("/", i%tags), asTool)
 		}
-		if r := f.p.Rosters["v"]; len(r) > keptByName {
+		if r := f.p.ClientTables["v"]; len(r) > keptByName {
 			t.Fatalf("%d tags are kept by name", len(r))
 		}
 		change(f)
@@ -111,7 +111,7 @@ func TestAViewerThatKeepsLosingItsSessionTakesLittleRoom(t *testing.T) {
 	for range 5 * maxViewerSessions {
 		f.arrive("/iscsi", func(q *wire.Register) { q.Lists = wire.ListViewer })
 	}
-	if r := f.p.Rosters["v"]; len(r) > maxViewerSessions {
+	if r := f.p.ClientTables["v"]; len(r) > maxViewerSessions {
 		t.Errorf("it has %d visits", len(r))
 	}
 	f.expect("its return", f.turn("/iscsi", asSystemInitiator), wire.Interrupted)

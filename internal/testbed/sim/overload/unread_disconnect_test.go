@@ -9,7 +9,7 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-const blocksBeforeGoodbye = 24
+const blocksBeforeDisconnect = 24
 
 // leaveUnreadWrites has a client close behind its goodbye, while its writes wait in the socket behind one that waits for its limit.
 func leaveUnreadWrites(s *sim.Story, dial load.Dialer) {
@@ -25,7 +25,7 @@ func leaveUnreadWrites(s *sim.Story, dial load.Dialer) {
 		s.BeginRead(c, 0, 32*sim.MiB)
 		time.Sleep(time.Second)
 	}
-	for i := range int64(blocksBeforeGoodbye) {
+	for i := range int64(blocksBeforeDisconnect) {
 		s.BeginWrite(old, i*4096, 4096, '1')
 	}
 	leaveInHaste(s, old)
@@ -35,9 +35,9 @@ func TestUnreadWritesBeforeAGoodbyeComeBeforeTheNextConnections(t *testing.T) {
 	sim.EitherWay(t, admin.NewVolume{Size: 32 * sim.MiB}, func(s *sim.Story, dial load.Dialer) {
 		leaveUnreadWrites(s, dial)
 		next, got := s.Tagged(dial, "editor"), make([]byte, 2*4096)
-		s.Must(next.Write(sim.BlockOf('2'), (blocksBeforeGoodbye-1)*4096))
+		s.Must(next.Write(sim.BlockOf('2'), (blocksBeforeDisconnect-1)*4096))
 		time.Sleep(15 * time.Second)
-		s.Must(next.Read(got, (blocksBeforeGoodbye-2)*4096))
+		s.Must(next.Read(got, (blocksBeforeDisconnect-2)*4096))
 		if got[0] != '1' || got[4096] != '2' {
 			s.Fatalf("the last two blocks have %q and %q", got[0], got[4096])
 		}

@@ -20,7 +20,7 @@ func TestAnUpgradeListsASharedVolumesWritersAndOutdatesNoneOfThem(t *testing.T) 
 	f.old(Command{SetShared: &SetShared{Name: "v", Shared: true}})
 	f.old(Command{Register: &wire.Register{Volume: 1, Shared: true, Plain: true, Writer: f.client("b").Writer}})
 	f.must(f.start("g1", ""))
-	if got := f.Visitors(1); !slices.Equal(got.Away, []string{"b"}) || !slices.Equal(got.Outdated, []string{"a"}) {
+	if got := f.ListedClients(1); !slices.Equal(got.Away, []string{"b"}) || !slices.Equal(got.Outdated, []string{"a"}) {
 		t.Fatalf("the visitors are %+v", got)
 	}
 	f.expect("a writer of the shared volume", f.share("b").answer.Refusal, 0)

@@ -11,13 +11,13 @@ import (
 )
 
 const (
-	// maxVisits bounds one roster. At the bound new clients are refused: to forget one could let it write.
-	maxVisits = 16_384
-	// maxOrphanRosters bounds the rosters whose volumes have been deleted.
-	maxOrphanRosters = 100_000
+	// maxClientRecords bounds one roster. At the bound new clients are refused: to forget one could let it write.
+	maxClientRecords = 16_384
+	// maxOrphanClientTables bounds the rosters whose volumes have been deleted.
+	maxOrphanClientTables = 100_000
 )
 
-// roster lists the clients that were given a writable export under one volume's name, and may still have a cache of it.
+// clientTable lists the clients that were given a writable export under one volume's name, and may still have a cache of it.
 //
 // NBD has no session. A client that reconnects keeps its cache, and looks like a new one. So every connection is
 // listed before its client can read, every first write marks the visits of all other caches as outdated, and an outdated
@@ -28,29 +28,29 @@ const (
 // does. So a tag stays listed, and a client that starts afresh takes a new one.
 //
 // An identity with no tag may be several programs. So there every connection counts as a cache of its own when
-// it writes. But any of them may be an outdated one's return, even at another address. goodbye.go says how a tool can be run twice.
+// it writes. But any of them may be an outdated one's return, even at another address. clean_disconnect.go says how a tool can be run twice.
 //
 // An attach tells the processes on its socket apart by their tokens. But behind a relay that forks, a client returns as a new
 // process. So the roster lists those too, and one that is outdated shuts its socket out.
 //
 // Clients reconnect by name, so a roster outlasts its volume. It is changed in place, and never handed out.
-type roster []visit
+type clientTable []clientRecord
 
-// rosters go by a volume's name. None is empty.
-type rosters map[string]roster
+// clientTables go by a volume's name. None is empty.
+type clientTables map[string]clientTable
 
 var sortingEncoder, _ = cbor.CanonicalEncOptions().EncMode()
 
 // MarshalCBOR sorts the names, so that equal states give equal snapshots.
-func (r rosters) MarshalCBOR() ([]byte, error) {
+func (r clientTables) MarshalCBOR() ([]byte, error) {
 	if len(r) == 0 {
 		r = nil
 	}
-	return sortingEncoder.Marshal(map[string]roster(r))
+	return sortingEncoder.Marshal(map[string]clientTable(r))
 }
 
-// visit is one connection, or all the lost ones of a client.
-type visit struct {
+// clientRecord is one connection, or all the lost ones of a client.
+type clientRecord struct {
 	// Writer's Token is zero if the visit stands for several connections. No one goodbye ends it then.
 	cluster.Writer
 	// Boot, if set, names a start of its host or a mount, which its cache does not outlast.
@@ -60,15 +60,15 @@ type visit struct {
 	Guest  bool `cbor:",omitempty"`
 	// Ousted means that a later connection of its identity has written to its shared volume. Its own goodbye still ends it.
 	Ousted bool `cbor:",omitempty"`
-	// Parted means that all its connections ended with a goodbye. It is Lost too.
-	Parted bool `cbor:",omitempty"`
+	// DisconnectedCleanly means that all its connections ended with a goodbye. It is Lost too.
+	DisconnectedCleanly bool `cbor:"Parted,omitempty" json:"Parted"`
 	// Departed is set with Parted for a sharer, a mount or a client with no tag. Level 6 forgot those, so a rule about them needs no guard.
 	Departed bool `cbor:",omitempty" json:",omitempty"`
 	// Socket marks the writer of an attach's socket, on a shared volume. Process marks a process there, on any other.
 	Socket  bool `cbor:",omitempty"`
 	Process bool `cbor:",omitempty"`
-	// Sharer marks a visit to a shared volume.
-	Sharer bool `cbor:",omitempty"`
+	// SharedWriter marks a visit to a shared volume.
+	SharedWriter bool `cbor:"Sharer,omitempty" json:"Sharer"`
 	// ByTag, from level 8, marks a sharer whose client goes by its tag, under any certificate. See same_client.go.
 	ByTag bool `cbor:",omitempty" json:",omitempty"`
 	// Placeless marks a sharer that has returned to a full volume, and is not yet among its writers. See places.go.
@@ -87,29 +87,31 @@ type visit struct {
 	Replaced cluster.VolumeID `cbor:",omitempty"`
 	// Renamed means that Volume lives on under another name. So the visit is outdated even on a new volume that nobody has written.
 	Renamed bool `cbor:",omitempty" json:",omitempty"`
-	visit5
+	clientRecord5
 }
 
-func (v *visit) outdatedOn(id cluster.VolumeID) bool {
+func (v *clientRecord) outdatedOn(id cluster.VolumeID) bool {
 	return !v.Socket && (v.Volume == id && v.Outdated || v.Replaced == id || v.Renamed)
 }
 
 // before reports whether the visit is known to be from another start of its host, or another mount.
-func (v *visit) before(boot cluster.Nonce) bool { return v.Boot != boot && v.Boot != 0 && boot != 0 }
+func (v *clientRecord) before(boot cluster.Nonce) bool {
+	return v.Boot != boot && v.Boot != 0 && boot != 0
+}
 
 // mayReturnAs reports whether a connection could be that of the visit's client. A guest returns as a guest, and with its start if it has one.
 // Only a guest can return with a start that it did not have.
-func (v *visit) mayReturnAs(w cluster.Writer, guest bool) bool {
+func (v *clientRecord) mayReturnAs(w cluster.Writer, guest bool) bool {
 	return v.Identity == w.Identity && (v.Start == w.Start || v.Start == 0 && v.Guest) && (guest || !v.Guest)
 }
 
 // returnsAs reports whether a writer is taken for the visit's client, so that its write is no news to that.
-func (v *visit) returnsAs(w cluster.Writer, guest bool) bool {
+func (v *clientRecord) returnsAs(w cluster.Writer, guest bool) bool {
 	return v.mayReturnAs(w, guest) && !v.Untagged && !w.Untagged
 }
 
-func (v *visit) outdate(on cluster.VolumeID) {
-	v.Covered = false // see visit5
+func (v *clientRecord) outdate(on cluster.VolumeID) {
+	v.Covered = false // see clientRecord5
 	if v.Volume == on {
 		v.Outdated = true
 	} else {
@@ -117,9 +119,11 @@ func (v *visit) outdate(on cluster.VolumeID) {
 	}
 }
 
-func (r roster) forget(which func(visit) bool) roster { return slices.DeleteFunc(r, which) }
+func (r clientTable) forget(which func(clientRecord) bool) clientTable {
+	return slices.DeleteFunc(r, which)
+}
 
-func (r roster) count(which func(visit) bool) (n int) {
+func (r clientTable) count(which func(clientRecord) bool) (n int) {
 	for _, e := range r {
 		if which(e) {
 			n++
@@ -129,22 +133,22 @@ func (r roster) count(which func(visit) bool) (n int) {
 }
 
 // current reports whether nobody else has written under the volume's name since the visit began.
-func (v *visit) current() bool { return !v.Outdated && v.Replaced == 0 }
+func (v *clientRecord) current() bool { return !v.Outdated && v.Replaced == 0 }
 
 // lose marks connections as lost. Each client keeps one visit for all those that it has lost on a volume.
-func (r roster) lose(which func(cluster.Writer) bool) roster {
+func (r clientTable) lose(which func(cluster.Writer) bool) clientTable {
 	for i := len(r) - 1; i >= 0; i-- {
 		v := r[i]
 		if v.Lost || !which(v.Writer) {
 			continue
 		}
-		at := slices.IndexFunc(r, func(o visit) bool { return o.Lost && o.alike(v) })
+		at := slices.IndexFunc(r, func(o clientRecord) bool { return o.Lost && o.alike(v) })
 		if at < 0 {
 			r[i].Lost = true
 			continue
 		}
 		all := &r[at]
-		all.Token, all.Parted, all.Renamed = 0, all.Parted && v.Parted, all.Renamed || v.Renamed
+		all.Token, all.DisconnectedCleanly, all.Renamed = 0, all.DisconnectedCleanly && v.DisconnectedCleanly, all.Renamed || v.Renamed
 		all.Outdated, all.Replaced = all.Outdated || v.Outdated, max(all.Replaced, v.Replaced)
 		all.Initiator = all.Initiator || v.Initiator
 		r = slices.Delete(r, i, i+1)
@@ -153,7 +157,7 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 }
 
 // alike reports whether two visits to one volume shut out the same connections once they are outdated.
-func (v *visit) alike(e visit) bool {
+func (v *clientRecord) alike(e clientRecord) bool {
 	sameName := v.Identity == e.Identity && v.Start == e.Start && v.Boot == e.Boot
 	sameKind := v.Guest == e.Guest && v.Process == e.Process && v.Viewer == e.Viewer && v.Departed == e.Departed && v.OnSocket == e.OnSocket
 	return sameName && sameKind && v.Volume == e.Volume && !v.Socket && !e.Socket
@@ -165,9 +169,9 @@ func (v *visit) alike(e visit) bool {
 // An owner with no visit of its own takes nobody's place. Its claim may have arrived
 // after its connection's end, and those visits are then all that remembers its client. So it may
 // be a guest, unless it has an incarnation: then it is a process behind an attach, and may have tags.
-func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer, tags []string, lost func(visit) bool) roster {
-	own := visit{Writer: owner, Guest: owner.Incarnation == 0}
-	at := slices.IndexFunc(r, func(v visit) bool { return v.Is(owner) })
+func (r clientTable) wrote(id cluster.VolumeID, owner cluster.Writer, tags []string, lost func(clientRecord) bool) clientTable {
+	own := clientRecord{Writer: owner, Guest: owner.Incarnation == 0}
+	at := slices.IndexFunc(r, func(v clientRecord) bool { return v.Is(owner) })
 	if at >= 0 {
 		own = r[at]
 	}
@@ -185,7 +189,7 @@ func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer, tags []string, 
 		return r
 	}
 	anyTagged := r.hasTagsOf(owner.Identity, tags)
-	return r.forget(func(e visit) bool {
+	return r.forget(func(e clientRecord) bool {
 		ended := lost(e) || e.Process && !anyTagged || e.before(own.Boot) // a process that lives on has its token
 		return e.Identity == owner.Identity && !e.Is(owner) && ended && own.standsFor(e, id)
 	})
@@ -193,40 +197,40 @@ func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer, tags []string, 
 
 // standsFor reports whether a visit that has written to a volume may take the place of another of its identity.
 // It may not if that one may still return, and is outdated or has no tag. Only a guest takes a guest's place.
-func (v *visit) standsFor(e visit, id cluster.VolumeID) bool {
+func (v *clientRecord) standsFor(e clientRecord, id cluster.VolumeID) bool {
 	return (!e.outdatedOn(id) && !e.Untagged || e.before(v.Boot)) && (v.Guest || !e.Guest)
 }
 
-func (t *txn) editRoster(name string, edit func(roster) roster) {
-	r := edit(t.p.Rosters[name])
+func (t *txn) editClientTable(name string, edit func(clientTable) clientTable) {
+	r := edit(t.p.ClientTables[name])
 	switch {
 	case len(r) == 0:
-		delete(t.p.Rosters, name)
-	case t.p.Rosters == nil:
-		t.p.Rosters = rosters{name: r}
+		delete(t.p.ClientTables, name)
+	case t.p.ClientTables == nil:
+		t.p.ClientTables = clientTables{name: r}
 	default:
-		t.p.Rosters[name] = r
+		t.p.ClientTables[name] = r
 	}
 }
 
 // lost reports whether a visit's connection is known to have ended, or to lead to a volume that is gone.
-func (s *State) lost(v visit) bool {
+func (s *State) lost(v clientRecord) bool {
 	return v.Lost || !v.Attach && !s.runs(v.Writer) || s.volumes[v.Volume] == nil || s.inTrash(v.Volume)
 }
 
 // loseEarlier marks as lost those of a client's connections that showed no life, or whose gateway has restarted.
-func (t *txn) loseEarlier(r roster, q *wire.Register) roster {
+func (t *txn) loseEarlier(r clientTable, q *wire.Register) clientTable {
 	return r.lose(func(old cluster.Writer) bool {
 		return old.Identity == q.Writer.Identity && !old.Is(q.Writer) && (slices.Contains(q.Fence, old.Generation) || !old.Attach && !t.runs(old))
 	})
 }
 
-// admitVisitor registers a plain client, or a process on an attach's socket, of a volume that is not shared.
-func (t *txn) admitVisitor(v *volume, q *wire.Register) (a wire.Registered) {
+// admitClient registers a plain client, or a process on an attach's socket, of a volume that is not shared.
+func (t *txn) admitClient(v *volume, q *wire.Register) (a wire.Registered) {
 	w := q.Writer
-	t.editRoster(v.Name, func(r roster) roster {
+	t.editClientTable(v.Name, func(r clientTable) clientTable {
 		r = t.loseEarlier(r, q)
-		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
+		at := slices.IndexFunc(r, func(e clientRecord) bool { return e.Is(w) })
 		switch {
 		case at >= 0 && q.Since == 0: // the call was repeated
 			a.Generation = r[at].Generation
@@ -241,14 +245,14 @@ func (t *txn) admitVisitor(v *volume, q *wire.Register) (a wire.Registered) {
 			return r
 		}
 		w.Generation = a.Generation
-		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Process: !q.Plain, Volume: v.ID, Initiator: t.isInitiator(q)}
-		return append(r.forget(func(e visit) bool { return e.Is(w) }), own)
+		own := clientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, Process: !q.Plain, Volume: v.ID, Initiator: t.isInitiator(q)}
+		return append(r.forget(func(e clientRecord) bool { return e.Is(w) }), own)
 	})
 	return a
 }
 
 // vet refuses a new connection that may be the return of an outdated client. It names those whose goodbye may be on its way.
-func (t *txn) vet(r roster, v *volume, q *wire.Register) wire.Registered {
+func (t *txn) vet(r clientTable, v *volume, q *wire.Register) wire.Registered {
 	if q.Plain && t.unlistedFor(v).refuses(q) {
 		return wire.Registered{Refusal: wire.Unlisted}
 	}
@@ -256,7 +260,7 @@ func (t *txn) vet(r roster, v *volume, q *wire.Register) wire.Registered {
 }
 
 // vetListed is vet, but for the clients that a restore has forgotten.
-func (t *txn) vetListed(r roster, v *volume, q *wire.Register) (a wire.Registered) {
+func (t *txn) vetListed(r clientTable, v *volume, q *wire.Register) (a wire.Registered) {
 	hashed := t.p.Hashed[v.Name]
 	if hashed.refuses(q) || r.answersForTools(q) && hashed.has(hashTag(q.Writer.Identity, 0, false)) {
 		return wire.Registered{Refusal: wire.Interrupted}
@@ -274,16 +278,16 @@ func (t *txn) vetListed(r roster, v *volume, q *wire.Register) (a wire.Registere
 	if a.Refusal == 0 && t.tagIsOutdated(r, v, q.Writer.Identity, q.Boot) {
 		return wire.Registered{Refusal: wire.Interrupted}
 	}
-	listed := slices.ContainsFunc(r, func(e visit) bool { return e.Identity == q.Writer.Identity })
+	listed := slices.ContainsFunc(r, func(e clientRecord) bool { return e.Identity == q.Writer.Identity })
 	newTag := q.Plain && !q.Writer.Untagged && !listed
-	if len(r) >= maxVisits && !v.Shared || newTag && hashed.len() >= maxHashed { // a shared volume's roster is measured by admitSharer
+	if len(r) >= maxClientRecords && !v.Shared || newTag && hashed.len() >= maxHashed { // a shared volume's roster is measured by admitSharedWriter
 		return wire.Registered{Refusal: wire.Crowded}
 	}
 	return a
 }
 
 // heldAgainst returns why a visit shuts a new connection out, or zero.
-func (r roster) heldAgainst(v *volume, e visit, q *wire.Register) wire.Refusal {
+func (r clientTable) heldAgainst(v *volume, e clientRecord, q *wire.Register) wire.Refusal {
 	switch {
 	case !v.outdates(e) || e.Process == q.Plain:
 		return 0
@@ -300,37 +304,37 @@ func (r roster) heldAgainst(v *volume, e visit, q *wire.Register) wire.Refusal {
 }
 
 // mayHaveAnyTag reports whether a guest may be one that an earlier release listed with no tag, since it came through an attach's socket.
-func (v *visit) mayHaveAnyTag(w cluster.Writer, guest bool) bool {
+func (v *clientRecord) mayHaveAnyTag(w cluster.Writer, guest bool) bool {
 	return v.Guest && guest && v.Identity == cluster.Principal(w.Identity) && v.Identity != w.Identity
 }
 
 // contested reports whether a connection that is later than a writer's may still become the owner.
 // The writer's client may then have given its own up, while a cut held its claim, and made that one.
 func (t *txn) contested(v *volume, w cluster.Writer) bool {
-	return v.Ownership.Offered > w.Generation || slices.ContainsFunc(t.p.Rosters[v.Name], func(e visit) bool {
+	return v.Ownership.Offered > w.Generation || slices.ContainsFunc(t.p.ClientTables[v.Name], func(e clientRecord) bool {
 		return e.Volume == v.ID && e.Generation > w.Generation && !e.Is(w) && !t.lost(e)
 	})
 }
 
-// roomForRoster refuses a deletion that would leave one roster too many.
-func (t *txn) roomForRoster(name string) error {
-	if t.p.Rosters[name] == nil || len(t.p.Rosters) <= maxOrphanRosters {
+// roomForClientTable refuses a deletion that would leave one roster too many.
+func (t *txn) roomForClientTable(name string) error {
+	if t.p.ClientTables[name] == nil || len(t.p.ClientTables) <= maxOrphanClientTables {
 		return nil
 	}
 	orphans := 0
-	for other := range t.p.Rosters {
+	for other := range t.p.ClientTables {
 		if t.volumeNames[other] == nil {
 			orphans++
 		}
 	}
-	if orphans < maxOrphanRosters {
+	if orphans < maxOrphanClientTables {
 		return nil
 	}
 	return fmt.Errorf("the log already remembers the clients of %d deleted volumes: make sure that those of %s are gone, and run `causeway volume release --no-bar %[2]s` first", orphans, name)
 }
 
-// Visitors are the clients that have had a writable export of a volume's name, and may still have a cache of it.
-type Visitors struct {
+// ListedClients are the clients that have had a writable export of a volume's name, and may still have a cache of it.
+type ListedClients struct {
 	// Open lists the connections that may still become the owner.
 	Open []cluster.Writer
 	// Away lists, in order, the identities that have no connection, but may return and write until another does.
@@ -338,26 +342,26 @@ type Visitors struct {
 	Away, Outdated []string
 }
 
-// Visitors returns the plain clients of a volume.
-func (s *State) Visitors(id cluster.VolumeID) (all Visitors) {
+// ListedClients returns the plain clients of a volume.
+func (s *State) ListedClients(id cluster.VolumeID) (all ListedClients) {
 	v := s.volumes[id]
 	if v == nil || v.Trash != nil {
 		return all
 	}
-	r := s.p.Rosters[v.Name]
+	r := s.p.ClientTables[v.Name]
 	for _, e := range r {
 		switch {
 		case e.Start != 0 && r.succeeded(e): // it shuts out only itself, and should never be readmitted
 		case e.Departed && e.Boot != 0 && !e.mayStartAfresh(): // so does a mount that is over
 		case v.outdates(e):
 			all.Outdated = append(all.Outdated, e.Identity)
-		case v.Shared, e.Socket, e.Covered, e.Departed: // see visit5
+		case v.Shared, e.Socket, e.Covered, e.Departed: // see clientRecord5
 		case s.lost(e):
 			all.Away = append(all.Away, e.Identity)
 		case e.Generation > v.Ownership.Fence.Horizon && !e.Process:
 			all.Open = append(all.Open, e.Writer)
 		}
 	}
-	all.Away, all.Outdated = distinct(append(all.Away, s.absentSharers(v)...)), distinct(all.Outdated)
+	all.Away, all.Outdated = distinct(append(all.Away, s.absentSharedWriters(v)...)), distinct(all.Outdated)
 	return all
 }

@@ -25,8 +25,8 @@ func TestAGoodbyeBehindAFullConnectionOutlastsAReplyThatCannotBeSent(t *testing.
 
 // Linux resets a connection that is closed with replies unread, or that gets one afterwards.
 func TestUnreadWritesBeforeAGoodbyeOutlastAReset(t *testing.T) {
-	for _, goodbye := range []bool{true, false} {
-		closeBehindUnreadWrites(t, goodbye, func(w *watched) (raw, frontend.Session) {
+	for _, cleanDisconnect := range []bool{true, false} {
+		closeBehindUnreadWrites(t, cleanDisconnect, func(w *watched) (raw, frontend.Session) {
 			c, session := rawOverTCP(t, w)
 			must(t, c.Conn.(*net.TCPConn).SetLinger(0))
 			return c, session
@@ -35,7 +35,7 @@ func TestUnreadWritesBeforeAGoodbyeOutlastAReset(t *testing.T) {
 }
 
 // closeBehindUnreadWrites fills a connection with two reads. Its client has closed by the time that they are answered, so no reply can be sent.
-func closeBehindUnreadWrites(t *testing.T, goodbye bool, connect func(*watched) (raw, frontend.Session)) {
+func closeBehindUnreadWrites(t *testing.T, cleanDisconnect bool, connect func(*watched) (raw, frontend.Session)) {
 	const writes = 100
 	requests := make(chan *frontend.Request, 3+writes)
 	w := watch(&nbdtest.Disk{Size: diskSize, Intercept: func(q *frontend.Request) { requests <- q }})
@@ -49,7 +49,7 @@ func closeBehindUnreadWrites(t *testing.T, goodbye bool, connect func(*watched) 
 		sent = append(proto.Header{Command: proto.CmdWrite, Offset: 2 * i, Length: 1}.Append(sent), 'x')
 	}
 	want := 0
-	if goodbye {
+	if cleanDisconnect {
 		sent, want = proto.Header{Command: proto.CmdDisconnect}.Append(sent), writes
 	}
 	c.write(sent)
@@ -61,7 +61,7 @@ func closeBehindUnreadWrites(t *testing.T, goodbye bool, connect func(*watched) 
 	for _, q := range reads {
 		q.Done(frontend.IOError)
 	}
-	if orderly := <-w.closed; orderly != goodbye || len(requests) != want {
+	if orderly := <-w.closed; orderly != cleanDisconnect || len(requests) != want {
 		t.Errorf("%d of %d writes started, and the export was told of a goodbye: %v", len(requests), writes, orderly)
 	}
 	for len(requests) > 0 {

@@ -10,17 +10,17 @@ import (
 
 // These rules replay the entries of formats up to 5, and never change.
 
-// admitSharer5 registers a writer of a shared volume.
-func (t *txn) admitSharer5(v *volume, q *wire.Register) (a wire.Registered) {
+// admitSharedWriter5 registers a writer of a shared volume.
+func (t *txn) admitSharedWriter5(v *volume, q *wire.Register) (a wire.Registered) {
 	w := q.Writer
-	t.editRoster(v.Name, func(r roster) roster {
-		r = t.loseEarlier5(r, q).forget(func(e visit) bool {
+	t.editClientTable(v.Name, func(r clientTable) clientTable {
+		r = t.loseEarlier5(r, q).forget(func(e clientRecord) bool {
 			return t.abandoned(e) || e.Socket && (t.volumes[e.Volume] == nil || e.Lost && e.Identity == w.Identity && e.before(q.Boot))
 		})
 		for i, e := range r { // this writer is news to the clients of other volumes, so their connections' ends no longer clear them
 			r[i].Covered = e.Covered && (e.Volume == v.ID || e.Identity == w.Identity)
 		}
-		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
+		at := slices.IndexFunc(r, func(e clientRecord) bool { return e.Is(w) })
 		switch {
 		case !q.Plain && t.unlistedFor(v).refusesSocket(q):
 			a.Refusal = wire.Unlisted
@@ -33,7 +33,7 @@ func (t *txn) admitSharer5(v *volume, q *wire.Register) (a wire.Registered) {
 		default:
 			a = t.vet5(r, v, q)
 		}
-		if at < 0 && len(r) >= maxVisits {
+		if at < 0 && len(r) >= maxClientRecords {
 			a.Refusal = wire.Crowded
 		}
 		if a.Refusal == 0 {
@@ -44,9 +44,9 @@ func (t *txn) admitSharer5(v *volume, q *wire.Register) (a wire.Registered) {
 			return r
 		}
 		w.Generation = a.Generation
-		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, Volume: v.ID}
+		own := clientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, Volume: v.ID}
 		if own.Socket || at < 0 {
-			r = append(r.forget(func(e visit) bool { return e.Is(w) }), own)
+			r = append(r.forget(func(e clientRecord) bool { return e.Is(w) }), own)
 		}
 		a.Follows = slices.ContainsFunc(r, own.replaces)
 		return r
@@ -57,15 +57,15 @@ func (t *txn) admitSharer5(v *volume, q *wire.Register) (a wire.Registered) {
 // beginSharing5 takes note of a first write, by a writer that began with this generation.
 func (t *txn) beginSharing5(v *volume, w cluster.Writer, began cluster.Generation) (refusal wire.Refusal) {
 	replaced := map[cluster.Nonce]bool{}
-	t.editRoster(v.Name, func(r roster) roster {
-		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
+	t.editClientTable(v.Name, func(r clientTable) clientTable {
+		at := slices.IndexFunc(r, func(e clientRecord) bool { return e.Is(w) })
 		if at < 0 || r[at].retired() {
 			refusal = wire.Replaced
 			return r
 		}
 		own := r[at]
 		own.Generation = began
-		followed := func(e visit) bool { return own.replaces(e) && !own.Socket && own.standsFor(e, v.ID) }
+		followed := func(e clientRecord) bool { return own.replaces(e) && !own.Socket && own.standsFor(e, v.ID) }
 		for i, e := range r {
 			if own.replaces(e) {
 				replaced[e.Token], r[i].Ousted = true, true
@@ -73,15 +73,15 @@ func (t *txn) beginSharing5(v *volume, w cluster.Writer, began cluster.Generatio
 				r[i].Covered = followed(e) && r[i].Beside && !e.Lost && e.current()
 			}
 		}
-		return r.forget(func(e visit) bool { return followed(e) && !e.Covered })
+		return r.forget(func(e clientRecord) bool { return followed(e) && !e.Covered })
 	})
 	t.endWriters(v, true, func(e cluster.Writer) bool { return e.Identity == w.Identity && replaced[e.Token] })
 	return refusal
 }
 
-// absentSharers5 returns the identities that may return to a shared volume with a cache, or with a write to repeat.
-func (s *State) absentSharers5(v *volume) (identities []string) {
-	for _, e := range s.p.Rosters[v.Name] {
+// absentSharedWriters5 returns the identities that may return to a shared volume with a cache, or with a write to repeat.
+func (s *State) absentSharedWriters5(v *volume) (identities []string) {
+	for _, e := range s.p.ClientTables[v.Name] {
 		absent := s.lost(e) || e.Ousted || e.Generation <= v.Ownership.Ended
 		if v.Shared && e.Volume == v.ID && absent && !e.Outdated && !e.Covered && !v.Ownership.bars(e.Identity) {
 			identities = append(identities, e.Identity)
@@ -113,30 +113,30 @@ func (t *txn) setShared5(c *SetShared) error {
 		t.edit(u, func() { u.Shared = v.Shared })
 	}
 	if !v.Shared || t.before(5) { // the log does not see a shared volume's writes
-		t.editRoster(v.Name, func(r roster) roster {
+		t.editClientTable(v.Name, func(r clientTable) clientTable {
 			r = r.forget(t.abandoned)
 			for i := range r {
 				r[i].outdate(v.ID)
 			}
-			return r.forget(func(e visit) bool { return e.Socket })
+			return r.forget(func(e clientRecord) bool { return e.Socket })
 		})
 	}
 	t.decideVolume(v, ActionShare, fact.Fact{Kind: fact.SharingSet, On: v.Shared})
 	return nil
 }
 
-// listSharers puts the writers of an earlier release's shared volumes on their rosters.
+// listSharedWriters puts the writers of an earlier release's shared volumes on their rosters.
 //
 // That release marked every client as its volume became shared, and heeded the marks only if that ended. Nothing
 // tells those marks from the ones that another's write had left. So all stay, and count from now on.
-func (t *txn) listSharers() {
+func (t *txn) listSharedWriters() {
 	for _, v := range t.p.Volumes {
 		if !v.Shared || v.Trash != nil {
 			continue
 		}
-		t.editRoster(v.Name, func(r roster) roster {
+		t.editClientTable(v.Name, func(r clientTable) clientTable {
 			for _, w := range v.Ownership.Writers {
-				r = append(r, visit{Writer: w, Socket: w.Attach, Volume: v.ID})
+				r = append(r, clientRecord{Writer: w, Socket: w.Attach, Volume: v.ID})
 			}
 			return r
 		})

@@ -79,7 +79,7 @@ func TestALostConnectionReturnsOnlyIfNoOtherHasWritten(t *testing.T) {
 			f.connect("a").end(true) // a look from the same host proves nothing
 			f.expect("another's turn", f.session("b"), 0)
 			f.expect("a return after it", f.session("a"), wire.Interrupted)
-			if got := f.Visitors(1).Outdated; !slices.Equal(got, []string{"a"}) {
+			if got := f.ListedClients(1).Outdated; !slices.Equal(got, []string{"a"}) {
 				t.Fatalf("the outdated are %q", got)
 			}
 			f.expect("a new tag", f.session("a/1"), 0)
@@ -152,8 +152,8 @@ func TestTheRosterOutlastsItsVolume(t *testing.T) {
 		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
 		f.expect("the same, once that is cleared", f.session("a"), 0)
 		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
-		if len(f.p.Rosters) != 0 {
-			t.Fatalf("clients that were all released left %+v", f.p.Rosters)
+		if len(f.p.ClientTables) != 0 {
+			t.Fatalf("clients that were all released left %+v", f.p.ClientTables)
 		}
 	}
 }
@@ -178,7 +178,7 @@ func TestARestartOfItsHostEndsAClient(t *testing.T) {
 	f.connectAfter(2, "a").end(true) // which may be a late call from the start before
 	f.expect("a return after that", f.connectAfter(1, "a").answer.Refusal, wire.Interrupted)
 	f.expect("a client after a restart", f.connectAfter(2, "a").write(), 0)
-	if outdated := f.Visitors(1).Outdated; !slices.Equal(outdated, []string{"b"}) {
+	if outdated := f.ListedClients(1).Outdated; !slices.Equal(outdated, []string{"b"}) {
 		t.Fatalf("the outdated are %q", outdated)
 	}
 }
@@ -200,14 +200,14 @@ func TestAFullRosterRefusesAndForgetsNobody(t *testing.T) {
 	f := withVolume(t, false, 1)
 	f.connect("a").end(false)
 	f.expect("another's turn", f.session("b"), 0)
-	for i := range maxVisits - 1 {
-		f.p.Rosters["v"] = append(f.p.Rosters["v"], visit{Writer: cluster.Writer{Identity: fmt.Sprint(i)}, Volume: 1, Lost: true})
+	for i := range maxClientRecords - 1 {
+		f.p.ClientTables["v"] = append(f.p.ClientTables["v"], clientRecord{Writer: cluster.Writer{Identity: fmt.Sprint(i)}, Volume: 1, Lost: true})
 	}
 	f.expect("one more", f.session("c"), wire.Crowded)
 	f.expect("the oldest", f.session("a"), wire.Interrupted)
 
-	for i := range maxOrphanRosters {
-		f.p.Rosters[fmt.Sprint(i)] = f.p.Rosters["v"][:1]
+	for i := range maxOrphanClientTables {
+		f.p.ClientTables[fmt.Sprint(i)] = f.p.ClientTables["v"][:1]
 	}
 	if err := f.Apply(&Command{TrashVolume: &TrashVolume{Name: "v"}}).Err; err == nil {
 		t.Fatal("one more roster outlasts its volume")

@@ -15,8 +15,8 @@ import (
 func TestAWriteBeforeAHastyCloseLandsOnlyIfAGoodbyeFollows(t *testing.T) {
 	t.Parallel()
 	for _, owns := range []bool{false, true} {
-		for _, goodbye := range []bool{false, true} {
-			t.Run(fmt.Sprintf("owns %v, goodbye %v", owns, goodbye), func(t *testing.T) {
+		for _, cleanDisconnect := range []bool{false, true} {
+			t.Run(fmt.Sprintf("owns %v, goodbye %v", owns, cleanDisconnect), func(t *testing.T) {
 				sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 					dial, detach := s.Socket("w1")
 					defer detach()
@@ -30,7 +30,7 @@ func TestAWriteBeforeAHastyCloseLandsOnlyIfAGoodbyeFollows(t *testing.T) {
 					s.Open(dial).Disconnect(s.Context())
 
 					sent, want := append(proto.Header{Command: proto.CmdWrite, Length: 4096}.Append(nil), sim.BlockOf('1')...), byte(0)
-					if goodbye {
+					if cleanDisconnect {
 						sent, want = proto.Header{Command: proto.CmdDisconnect}.Append(sent), '1'
 					}
 					_, err = conn.Write(sent)

@@ -1,0 +1,52 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// A shared volume's writers do not outdate each other, so the tags that have left it would fill its roster. All but
+// the last few are kept as hashes, which shut nobody out until other data comes under the name.
+
+// sharedWriterHashes are the tags that have left a shared volume in order, and are not outdated.
+type sharedWriterHashes struct {
+	Volume     cluster.VolumeID
+	Tags, Bare []uint64 `cbor:",omitempty"`
+}
+
+// hashOldSharedWriters moves the oldest such tags from a volume's roster to its hashes.
+func (t *txn) hashOldSharedWriters(v *volume) {
+	spent := func(e clientRecord) bool {
+		return e.Departed && e.Boot == 0 && !e.Untagged && v.openedBy(e) && e.current()
+	}
+	excess := t.p.ClientTables[v.Name].count(spent) - keptByName
+	if excess <= 0 {
+		return
+	}
+	t.outdateHashedSharedWriters(v.Name, v.unseenBy)
+	h := t.p.Hashed[v.Name]
+	h.SharedWriters.Volume = v.ID
+	t.editClientTable(v.Name, func(r clientTable) clientTable {
+		for range excess {
+			at := slices.IndexFunc(r, spent)
+			h.SharedWriters.Tags = insertHash(h.SharedWriters.Tags, hashTag(r[at].Identity, 0, false))
+			h.SharedWriters.Bare = insertHash(h.SharedWriters.Bare, hashBare(r[at].Identity))
+			r = slices.Delete(r, at, at+1)
+		}
+		return r
+	})
+	t.setHashed(v.Name, h)
+}
+
+// outdateHashedSharedWriters moves a name's hashed sharers to its outdated tags, if stale picks them.
+func (t *txn) outdateHashedSharedWriters(name string, stale func(clientRecord) bool) {
+	h := t.p.Hashed[name]
+	if h.SharedWriters.Volume == 0 || !stale(clientRecord{Volume: h.SharedWriters.Volume}) {
+		return
+	}
+	t.p.Generation++
+	t.setHashed(name, hashedTags{
+		Tags: distinct(slices.Concat(h.Tags, h.SharedWriters.Tags)), Bare: distinct(slices.Concat(h.Bare, h.SharedWriters.Bare)), Changed: t.p.Generation,
+	})
+}
