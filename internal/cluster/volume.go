@@ -93,7 +93,7 @@ type Remembered struct {
 	Outdated        bool     `cbor:",omitempty"`
 	Replaced        VolumeID `cbor:",omitempty"`
 	Guest, Untagged bool     `cbor:",omitempty"`
-	// Departed means that it has no tag and has said goodbye, so that it shuts out no other address.
+	// Departed means that it has no tag and has disconnected cleanly, so that it shuts out no other address.
 	Departed bool `cbor:",omitempty" json:",omitempty"`
 }
 

@@ -40,7 +40,7 @@ type ClientInfo struct {
 	Viewer bool
 	// KeepsTag means that the client has one tag for life, as a system's iSCSI initiator does.
 	KeepsTag bool
-	// Cacheless means that the client is part of this process, and keeps nothing past its goodbye.
+	// Cacheless means that the client is part of this process, and keeps nothing past its clean disconnect.
 	Cacheless bool
 	// Reinstates means that the client takes its handshake for the end of the connections that it has given up.
 	Reinstates bool
@@ -88,7 +88,7 @@ type Export interface {
 	// Reach tells, once, whether a range answered before a request for it would have failed for want of a
 	// route. It changes nothing, and needs next to no memory. It is called as Submit is, and must not block.
 	Reach(offset, length int64) <-chan bool
-	// Parting may be called if a goodbye is known to follow requests that have yet to be submitted. It says
+	// Parting may be called if a clean disconnect is known to follow requests that have yet to be submitted. It says
 	// whether any of those is a write. If so, it is called again once none is.
 	Parting(writesAhead bool)
 	// MayWrite reports whether the writes that have arrived may be submitted. They may not while
@@ -96,7 +96,7 @@ type Export interface {
 	MayWrite() bool
 	// Close is called once, as soon as the client is known to have left, and
 	// after the last Submit. Requests may still be unfinished, and replies are sent while it blocks.
-	// The socket is closed only after it. orderly means that the client said goodbye.
+	// The socket is closed only after it. orderly means that the client disconnected cleanly.
 	// If it did not, its unfinished writes are given up.
 	Close(orderly bool)
 	// Withdraw is called in place of Close if the client's handshake did not end with this export.

@@ -9,7 +9,7 @@ import (
 type Session interface {
 	// HangUp ends the connection.
 	HangUp()
-	// AfterEnd calls f once nothing more can be sent. After a goodbye, that may be long after the export was closed.
+	// AfterEnd calls f once nothing more can be sent. After a clean disconnect, that may be long after the export was closed.
 	AfterEnd(f func())
 	// Closed reports whether the client has closed the connection, even if
 	// requests that it sent before that are still unread.
@@ -37,7 +37,7 @@ type Life uint8
 const (
 	// Alive means that the client's TCP answered after the probe began.
 	Alive Life = iota
-	// Ended means that the client has closed the connection, or said goodbye. Export.Close tells which.
+	// Ended means that the client has closed the connection, or disconnected cleanly. Export.Close tells which.
 	Ended
 	// Silent means that nothing answered for SilentAfter.
 	Silent

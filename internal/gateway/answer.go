@@ -41,7 +41,7 @@ func (g *Gateway) answerAboutVolume(ctx context.Context, from cluster.Caller, q 
 	ctx, cancel := context.WithTimeout(ctx, OpenWait)
 	defer cancel()
 	if !q.Patient && !g.member.HearsLeader() {
-		cancel() // a goodbye is still passed on
+		cancel() // a clean disconnect is still passed on
 	}
 	if q.LookUp {
 		defer g.callers.add(from.Credential.Name, q.Volume)()
@@ -73,7 +73,7 @@ func (g *Gateway) answerAboutVolume(ctx context.Context, from cluster.Caller, q 
 	return a, wire.OK
 }
 
-// partFromFormer passes on a goodbye to a volume that has lost the name. It does not count, but
+// partFromFormer passes on a clean disconnect to a volume that has lost the name. It does not count, but
 // its client may be a guest that has been saved. It returns the call's refusal once the log knows.
 func (g *Gateway) partFromFormer(ctx context.Context, from cluster.Caller, q *wire.Attach, refusal error) error {
 	if !errors.Is(refusal, wire.NotFound) && !errors.Is(refusal, wire.Denied) {

@@ -271,7 +271,7 @@ func (w *Writer) replaced(fence cluster.Generation) {
 	w.fence.Store(max(w.fence.Load(), uint64(fence)))
 }
 
-// stillWanted returns nil once the client has shown that it has not given its writes up: it has the connection open, or has said goodbye.
+// stillWanted returns nil once the client has shown that it has not given its writes up: it has the connection open, or has disconnected cleanly.
 //
 // A client with a full window shows nothing until it reads. That wait is its own, and so is no part of a write's deadline.
 func (w *Writer) stillWanted(ctx context.Context) error {
@@ -288,7 +288,7 @@ func (w *Writer) stillWanted(ctx context.Context) error {
 	return nil
 }
 
-// mayLackCleanDisconnect reports whether it is still unknown how the writer's connections end. A goodbye that has
+// mayLackCleanDisconnect reports whether it is still unknown how the writer's connections end. A clean disconnect that has
 // been seen ahead counts: the front end may have no room to read up to it until the waiting writes have ended.
 func (w *Writer) mayLackCleanDisconnect() bool {
 	w.mu.Lock()

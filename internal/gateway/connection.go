@@ -22,7 +22,7 @@ type connections struct {
 	connected map[*guarded]struct{}
 	// writers has each by its token, from before the log lists it until the log knows of its end.
 	writers map[cluster.Nonce]*Writer
-	// departed has the last sharers to be taken from writers, oldest first.
+	// departed has the last shared writers to be taken from writers, oldest first.
 	departed []departedSharedWriter
 }
 

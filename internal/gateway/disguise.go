@@ -22,7 +22,7 @@ func (g *Gateway) mayKnowOf(from cluster.Caller, name string) bool {
 	return read || slices.Contains(g.attached.holders(v.ID), from.Credential.Name)
 }
 
-// disguise turns an answer into that for a missing volume. A goodbye has been passed on all the same.
+// disguise turns an answer into that for a missing volume. A clean disconnect has been passed on all the same.
 func disguise(a *wire.Attached, code wire.Code) wire.Code {
 	a.Volume, a.Ended = cluster.Volume{}, 0
 	if code == wire.Busy {

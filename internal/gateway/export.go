@@ -70,7 +70,7 @@ type export struct {
 	// reads and writes count the unfinished requests, and served the pieces that have succeeded.
 	reads, writes atomic.Int64
 	served        atomic.Uint64
-	// parting is set once its client is known to have said goodbye, and closed once no more requests will come.
+	// parting is set once its client is known to have disconnected cleanly, and closed once no more requests will come.
 	parting, closed atomic.Bool
 	closing         []waiter // its writer's mu guards them. See closing.go.
 	sender          sender   // of its reads

@@ -7,7 +7,7 @@ import (
 	"causeway/internal/base/wait"
 )
 
-// A client may close right after its goodbye, and leave writes behind that are still to be carried out. Those come before
+// A client may close right after its clean disconnect, and leave writes behind that are still to be carried out. Those come before
 // whatever it does next: its writes on other connections wait for them, and so do its handshakes, which could fence them.
 //
 // Once they have been read they are in their writer's order. So that writer's other connections wait only for that, and another
@@ -53,7 +53,7 @@ func (w *Writer) HasLeftovers() bool {
 	return w.hasUnreadLeftovers() || w.cleanDisconnectProgress().busy || !w.Standing().Connected && w.unfinished.Load() > 0
 }
 
-// progress is that of the connections which have writes before a goodbye that the front end has yet to take.
+// progress is that of the connections which have writes before a clean disconnect that the front end has yet to take.
 type progress struct {
 	// any means that there are such, and busy that they wait for this gateway, and not for their clients.
 	any, busy bool

@@ -48,7 +48,7 @@ func (l *limitedLines) mustHold(j *job) bool {
 }
 
 // mustFollow reports whether a write that has had its turn is to wait for another all the same. That is rare: all that
-// had a place before its permit have left. A connection that has said goodbye may be one whose client has gone on to this one.
+// had a place before its permit have left. A connection that has disconnected cleanly may be one whose client has gone on to this one.
 func (j *job) mustFollow(earlier place) bool {
 	if earlier.job == nil || earlier.e != j.e && !earlier.e.parting.Load() {
 		return false

@@ -40,7 +40,7 @@ func ListCache(ctx, connected context.Context, lister Lister, q wire.Register) (
 	return first.Refusal, err
 }
 
-// listed is a read-only export that the log knows of before its client can read, and until its goodbye.
+// listed is a read-only export that the log knows of before its client can read, and until its clean disconnect.
 type listed struct {
 	frontend.Export
 	*pipeline

@@ -8,7 +8,7 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// Requests before a goodbye are still carried out, but the volume is not free until they end. So they wait for a route only for
+// Requests before a clean disconnect are still carried out, but the volume is not free until they end. So they wait for a route only for
 // the usual time. As ever, that is no limit on those that wait their turn: it counts only while the connection stands still.
 
 // Parting implements frontend.Export.

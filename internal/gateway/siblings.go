@@ -66,7 +66,7 @@ func (g *Gateway) mayStillWrite(ctx context.Context, volume cluster.VolumeID, si
 func showsLeftovers(s wire.LifeSign) bool { return s.Leftovers }
 func uncounted(s wire.Sibling) bool       { return s.Writes == nil }
 
-// outwaitSiblings keeps a first write from fencing the writes before a sibling's goodbye. Those may need the memory that
+// outwaitSiblings keeps a first write from fencing the writes before a sibling's clean disconnect. Those may need the memory that
 // this connection holds. So if they last, it is hung up on before it has fenced anybody, and its client's next handshake waits instead.
 func (w *Writer) outwaitSiblings(wanted context.Context, siblings []wire.Sibling) error {
 	ctx, cancel := context.WithTimeout(wanted, OpenWait)
@@ -151,7 +151,7 @@ func (w *Writer) startUnlessUnfenced(j *job, began time.Time) {
 	w.dispatcher.submit(p)
 }
 
-// departedKept is how many sharers' final counts a gateway keeps. The siblings of earlier ones are in doubt.
+// departedKept is how many shared writers' final counts a gateway keeps. The siblings of earlier ones are in doubt.
 const departedKept = 4096
 
 type departedSharedWriter struct {
@@ -170,7 +170,7 @@ func (c *connections) forget(w *Writer) {
 	})
 }
 
-// finalCount returns how many writes a sharer that has ended had sent, or nil.
+// finalCount returns how many writes a shared writer that has ended had sent, or nil.
 func (c *connections) finalCount(token cluster.Nonce) *uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -39,7 +39,7 @@ type Writer struct {
 	Forget   func()
 	// Cached, if set, reports whether its client may have a cache from an earlier connection, which this one's end does not speak for.
 	Cached func() bool
-	// Cacheless is as in frontend.ClientInfo. Its goodbye has the log forget it, as if it had never opened the volume.
+	// Cacheless is as in frontend.ClientInfo. Its clean disconnect has the log forget it, as if it had never opened the volume.
 	Cacheless bool
 	log       *slog.Logger
 
@@ -52,7 +52,7 @@ type Writer struct {
 	doubtful   atomic.Bool    // a write has failed, and so may still land
 	strayed    atomic.Bool    // one has since the last registration
 	// turnedAway is set once a request has been refused, or has found the volume gone. Its client
-	// may say goodbye only to connect again and repeat that, so no goodbye counts from then on.
+	// may disconnect cleanly only to connect again and repeat that, so no clean disconnect counts from then on.
 	turnedAway atomic.Bool
 	// These close in turn: once it has registered or failed to, when its last connection
 	// has ended, when its writes have, and when the log knows.
@@ -121,7 +121,7 @@ type Standing struct {
 	Connected        bool
 	// Away means that its client has lost a connection, and has sent no write since.
 	Away bool
-	// TurnedAway means that a request has been refused, so that no goodbye counts.
+	// TurnedAway means that a request has been refused, so that no clean disconnect counts.
 	TurnedAway bool
 }
 
@@ -133,7 +133,7 @@ func (w *Writer) Standing() Standing {
 		Away: w.away, TurnedAway: w.turnedAway.Load()}
 }
 
-// WarnIfUnfreed logs an owner's goodbye that the log has not confirmed.
+// WarnIfUnfreed logs an owner's clean disconnect that the log has not confirmed.
 func (w *Writer) WarnIfUnfreed() {
 	if wait.Happened(w.drained) && w.orderly && w.holds && !w.told.Load() {
 		w.log.Warn("the managers have not confirmed that the volume is free: any gateway that heard the clean disconnect " +
@@ -207,7 +207,7 @@ func (w *Writer) part(s frontend.Session, orderly bool) (last bool) {
 	return last
 }
 
-// lose takes note that a connection has ended without a goodbye.
+// lose takes note that a connection has ended without a clean disconnect.
 func (w *Writer) lose() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -270,12 +270,12 @@ func (w *Writer) Life(ctx context.Context, prove bool) wire.Life {
 		life, open := w.probe(ctx, prove)
 		after := w.cleanDisconnectProgress()
 		drains := after.any && (!open || after.busy || after.served != before.served)
-		if drains && life != wire.Alive { // a fence would drop the writes before its goodbye
+		if drains && life != wire.Alive { // a fence would drop the writes before its clean disconnect
 			return wire.Unsure
 		} else if open {
 			return life
 		}
-		// Its last requests have yet to be read, and one may be a goodbye.
+		// Its last requests have yet to be read, and one may be a clean disconnect.
 		if !wait.Sleep(ctx, time.Millisecond) {
 			return wire.Unsure
 		} else if waiting.Err() != nil {

@@ -209,7 +209,7 @@ func (c *Cluster) fill(ctx context.Context, v admin.Volume, from *backup.Archive
 
 // publish sets the name and the lists in one step, so that no other restore can close the volume in between.
 func (c *Cluster) publish(ctx context.Context, v admin.Volume, t Target) (admin.Volume, error) {
-	// If the goodbye was lost, this client would stay the owner.
+	// If the clean disconnect was lost, this client would stay the owner.
 	if _, err := c.takeOver(ctx, v.Name); err != nil {
 		return v, err
 	}

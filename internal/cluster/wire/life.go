@@ -37,7 +37,7 @@ const (
 	Silent Life = 0
 	// Alive: its client had a connection open after the question was asked.
 	Alive Life = 1
-	// Lost: its connection ended without a goodbye, or the log has already heard of its end.
+	// Lost: its connection ended without a clean disconnect, or the log has already heard of its end.
 	Lost Life = 2
 	// Left: it disconnected in order, and its writes have ended. The log may not know yet.
 	Left Life = 3

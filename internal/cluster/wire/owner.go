@@ -40,7 +40,7 @@ type Register struct {
 	Register5
 }
 
-// EndsSiblings reports whether this is a handshake after which no write that its client gave up may land on another sharer's.
+// EndsSiblings reports whether this is a handshake after which no write that its client gave up may land on another shared writer's.
 func (q *Register) EndsSiblings() bool { return q.Reinstates && q.Shared && q.Since == 0 }
 
 // Registered answers Register.

@@ -68,7 +68,7 @@ func (l *leader) leave(ctx context.Context, from cluster.Identity, q wire.Leave)
 	return struct{}{}, err
 }
 
-// writersAtOnce is how many of one volume's registrations, and of its goodbyes, may be on their way through the log.
+// writersAtOnce is how many of one volume's registrations, and of its clean disconnects, may be on their way through the log.
 // Each takes time for all that volume's clients, so thousands of them would hold up every other entry.
 const writersAtOnce = 16
 

@@ -13,7 +13,7 @@ import (
 // After a restore only a volume's last writer may write, and only the catalogs name that one. So a claim is answered
 // once a server of its volume has saved it. If none does in time, the write goes on, and a restore just then refuses
 // that writer until it is readmitted. That is safe, so nothing but convenience rests on the time.
-// An owner's goodbye waits likewise, or a restore would give the volume back to it.
+// An owner's clean disconnect waits likewise, or a restore would give the volume back to it.
 
 // ownerSaveWait is short, since a gateway's claims to other volumes wait too.
 const ownerSaveWait = 100 * time.Millisecond

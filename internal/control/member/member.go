@@ -98,7 +98,7 @@ func newMember(ctx context.Context, cfg Config) (*Member, error) {
 }
 
 // AwaitLevel returns once the leader has said that the node's release can run at the cluster's level. It joins nothing.
-// A server asks before it converts its disk, so that its last release can still be put back if the answer is no, or never comes.
+// A server asks before it converts its disk, so that it can still be downgraded if the answer is no, or never comes.
 func AwaitLevel(ctx context.Context, cfg Config) error {
 	m, err := newMember(ctx, cfg)
 	if err != nil {

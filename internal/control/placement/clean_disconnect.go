@@ -7,7 +7,7 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// A goodbye shows nothing about a cache: an emulator says one as it saves its guest. So every plain client stays
+// A clean disconnect shows nothing about a cache: an emulator says one as it saves its guest. So every plain client stays
 // listed past it, and is outdated by another's write. Up to level 6 only guests, and some tags, did.
 //
 // A client that cannot take a new name, because it has no tag or is a system's initiator, then needs an operator to
@@ -22,7 +22,7 @@ func (r clientTable) left(q *wire.Leave, itself func(cluster.Writer) bool) clien
 		return r
 	}
 	own := r[at]
-	// A process that may have kept its cache past its goodbye has kept its token too.
+	// A process that may have kept its cache past its clean disconnect has kept its token too.
 	leftToAttach := q.Orderly && own.Socket || (q.Orderly || q.DisconnectedWithCache) && own.Process
 	cleared := q.Orderly && (own.Viewer || r.overtakenByOwnTool(own))
 	neverOpened := q.Unopened && !own.Lost
@@ -55,23 +55,23 @@ func (v *clientRecord) outlastsCleanDisconnect6() bool {
 	return v.Guest || !v.Untagged && v.Boot == 0 && !v.SharedWriter && !v.Socket
 }
 
-// part takes note of a goodbye.
+// part takes note of a clean disconnect.
 func (v *clientRecord) part() {
 	v.DisconnectedCleanly, v.Departed = true, !v.outlastsCleanDisconnect6()
 }
 
-// mayStartAfresh reports whether a client has said goodbye, and has only this name to come by when it has no cache.
+// mayStartAfresh reports whether a client has disconnected cleanly, and has only this name to come by when it has no cache.
 func (v *clientRecord) mayStartAfresh() bool {
 	system := v.Initiator && v.Boot != 0
 	return v.Departed && (v.Untagged || system)
 }
 
-// mayHaveMovedTo reports whether a writer may be the visit's client, at a new address.
+// mayHaveMovedTo reports whether a writer may be the client record's client, at a new address.
 func (v *clientRecord) mayHaveMovedTo(w cluster.Writer) bool {
 	return w.MayHaveMovedFrom(v.Identity) && !v.Departed
 }
 
-// outlives reports whether a visit is a later mount than another of its identity, which has said goodbye.
+// outlives reports whether a client record is a later mount than another of its identity, which has disconnected cleanly.
 func (v *clientRecord) outlives(e clientRecord) bool {
 	return e.Departed && e.Identity == v.Identity && e.Generation < v.Generation && e.before(v.Boot)
 }

@@ -44,7 +44,7 @@ func TestAMachinesNewMountsNeedNoOperatorAndLeaveOneVisit(t *testing.T) {
 	}
 }
 
-// A tool that only looks does not wait for the log to hear its goodbye.
+// A tool that only looks does not wait for the log to hear its clean disconnect.
 func TestAToolWhoseGoodbyeIsLateDoesNotShutItsOwnMachineOut(t *testing.T) {
 	f := withVolume(t, false, 1)
 	look := f.arrive("10.0.0.1", asUntagged)

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// maxClientRecords bounds one roster. At the bound new clients are refused: to forget one could let it write.
+	// maxClientRecords bounds one client table. At the bound new clients are refused: to forget one could let it write.
 	maxClientRecords = 16_384
-	// maxOrphanClientTables bounds the rosters whose volumes have been deleted.
+	// maxOrphanClientTables bounds the client tables whose volumes have been deleted.
 	maxOrphanClientTables = 100_000
 )
 
@@ -51,29 +51,29 @@ func (r clientTables) MarshalCBOR() ([]byte, error) {
 
 // clientRecord is one connection, or all the lost ones of a client.
 type clientRecord struct {
-	// Writer's Token is zero if the visit stands for several connections. No one goodbye ends it then.
+	// Writer's Token is zero if the client record stands for several connections. No one clean disconnect ends it then.
 	cluster.Writer
 	// Boot, if set, names a start of its host or a mount, which its cache does not outlast.
 	Boot   cluster.Nonce `cbor:",omitempty"`
 	Volume cluster.VolumeID
 	Lost   bool `cbor:",omitempty"`
 	Guest  bool `cbor:",omitempty"`
-	// Ousted means that a later connection of its identity has written to its shared volume. Its own goodbye still ends it.
+	// Ousted means that a later connection of its identity has written to its shared volume. Its own clean disconnect still ends it.
 	Ousted bool `cbor:",omitempty"`
-	// DisconnectedCleanly means that all its connections ended with a goodbye. It is Lost too.
+	// DisconnectedCleanly means that all its connections ended with a clean disconnect. It is Lost too.
 	DisconnectedCleanly bool `cbor:"Parted,omitempty" json:"Parted"`
-	// Departed is set with Parted for a sharer, a mount or a client with no tag. Level 6 forgot those, so a rule about them needs no guard.
+	// Departed is set with DisconnectedCleanly for a shared writer, a mount or a client with no tag. Level 6 forgot those, so a rule about them needs no guard.
 	Departed bool `cbor:",omitempty" json:",omitempty"`
 	// Socket marks the writer of an attach's socket, on a shared volume. Process marks a process there, on any other.
 	Socket  bool `cbor:",omitempty"`
 	Process bool `cbor:",omitempty"`
-	// SharedWriter marks a visit to a shared volume.
+	// SharedWriter marks a client record of a shared volume.
 	SharedWriter bool `cbor:"Sharer,omitempty" json:"Sharer"`
-	// ByTag, from level 8, marks a sharer whose client goes by its tag, under any certificate. See same_client.go.
+	// ByTag, from level 8, marks a shared writer whose client goes by its tag, under any certificate. See same_client.go.
 	ByTag bool `cbor:",omitempty" json:",omitempty"`
-	// Placeless marks a sharer that has returned to a full volume, and is not yet among its writers. See places.go.
+	// Placeless marks a shared writer that has returned to a full volume, and is not yet among its writers. See places.go.
 	Placeless bool `cbor:",omitempty" json:",omitempty"`
-	// Unclaimed marks a sharer that cannot write until it has asked the log. Watches marks one that was not told of such siblings. See siblings.go.
+	// Unclaimed marks a shared writer that cannot write until it has asked the log. Watches marks one that was not told of such siblings. See siblings.go.
 	Unclaimed bool `cbor:",omitempty" json:",omitempty"`
 	Watches   bool `cbor:",omitempty" json:",omitempty"`
 	// Initiator marks the session of an iSCSI initiator that has a tag. Viewer marks one with a write-protected disk instead.
@@ -85,7 +85,7 @@ type clientRecord struct {
 	// Outdated means that another has written to Volume since. Replaced says the same of a later volume of its name.
 	Outdated bool             `cbor:",omitempty"`
 	Replaced cluster.VolumeID `cbor:",omitempty"`
-	// Renamed means that Volume lives on under another name. So the visit is outdated even on a new volume that nobody has written.
+	// Renamed means that Volume lives on under another name. So the client record is outdated even on a new volume that nobody has written.
 	Renamed bool `cbor:",omitempty" json:",omitempty"`
 	clientRecord5
 }
@@ -94,18 +94,18 @@ func (v *clientRecord) outdatedOn(id cluster.VolumeID) bool {
 	return !v.Socket && (v.Volume == id && v.Outdated || v.Replaced == id || v.Renamed)
 }
 
-// before reports whether the visit is known to be from another start of its host, or another mount.
+// before reports whether the client record is known to be from another start of its host, or another mount.
 func (v *clientRecord) before(boot cluster.Nonce) bool {
 	return v.Boot != boot && v.Boot != 0 && boot != 0
 }
 
-// mayReturnAs reports whether a connection could be that of the visit's client. A guest returns as a guest, and with its start if it has one.
+// mayReturnAs reports whether a connection could be that of the client record's client. A guest returns as a guest, and with its start if it has one.
 // Only a guest can return with a start that it did not have.
 func (v *clientRecord) mayReturnAs(w cluster.Writer, guest bool) bool {
 	return v.Identity == w.Identity && (v.Start == w.Start || v.Start == 0 && v.Guest) && (guest || !v.Guest)
 }
 
-// returnsAs reports whether a writer is taken for the visit's client, so that its write is no news to that.
+// returnsAs reports whether a writer is taken for the client record's client, so that its write is no news to that.
 func (v *clientRecord) returnsAs(w cluster.Writer, guest bool) bool {
 	return v.mayReturnAs(w, guest) && !v.Untagged && !w.Untagged
 }
@@ -132,10 +132,10 @@ func (r clientTable) count(which func(clientRecord) bool) (n int) {
 	return n
 }
 
-// current reports whether nobody else has written under the volume's name since the visit began.
+// current reports whether nobody else has written under the volume's name since the client record began.
 func (v *clientRecord) current() bool { return !v.Outdated && v.Replaced == 0 }
 
-// lose marks connections as lost. Each client keeps one visit for all those that it has lost on a volume.
+// lose marks connections as lost. Each client keeps one client record for all those that it has lost on a volume.
 func (r clientTable) lose(which func(cluster.Writer) bool) clientTable {
 	for i := len(r) - 1; i >= 0; i-- {
 		v := r[i]
@@ -156,14 +156,14 @@ func (r clientTable) lose(which func(cluster.Writer) bool) clientTable {
 	return r
 }
 
-// alike reports whether two visits to one volume shut out the same connections once they are outdated.
+// alike reports whether two client records to one volume shut out the same connections once they are outdated.
 func (v *clientRecord) alike(e clientRecord) bool {
 	sameName := v.Identity == e.Identity && v.Start == e.Start && v.Boot == e.Boot
 	sameKind := v.Guest == e.Guest && v.Process == e.Process && v.Viewer == e.Viewer && v.Departed == e.Departed && v.OnSocket == e.OnSocket
 	return sameName && sameKind && v.Volume == e.Volume && !v.Socket && !e.Socket
 }
 
-// wrote takes note of a new owner. It outdates every other cache. Its visit stands for
+// wrote takes note of a new owner. It outdates every other cache. Its client record stands for
 // its own cache from now on, in place of the connections that it has lost.
 //
 // An owner with no visit of its own takes nobody's place. Its claim may have arrived
@@ -195,7 +195,7 @@ func (r clientTable) wrote(id cluster.VolumeID, owner cluster.Writer, tags []str
 	})
 }
 
-// standsFor reports whether a visit that has written to a volume may take the place of another of its identity.
+// standsFor reports whether a client record that has written to a volume may take the place of another of its identity.
 // It may not if that one may still return, and is outdated or has no tag. Only a guest takes a guest's place.
 func (v *clientRecord) standsFor(e clientRecord, id cluster.VolumeID) bool {
 	return (!e.outdatedOn(id) && !e.Untagged || e.before(v.Boot)) && (v.Guest || !e.Guest)
@@ -213,7 +213,7 @@ func (t *txn) editClientTable(name string, edit func(clientTable) clientTable) {
 	}
 }
 
-// lost reports whether a visit's connection is known to have ended, or to lead to a volume that is gone.
+// lost reports whether a client record's connection is known to have ended, or to lead to a volume that is gone.
 func (s *State) lost(v clientRecord) bool {
 	return v.Lost || !v.Attach && !s.runs(v.Writer) || s.volumes[v.Volume] == nil || s.inTrash(v.Volume)
 }
@@ -251,7 +251,7 @@ func (t *txn) admitClient(v *volume, q *wire.Register) (a wire.Registered) {
 	return a
 }
 
-// vet refuses a new connection that may be the return of an outdated client. It names those whose goodbye may be on its way.
+// vet refuses a new connection that may be the return of an outdated client. It names those whose clean disconnect may be on its way.
 func (t *txn) vet(r clientTable, v *volume, q *wire.Register) wire.Registered {
 	if q.Plain && t.unlistedFor(v).refuses(q) {
 		return wire.Registered{Refusal: wire.Unlisted}
@@ -280,13 +280,13 @@ func (t *txn) vetListed(r clientTable, v *volume, q *wire.Register) (a wire.Regi
 	}
 	listed := slices.ContainsFunc(r, func(e clientRecord) bool { return e.Identity == q.Writer.Identity })
 	newTag := q.Plain && !q.Writer.Untagged && !listed
-	if len(r) >= maxClientRecords && !v.Shared || newTag && hashed.len() >= maxHashed { // a shared volume's roster is measured by admitSharedWriter
+	if len(r) >= maxClientRecords && !v.Shared || newTag && hashed.len() >= maxHashed { // a shared volume's client table is measured by admitSharedWriter
 		return wire.Registered{Refusal: wire.Crowded}
 	}
 	return a
 }
 
-// heldAgainst returns why a visit shuts a new connection out, or zero.
+// heldAgainst returns why a client record shuts a new connection out, or zero.
 func (r clientTable) heldAgainst(v *volume, e clientRecord, q *wire.Register) wire.Refusal {
 	switch {
 	case !v.outdates(e) || e.Process == q.Plain:
@@ -316,7 +316,7 @@ func (t *txn) contested(v *volume, w cluster.Writer) bool {
 	})
 }
 
-// roomForClientTable refuses a deletion that would leave one roster too many.
+// roomForClientTable refuses a deletion that would leave one client table too many.
 func (t *txn) roomForClientTable(name string) error {
 	if t.p.ClientTables[name] == nil || len(t.p.ClientTables) <= maxOrphanClientTables {
 		return nil

@@ -54,7 +54,7 @@ func (c *plain) end(orderly bool) {
 	c.f.Apply(&Command{Leave: &wire.Leave{Volume: c.Volume, Name: "v", Identity: w.Identity, Token: w.Token, Generation: w.Generation, Orderly: orderly, Drained: true}})
 }
 
-// session is a client that connects, writes and says goodbye.
+// session is a client that connects, writes and disconnects cleanly.
 func (f *fixture) session(identity string, alive ...*plain) wire.Refusal {
 	c := f.connect(identity, alive...)
 	defer c.end(true)

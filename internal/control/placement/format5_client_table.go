@@ -15,7 +15,7 @@ import (
 // It is zero from format 6 on.
 type clientRecord5 struct {
 	// Covered means that its identity has written on another connection while this one was open. Its client
-	// has probably moved to that one, so it is forgotten when it ends. An outdated visit is never covered.
+	// has probably moved to that one, so it is forgotten when it ends. An outdated client record is never covered.
 	Covered bool `cbor:",omitempty"`
 	// First is the generation that it opened with, if it has since been given another.
 	First cluster.Generation `cbor:",omitempty"`
@@ -43,7 +43,7 @@ func (r clientTable) left5(q *wire.Leave, itself func(cluster.Writer) bool) clie
 	return r.forget(func(v clientRecord) bool { return itself(v.Writer) && (q.Orderly && !v.Guest || q.Unopened && !v.Lost) }).lose5(itself)
 }
 
-// lose5 marks connections as lost. Each client keeps one visit for all those that it has lost on a volume.
+// lose5 marks connections as lost. Each client keeps one client record for all those that it has lost on a volume.
 func (r clientTable) lose5(which func(cluster.Writer) bool) clientTable {
 	for i := len(r) - 1; i >= 0; i-- {
 		v := r[i]
@@ -152,7 +152,7 @@ func (t *txn) admitPlain5(v *volume, q *wire.Register) (a wire.Registered) {
 		case t.before(5):
 		case at >= 0:
 			own.First = r[at].opened()
-		case q.Plain && q.Since != 0: // its visit was merged or forgotten, so it may have opened before any other
+		case q.Plain && q.Since != 0: // its client record was merged or forgotten, so it may have opened before any other
 			own.First = 1
 		}
 		return append(r.forget(func(e clientRecord) bool { return e.Is(w) }), own)
@@ -160,7 +160,7 @@ func (t *txn) admitPlain5(v *volume, q *wire.Register) (a wire.Registered) {
 	return a
 }
 
-// vet5 refuses a new connection that may be the return of an outdated client. It names those whose goodbye may be on its way.
+// vet5 refuses a new connection that may be the return of an outdated client. It names those whose clean disconnect may be on its way.
 func (t *txn) vet5(r clientTable, v *volume, q *wire.Register) (a wire.Registered) {
 	if t.unlistedFor(v).refuses(q) {
 		return wire.Registered{Refusal: wire.Unlisted}
@@ -188,7 +188,7 @@ func (t *txn) vet5(r clientTable, v *volume, q *wire.Register) (a wire.Registere
 // maxElsewhere bounds the questions of one handshake, however many connections share its tag. The rest are taken for open.
 const maxElsewhere = 8
 
-// opened returns the generation that the visit's connection first had.
+// opened returns the generation that the client record's connection first had.
 func (v *clientRecord) opened() cluster.Generation { return cmp.Or(v.First, v.Generation) }
 
 // beside reports whether a connection came through the same gateway as this one, or was open at some time since this

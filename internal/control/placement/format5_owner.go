@@ -172,7 +172,7 @@ func (t *txn) leave5(q *wire.Leave) error {
 	ended := t.endWriters(v, !q.Drained, func(w cluster.Writer) bool {
 		return w.Generation == q.Generation && cmp.Or(q.Identity, w.Identity) == w.Identity || final && same(w)
 	})
-	// An owner that was fenced on suspicion still frees the volume with its goodbye, unless another incarnation has gone on.
+	// An owner that was fenced on suspicion still frees the volume with its clean disconnect, unless another incarnation has gone on.
 	followed := o.Owner != nil && (len(o.Writers) > 0 || q.Generation < o.Owner.Generation) && !t.before(5)
 	if q.Orderly && o.Owner != nil && (len(ended) > 0 && o.ownedBy(ended[0]) || itself(*o.Owner) && !followed) {
 		t.decideOwner(v, ActionFree, fact.Fact{Kind: fact.Freed, Other: o.Owner.Identity})
@@ -217,7 +217,7 @@ func (t *txn) release5(c *Release) error {
 			followed := r.followedRuns()
 			return r.forget(func(e clientRecord) bool {
 				// This is how a guest that seems to have crashed is started again. Its old run may yet return, and shuts no other out unless a stranger writes first.
-				// It is also how a tool that sends no goodbye is ended, which says nothing of a guest that the tool has outdated.
+				// It is also how a tool that sends no clean disconnect is ended, which says nothing of a guest that the tool has outdated.
 				// A run that has taken the place of one that is kept stays too, or that one would shut every start out.
 				kept := o.Owner != nil && (e.Start != 0 || e.Guest && (e.outdatedOn(v.ID) || followed[e.Identity]) && !t.before(5))
 				return !kept && (t.lost(e) || slices.Contains(from, e.Identity))

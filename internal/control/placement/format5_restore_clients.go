@@ -32,7 +32,7 @@ func (r *restoration5) doubtClients() {
 		}
 		all[v.Name] = u
 		r.recallClients(v, u)
-		// Whatever the backup's roster holds against the last writer has since been cleared: see lastWriterOf.
+		// Whatever the backup's client table holds against the last writer has since been cleared: see lastWriterOf.
 		// What the description lists has not. That is an earlier run, which may only be frozen, or a client that is no guest.
 		r.editClientTable(v.Name, func(records clientTable) clientTable {
 			return records.forget(func(e clientRecord) bool {
@@ -86,7 +86,7 @@ func clientsOfBoth5(ours, theirs cluster.Clients) cluster.Description {
 	}}
 }
 
-// recallClients brings the backup's roster up to date with a volume's description.
+// recallClients brings the backup's client table up to date with a volume's description.
 func (r *restoration5) recallClients(v *volume, u *unlisted) {
 	d := r.sharing[v.ID].Clients
 	complete := d.Complete && r.sharing[v.ID].Shared == v.Shared

@@ -125,7 +125,7 @@ func (t *txn) setShared5(c *SetShared) error {
 	return nil
 }
 
-// listSharedWriters puts the writers of an earlier release's shared volumes on their rosters.
+// listSharedWriters puts the writers of an earlier release's shared volumes on their client tables.
 //
 // That release marked every client as its volume became shared, and heeded the marks only if that ended. Nothing
 // tells those marks from the ones that another's write had left. So all stay, and count from now on.

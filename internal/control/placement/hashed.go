@@ -9,14 +9,14 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// Each cache has a tag of its own, and no goodbye ends it. So outdated tags pile up, and none may be forgotten. The
-// roster keeps the last few that disconnected in order, for operators to read, and the rest are kept as hashes.
+// Each cache has a tag of its own, and no clean disconnect ends it. So outdated tags pile up, and none may be forgotten. The
+// client table keeps the last few that disconnected in order, for operators to read, and the rest are kept as hashes.
 // Two tags with one hash would both be refused, which is the safe side.
 
 const (
-	// keptByName bounds one roster's outdated tags that disconnected in order.
+	// keptByName bounds one client table's outdated tags that disconnected in order.
 	keptByName = 32
-	// maxHashed bounds one name's hashes, but for the tags that its roster has by then. At the bound a new tag is refused.
+	// maxHashed bounds one name's hashes, but for the tags that its client table has by then. At the bound a new tag is refused.
 	maxHashed = 65_536
 )
 
@@ -69,7 +69,7 @@ func (h hashedTags) has(tag uint64) bool {
 	return found
 }
 
-// refuses reports whether a connection has a hashed tag. As on the roster, a guest with no start stands for all its runs.
+// refuses reports whether a connection has a hashed tag. As on the client table, a guest with no start stands for all its runs.
 func (h hashedTags) refuses(q *wire.Register) bool {
 	w := q.Writer
 	return q.Plain && (h.has(hashTag(w.Identity, w.Start, q.Guest)) || h.has(hashTag(w.Identity, 0, q.Guest)))
@@ -131,7 +131,7 @@ func (t *txn) unhash(name, identity string) bool {
 	return true
 }
 
-// hashOldTags moves the oldest of a roster's outdated tags to its hashes. A mount stays, since the next one has its tag.
+// hashOldTags moves the oldest of a client table's outdated tags to its hashes. A mount stays, since the next one has its tag.
 // So does a client that may start afresh on a namesake.
 func (t *txn) hashOldTags(name string) {
 	r := t.p.ClientTables[name]

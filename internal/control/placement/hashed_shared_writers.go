@@ -6,7 +6,7 @@ import (
 	"causeway/internal/cluster"
 )
 
-// A shared volume's writers do not outdate each other, so the tags that have left it would fill its roster. All but
+// A shared volume's writers do not outdate each other, so the tags that have left it would fill its client table. All but
 // the last few are kept as hashes, which shut nobody out until other data comes under the name.
 
 // sharedWriterHashes are the tags that have left a shared volume in order, and are not outdated.
@@ -15,7 +15,7 @@ type sharedWriterHashes struct {
 	Tags, Bare []uint64 `cbor:",omitempty"`
 }
 
-// hashOldSharedWriters moves the oldest such tags from a volume's roster to its hashes.
+// hashOldSharedWriters moves the oldest such tags from a volume's client table to its hashes.
 func (t *txn) hashOldSharedWriters(v *volume) {
 	spent := func(e clientRecord) bool {
 		return e.Departed && e.Boot == 0 && !e.Untagged && v.openedBy(e) && e.current()
@@ -39,7 +39,7 @@ func (t *txn) hashOldSharedWriters(v *volume) {
 	t.setHashed(v.Name, h)
 }
 
-// outdateHashedSharedWriters moves a name's hashed sharers to its outdated tags, if stale picks them.
+// outdateHashedSharedWriters moves a name's hashed shared writers to its outdated tags, if stale picks them.
 func (t *txn) outdateHashedSharedWriters(name string, stale func(clientRecord) bool) {
 	h := t.p.Hashed[name]
 	if h.SharedWriters.Volume == 0 || !stale(clientRecord{Volume: h.SharedWriters.Volume}) {

@@ -9,7 +9,7 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// mountMany has more tags take a turn than the roster keeps by name.
+// mountMany has more tags take a turn than the client table keeps by name.
 func (f *fixture) mountMany(shape func(*wire.Register)) {
 	for i := range 3 * keptByName {
 		f.mustTurn(fmt.Sprint("/", i), shape)

@@ -12,7 +12,7 @@ import (
 const (
 	// maxViewerSessions bounds the sessions of one viewer that are told apart. Past that, no logout clears it.
 	maxViewerSessions = 8
-	// maxViewers keeps those who may only read from filling a roster.
+	// maxViewers keeps those who may only read from filling a client table.
 	maxViewers = maxClientRecords / 2
 )
 
@@ -35,7 +35,7 @@ func (t *txn) list(v *volume, q *wire.Register) (refusal wire.Refusal) {
 
 // listViewer remembers an initiator that is given a write-protected disk. Unlike an NBD client, it asks again whether
 // it may write whenever it has reconnected. The log does not see the owner's further writes, so it is outdated at once.
-// On a shared volume it is outdated only as a sharer is.
+// On a shared volume it is outdated only as a shared writer is.
 func (t *txn) listViewer(r clientTable, v *volume, q *wire.Register) (clientTable, wire.Refusal) {
 	if v.Ownership.ownerName() == q.Writer.Identity { // which must be able to return
 		return r, 0
@@ -96,7 +96,7 @@ func (r clientTable) listOwnersTags(v *volume, tags []string) clientTable {
 
 // mayBeConnected reports whether a cache that is listed as lost from the start may still have its connection.
 // The log does not know which process of a socket has a tag. So any counts. Nor does it know when the last of a viewer's many sessions ends.
-// A process that lives can lose its visit, so the gateways' word for its host counts too.
+// A process that lives can lose its client record, so the gateways' word for its host counts too.
 func (t *txn) mayBeConnected(v *volume, c *Release) func(clientRecord) bool {
 	hosts := map[string]bool{}
 	for _, e := range t.p.ClientTables[v.Name] {
@@ -111,7 +111,7 @@ func (t *txn) mayBeConnected(v *volume, c *Release) func(clientRecord) bool {
 	}
 }
 
-// hasTagsOf reports whether a host's socket has listed tags besides some. Its processes' visits are all that shows those to be connected.
+// hasTagsOf reports whether a host's socket has listed tags besides some. Its processes' client records are all that shows those to be connected.
 func (r clientTable) hasTagsOf(host string, besides []string) bool {
 	return slices.ContainsFunc(r, func(e clientRecord) bool {
 		return e.OnSocket && cluster.Principal(e.Identity) == host && !slices.Contains(besides, e.Identity)

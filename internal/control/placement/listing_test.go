@@ -86,7 +86,7 @@ func TestASharedVolumesViewerIsOutdatedOnItsNamesake(t *testing.T) {
 	f.expect("its return", f.turn("/iscsi", asSystemInitiator), wire.Interrupted)
 }
 
-// asListedProcess names its host's boot, as a real one does, and so has a visit.
+// asListedProcess names its host's boot, as a real one does, and so has a client record.
 func asListedProcess(q *wire.Register) {
 	asProcess(q)
 	q.Boot = 1

@@ -15,7 +15,7 @@ import (
 // tagIsOutdated reports whether a client's tag is outdated under any identity. Boot is its mount, if it names one.
 func (t *txn) tagIsOutdated(r clientTable, v *volume, identity string, boot cluster.Nonce) bool {
 	tag := cluster.TagOf(identity)
-	if t.before(7) || tag == "" || identity == v.LastWriter { // after a restore, the last writer may have no visit
+	if t.before(7) || tag == "" || identity == v.LastWriter { // after a restore, the last writer may have no client record
 		return false
 	}
 	_, outdated := slices.BinarySearch(t.p.Hashed[v.Name].Bare, hashBare(identity))
@@ -34,7 +34,7 @@ func (t *txn) tagIsOutdated(r clientTable, v *volume, identity string, boot clus
 // readmitTag lets an identity use its tag, though that is still outdated under another.
 func (t *txn) readmitTag(v *volume, identity string) {
 	t.editClientTable(v.Name, func(r clientTable) clientTable {
-		const newMount = ^cluster.Nonce(0) // which needs no operator, and which this visit would shut out in its turn
+		const newMount = ^cluster.Nonce(0) // which needs no operator, and which this client record would shut out in its turn
 		if !t.tagIsOutdated(r, v, identity, newMount) {
 			return r
 		}

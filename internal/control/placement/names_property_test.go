@@ -36,7 +36,7 @@ func (n *namesTrial) try(c Command, step ...any) {
 	}
 }
 
-// visit opens a name, may write, and says goodbye. It reports whether the export was writable.
+// visit opens a name, may write, and disconnects cleanly. It reports whether the export was writable.
 func (n *namesTrial) visit(c *namedCache, name string, write bool) bool {
 	v := n.VolumeNamed(name)
 	if v == nil {

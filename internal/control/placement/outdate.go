@@ -9,13 +9,13 @@ import "slices"
 // The log knows a name's clients in three ways, and all are covered. The roster's visits are marked. Those that a restore has
 // forgotten lose their last writer (unlisted.go). Hashed tags are outdated on every volume of their name already.
 
-// outdateCaches is called when a volume's name comes to mean other data, with no new owner. Stale picks the visits that have not seen it.
+// outdateCaches is called when a volume's name comes to mean other data, with no new owner. Stale picks the client records that have not seen it.
 func (t *txn) outdateCaches(v *volume, stale func(clientRecord) bool) {
 	t.outdateRecords(v.Name, v, stale)
 	t.forgetWriter(v)
 }
 
-// outdateRecords marks some of a name's visits as outdated on a volume.
+// outdateRecords marks some of a name's client records as outdated on a volume.
 func (t *txn) outdateRecords(name string, v *volume, stale func(clientRecord) bool) {
 	t.outdateHashedSharedWriters(name, stale)
 	r := t.p.ClientTables[name]
@@ -26,7 +26,7 @@ func (t *txn) outdateRecords(name string, v *volume, stale func(clientRecord) bo
 	}
 }
 
-// openedBy reports whether a visit is to this volume, and unseenBy whether it is to another of its name.
+// openedBy reports whether a client record is to this volume, and unseenBy whether it is to another of its name.
 func (v *volume) openedBy(e clientRecord) bool { return e.Volume == v.ID }
 func (v *volume) unseenBy(e clientRecord) bool { return e.Volume != v.ID }
 

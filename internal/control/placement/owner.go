@@ -48,11 +48,11 @@ type Ownership struct {
 	Barred []string `cbor:",omitempty"`
 	// Released lists the last owners that the volume was taken from. Their fences may have yet to reach its servers.
 	Released []string `cbor:",omitempty"`
-	// Freed is the last process behind an attach to have freed the volume. It keeps its token past its goodbye.
+	// Freed is the last process behind an attach to have freed the volume. It keeps its token past its clean disconnect.
 	Freed *freed `cbor:",omitempty"`
 }
 
-// freed is an owner that said goodbye, and the fence's horizon just after that.
+// freed is an owner that disconnected cleanly, and the fence's horizon just after that.
 type freed struct {
 	Token               cluster.Nonce
 	Generation, Horizon cluster.Generation
@@ -279,7 +279,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 		a.Refusal = wire.Untagged
 	case t.shutsOut(&v.Volume, w):
 		a.Refusal = wire.ShutOut
-	case at >= 0 && o.Writers[at] == w: // as for most sharers, which must not each copy thousands of writers
+	case at >= 0 && o.Writers[at] == w: // as for most shared writers, which must not each copy thousands of writers
 	case at >= 0 && o.Writers[at].Generation == w.Generation:
 		o.Writers = slices.Clone(o.Writers)
 		o.Writers[at] = w
@@ -337,7 +337,7 @@ func (t *txn) leave(q *wire.Leave) error {
 	ended := t.endWriters(v, !q.Drained, func(w cluster.Writer) bool {
 		return w.Generation == q.Generation && cmp.Or(q.Identity, w.Identity) == w.Identity || final && same(w)
 	})
-	// An owner that was fenced on suspicion still frees the volume with its goodbye, unless another incarnation has gone on.
+	// An owner that was fenced on suspicion still frees the volume with its clean disconnect, unless another incarnation has gone on.
 	followed := o.Owner != nil && (len(o.Writers) > 0 || q.Generation < o.Owner.Generation)
 	if q.Orderly && o.Owner != nil && (len(ended) > 0 && o.ownedBy(ended[0]) || itself(*o.Owner) && !followed) {
 		t.decideOwner(v, ActionFree, fact.Fact{Kind: fact.Freed, Other: o.Owner.Identity})

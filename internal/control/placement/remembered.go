@@ -7,7 +7,7 @@ import (
 )
 
 // One identity can be several clients: a tool and a guest, or two runs of a guest. So a volume's description has
-// the roster's own entries, and a restore puts them back. The roster's rules then hold for them as they did before.
+// the client table's own entries, and a restore puts them back. The client table's rules then hold for them as they did before.
 //
 // A description is saved when the owner changes, and not for each connection. But a guest becomes the owner as it opens,
 // so the guests are all there. So are a shared volume's outdated clients, since no write there outdates anybody.
@@ -66,7 +66,7 @@ func clientsOfBoth(ours, theirs cluster.Clients) cluster.Description {
 	}}
 }
 
-// recallClients brings the backup's roster up to date with a volume's description.
+// recallClients brings the backup's client table up to date with a volume's description.
 func (r *restoration) recallClients(v *volume, u *unlisted) {
 	d := r.sharing[v.ID].Clients
 	complete := d.Complete && r.sharing[v.ID].Shared == v.Shared

@@ -30,7 +30,7 @@ func asRun(start cluster.Nonce) func(*wire.Register) {
 	return func(q *wire.Register) { q.Guest, q.Writer.Start = true, start }
 }
 
-// turn is a client that arrives, writes and says goodbye.
+// turn is a client that arrives, writes and disconnects cleanly.
 func (f *fixture) turn(identity string, shape func(*wire.Register)) wire.Refusal {
 	c := f.arrive(identity, shape)
 	refusal := c.write()

@@ -109,7 +109,7 @@ func (s *State) namesakeOf(v *volume) *volume {
 	return s.volumeNames[v.Name]
 }
 
-// copyClients adds the roster and hashed tags of a volume's name to another's. It leaves out the clients of a volume
+// copyClients adds the client table and hashed tags of a volume's name to another's. It leaves out the clients of a volume
 // that has taken the name meanwhile, since those have no reason to follow.
 func (t *txn) copyClients(v *volume, to string) {
 	from, namesake := v.Name, t.namesakeOf(v)

@@ -61,7 +61,7 @@ func (r *restoration) doubtClients() {
 		}
 		all[v.Name] = u
 		r.recallClients(v, u)
-		// Whatever the backup's roster holds against the last writer has since been cleared: see lastWriterOf.
+		// Whatever the backup's client table holds against the last writer has since been cleared: see lastWriterOf.
 		// What the description lists has not. That is an earlier run, which may only be frozen, or a client that is no guest.
 		r.editClientTable(v.Name, func(records clientTable) clientTable {
 			return records.forget(func(e clientRecord) bool {
@@ -73,7 +73,7 @@ func (r *restoration) doubtClients() {
 		}
 	}
 	for _, v := range r.p.Volumes {
-		for _, name := range v.FormerNames { // as with visit.Renamed
+		for _, name := range v.FormerNames { // as with clientRecord.Renamed
 			all[name] = cmp.Or(all[name], &unlisted{Name: name})
 			all[name].Written = true
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 // In VOLUME/TAG/own/START, TAG names a guest's cold boot, and START one run of its emulator. Each run is a cache
-// of its own to the roster, so a second one never takes the volume from the first.
+// of its own to the client table, so a second one never takes the volume from the first.
 //
 // But a saved guest is resumed as a new run. So an outdated run shuts out every run of its TAG, unless
 // a later one has taken its place and is not outdated. Only an earlier release listed guests with no START.
@@ -31,7 +31,7 @@ func (r clientTable) followedRuns() map[string]bool {
 }
 
 // mayResume reports whether a new start of a guest may go on from an outdated run's memory. That run may have been saved
-// with no goodbye that the log heard, so its start shows nothing. Only a later run that is not outdated does.
+// with no clean disconnect that the log heard, so its start shows nothing. Only a later run that is not outdated does.
 func (r clientTable) mayResume(v clientRecord, q *wire.Register) bool {
 	return v.Guest && q.Guest && v.Identity == q.Writer.Identity && !r.succeeded(v)
 }
@@ -53,7 +53,7 @@ func (t *txn) hashEarlierRuns(v *volume, identity string) {
 	}
 }
 
-// hasLaterRun reports whether a visit is a run, and not the last of its identity.
+// hasLaterRun reports whether a client record is a run, and not the last of its identity.
 func (r clientTable) hasLaterRun(v clientRecord) bool {
 	return v.Start != 0 && slices.ContainsFunc(r, func(e clientRecord) bool {
 		return e.Guest && e.Identity == v.Identity && e.Generation > v.Generation

@@ -57,7 +57,7 @@ func (t *txn) clientOf(v *volume, q *wire.Register) clientNames {
 	return c
 }
 
-// client returns the names by which a visit replaces plain connections. Those have no process.
+// client returns the names by which a client record replaces plain connections. Those have no process.
 func (v *clientRecord) client() clientNames {
 	c := clientNames{identity: v.Identity}
 	if v.ByTag {

@@ -7,7 +7,7 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// A shared volume's writers are on the roster too. They do not outdate each other. But a release must bar
+// A shared volume's writers are on the client table too. They do not outdate each other. But a release must bar
 // one that has lost its connection, and a later volume of the name must keep it out.
 //
 // The log does not see who writes to a shared volume, or when. So it takes one for written to from the start:
@@ -25,12 +25,12 @@ import (
 // An attach's socket is one writer, which is never replaced or outdated. Its writes are numbered before they enter the
 // network, and the attach remembers its processes.
 
-// outdates reports whether a visit's client may have a cache that is not of this volume's data.
+// outdates reports whether a client record's client may have a cache that is not of this volume's data.
 func (v *volume) outdates(e clientRecord) bool {
 	return e.outdatedOn(v.ID) || v.Shared && !e.Socket && e.Volume != v.ID
 }
 
-// retired reports whether a sharer's connection may never write again.
+// retired reports whether a shared writer's connection may never write again.
 func (v *clientRecord) retired() bool { return v.Lost || v.Ousted }
 
 // admitSharedWriter registers a writer of a shared volume.
@@ -104,7 +104,7 @@ func (t *txn) admitSharedWriter(v *volume, q *wire.Register) (a wire.Registered)
 	return a
 }
 
-// replaces reports whether a sharer's first write takes the place of another visit.
+// replaces reports whether a shared writer's first write takes the place of another client record.
 func (v *clientRecord) replaces(e clientRecord) bool {
 	plainWriter := !e.Socket && !e.Process && !e.Departed && !e.Viewer
 	earlier := e.Volume == v.Volume && e.Generation < v.Generation && !e.Is(v.Writer)

@@ -2,7 +2,7 @@ package placement
 
 import "causeway/internal/cluster/wire"
 
-// A sharer's first write is carried out only if no earlier connection of its identity has written since it opened. Its gateway
+// A shared writer's first write is carried out only if no earlier connection of its identity has written since it opened. Its gateway
 // asks those siblings' gateways, but there may be too many to ask. Nearly all of those must ask the log before their own first writes.
 // So from level 7 the log then answers for them: if one asks first, the later connection never writes, and is hung up on if it tries.
 
@@ -25,7 +25,7 @@ func (t *txn) listSiblings(r clientTable, own clientRecord, q *wire.Register, a 
 	return watches
 }
 
-// claim takes note that a sharer may write from now on. The later connections that relied on its idleness never may.
+// claim takes note that a shared writer may write from now on. The later connections that relied on its idleness never may.
 // None of those has had a claim of its own accepted, or it would have replaced this one.
 func (r clientTable) claim(at int) {
 	if !r[at].Unclaimed {

@@ -12,7 +12,7 @@ import (
 //
 // An emulator says goodbye as it saves its guest, so a tag stays listed past that. A reader that cannot take a new tag does not.
 
-// maxSnapshotReaders bounds the cluster's list. At the bound it forgets the oldest that has said goodbye, or else the oldest.
+// maxSnapshotReaders bounds the cluster's list. At the bound it forgets the oldest that has disconnected cleanly, or else the oldest.
 const maxSnapshotReaders = 16_384
 
 // snapshotReader is a connection to a snapshot, whose client may still have a cache of it.
@@ -24,7 +24,7 @@ type snapshotReader struct {
 	Export   string
 	Volume   cluster.VolumeID
 	Snapshot cluster.SnapshotID
-	// Stays means that it stays listed past its goodbye, and Parted that it has said one.
+	// Stays means that it stays listed past its clean disconnect, and DisconnectedCleanly that it has made one.
 	Stays               bool `cbor:",omitempty"`
 	DisconnectedCleanly bool `cbor:"Parted,omitempty" json:"Parted"`
 	// Scheduled means that a schedule named the snapshot.
@@ -73,7 +73,7 @@ func (t *txn) forgetSnapshotReaders(which func(snapshotReader) bool) bool {
 	return len(t.p.SnapshotReaders) < before
 }
 
-// snapshotReaderLeft takes note of a connection's end. A tag names one cache, so its goodbye speaks for its earlier connections too.
+// snapshotReaderLeft takes note of a connection's end. A tag names one cache, so its clean disconnect speaks for its earlier connections too.
 func (t *txn) snapshotReaderLeft(q *wire.Leave) {
 	if q.Generation != 0 || !q.Orderly && !q.DisconnectedWithCache {
 		return

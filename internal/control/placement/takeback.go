@@ -58,7 +58,7 @@ func (s *State) checkNoneQuarantined(v *volume, harm string) error {
 // takeBack shuts out every client that has seen a volume's data, some of which is about to be replaced.
 func (t *txn) takeBack(v *volume) {
 	t.fenceAll(v)
-	v.SharedAt = v.Ownership.Fence.Horizon // for the processes behind an attach, which no roster lists
+	v.SharedAt = v.Ownership.Fence.Horizon // for the processes behind an attach, which no client table lists
 	c := t.epoch()
 	v.Swapped, c.volumes = t.p.Epoch, append(c.volumes, v.ID) // for open connections: see wire.Origin
 	t.outdateCaches(v, func(e clientRecord) bool { return v.openedBy(e) || v.Trash == nil })

@@ -8,13 +8,13 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// A backup's rosters lack the plain clients that connected after it, and any of those may return with
+// A backup's client tables lack the plain clients that connected after it, and any of those may return with
 // its cache. So after a restore every identity is taken for one that lost a connection before the
 // restore. It is outdated once another has written, which leaves the volume to its last writer.
-// An identity that has been readmitted is the roster's concern again. An address never is: see readmit. A write makes only those clients so
-// whose place it would take on the roster, and outdates the others of its identity.
+// An identity that has been readmitted is the client table's concern again. An address never is: see readmit. A write makes only those clients so
+// whose place it would take on the client table, and outdates the others of its identity.
 
-// unlisted stands for those clients of one volume's name. Like a roster, it outlasts its volume.
+// unlisted stands for those clients of one volume's name. Like a client table, it outlasts its volume.
 type unlisted struct {
 	Name string
 	// Written is set once anybody has written, or other data has come under the name. Last is who did so last, if that is certain.
@@ -22,9 +22,9 @@ type unlisted struct {
 	Last    string `cbor:",omitempty"`
 	// Cleared lists, in order, the identities that it no longer stands for.
 	Cleared []string `cbor:",omitempty"`
-	// GuestsListed means that the restore put every guest that was not outdated on the roster.
+	// GuestsListed means that the restore put every guest that was not outdated on the client table.
 	GuestsListed bool `cbor:",omitempty"`
-	// NamesGuests means that the restore put every outdated guest on the roster too.
+	// NamesGuests means that the restore put every outdated guest on the client table too.
 	NamesGuests bool `cbor:",omitempty" json:",omitempty"`
 	// First is the first to write since the restore, unless its identity was outdated by then.
 	First *firstWriter `cbor:",omitempty"`
@@ -83,7 +83,7 @@ func (u *unlisted) mayBeOutdated(identity string) bool {
 	return u != nil && u.Written && (identity != u.Last || u.Last == "") && !slices.Contains(u.Cleared, identity)
 }
 
-// refuses reports whether a new connection may be the return of a client that is outdated, and not on the roster.
+// refuses reports whether a new connection may be the return of a client that is outdated, and not on the client table.
 func (u *unlisted) refuses(q *wire.Register) bool {
 	switch {
 	case !u.mayBeOutdated(q.Writer.Identity):
@@ -96,7 +96,7 @@ func (u *unlisted) refuses(q *wire.Register) bool {
 	return !u.First.Plain
 }
 
-// sparesGuestsOf reports whether the roster alone decides about the guests of an identity that may be outdated.
+// sparesGuestsOf reports whether the client table alone decides about the guests of an identity that may be outdated.
 func (u *unlisted) sparesGuestsOf(identity string) bool {
 	return u.GuestsListed && u.First != nil && u.First.Identity == identity
 }

@@ -64,7 +64,7 @@ type Options struct {
 	Procs *procs.Governor
 	// AwaitRoom is as in stream.Writer.
 	AwaitRoom func() (int, error)
-	// ReadsToEnd leaves a client that has closed to the reader, which may yet find a goodbye. Its replies are dropped.
+	// ReadsToEnd leaves a client that has closed to the reader, which may yet find a clean disconnect. Its replies are dropped.
 	ReadsToEnd bool
 }
 
@@ -90,7 +90,7 @@ func (c *Client) Transmit(o Options) *Conn {
 }
 
 // Linger waits until every request has been answered. It needs no limit of its own: the export finishes every
-// request, and a client that takes no replies is hung up on when others need its memory, as before its goodbye.
+// request, and a client that takes no replies is hung up on when others need its memory, as before its clean disconnect.
 func (c *Conn) Linger(ctx context.Context) {
 	c.awaitSending(ctx, func() bool { return !c.Busy() && c.loose.Load() == 0 })
 }

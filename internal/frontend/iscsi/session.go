@@ -100,7 +100,7 @@ func (s *session) run(ctx context.Context) error {
 	s.drainer.Wait()
 
 	// An initiator that closes only the connection may mean to come back with its cache. One that
-	// logs out with writes under way has given them up, and a goodbye would have them carried out.
+	// logs out with writes under way has given them up, and a clean disconnect would have them carried out.
 	last := &s.in.Last
 	s.export.Close(err == errLogout && last[1]&^pdu.Final == closeSession && !s.writing())
 	if err != errLogout {

@@ -24,9 +24,9 @@ type conn struct {
 	budget     *core.Budget
 	log        *slog.Logger
 
-	// parting is set once the client's stream is known to have a goodbye in it, and disconnectAhead once that stream has ended too. Only the reader uses them.
+	// parting is set once the client's stream is known to have a clean disconnect in it, and disconnectAhead once that stream has ended too. Only the reader uses them.
 	parting, disconnectAhead bool
-	// writesAhead counts the writes before that goodbye which have yet to be started, and present is the request that is being started.
+	// writesAhead counts the writes before that clean disconnect which have yet to be started, and present is the request that is being started.
 	writesAhead int
 	present     proto.Header
 	// openAt and clearAt are In's Fills as of the last look for the stream's end, and the last time that the export allowed writes.

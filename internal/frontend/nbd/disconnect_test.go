@@ -10,7 +10,7 @@ import (
 	"causeway/internal/testbed/nbdtest"
 )
 
-// The server has found the goodbye ahead, and hangs up before it has read that far, as it does when a reply cannot be sent.
+// The server has found the clean disconnect ahead, and hangs up before it has read that far, as it does when a reply cannot be sent.
 func TestAGoodbyeThatWasFoundAheadCountsThoughItIsNeverReached(t *testing.T) {
 	held, parting := make(chan *frontend.Request, 2), make(chan struct{})
 	w := watch(&nbdtest.Disk{Size: diskSize, Intercept: func(q *frontend.Request) { held <- q }, OnParting: func() { close(parting) }})

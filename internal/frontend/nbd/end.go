@@ -25,7 +25,7 @@ func (c *conn) lookAhead(payload int64) func() error {
 	}
 }
 
-// checkEnd returns io.EOF if the client has left without a goodbye, even if requests that it sent before that are
+// checkEnd returns io.EOF if the client has left without a clean disconnect, even if requests that it sent before that are
 // still unread. Those must not start: the client, or one that took its place, may have written the same blocks since.
 //
 // A client has left if its stream ends with no goodbye in it. One that says goodbye may close at once, and is still served. Its TCP
@@ -72,7 +72,7 @@ func (c *conn) findDisconnect(unread []byte, at int64) (found bool) {
 	return true
 }
 
-// noteStarted tells the export if the present request was the last write before a goodbye.
+// noteStarted tells the export if the present request was the last write before a clean disconnect.
 func (c *conn) noteStarted() {
 	if c.writesAhead == 0 || !isWrite(c.present) {
 		return

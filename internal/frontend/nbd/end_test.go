@@ -33,7 +33,7 @@ func TestWritesBeforeAHalfCloseStartOnlyIfAGoodbyeFollows(t *testing.T) {
 		c, session := rawOverTCP(t, w)
 		c.write(proto.Header{Command: proto.CmdRead, Length: 1}.Append(nil))
 		<-reading
-		for range writes { // whose data only looks like a goodbye
+		for range writes { // whose data only looks like a clean disconnect
 			c.write(append(proto.Header{Command: proto.CmdWrite, Length: proto.HeaderSize}.Append(nil), cleanDisconnect...))
 		}
 		want := int64(0)

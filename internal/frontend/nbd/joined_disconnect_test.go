@@ -12,7 +12,7 @@ import (
 	"causeway/internal/testbed/nbdtest"
 )
 
-// partingDisk is a backend with one export, which keeps what it was last told of a goodbye.
+// partingDisk is a backend with one export, which keeps what it was last told of a clean disconnect.
 type partingDisk struct {
 	*nbdtest.Disk
 	writesAhead atomic.Bool

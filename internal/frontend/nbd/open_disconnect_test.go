@@ -115,7 +115,7 @@ func TestAGoodbyeIsFoundFarIntoATLSConnectionThatStaysOpen(t *testing.T) {
 	socket, options := dialTLS(t, d.Disk)
 	c := d.fill(t, socket, options)
 	go func() {
-		_ = c.Start(&nbdclient.Request{Command: proto.CmdWrite, Data: make([]byte, 2<<20), Done: func(error) {}}) // no goodbye would follow a failure
+		_ = c.Start(&nbdclient.Request{Command: proto.CmdWrite, Data: make([]byte, 2<<20), Done: func(error) {}}) // no clean disconnect would follow a failure
 		c.Disconnect(t.Context())
 	}()
 	if !d.partsWithin(time.Minute) {

@@ -132,7 +132,7 @@ func pause(ctx context.Context, began time.Time) bool {
 	return wait.Sleep(ctx, min(firstLook+time.Since(began)/4, slowest))
 }
 
-// catchUp waits until all that the client has sent has been read, in case it ends with a goodbye. It
+// catchUp waits until all that the client has sent has been read, in case it ends with a clean disconnect. It
 // reports whether the connection goes on. It does for a client that never stops sending.
 func (c *conn) catchUp(ctx context.Context) bool {
 	for began, wasIdle := time.Now(), false; ; {
@@ -189,7 +189,7 @@ func (r *request) resume(head []byte) []byte {
 	return head[c.early.Swap(0):]
 }
 
-// endEarlyReply finishes a reply that a probe began, as an answer to the goodbye.
+// endEarlyReply finishes a reply that a probe began, as an answer to the clean disconnect.
 // Otherwise libnbd would report that the server hung up in the middle of a reply.
 func (c *conn) endEarlyReply(ctx context.Context, cleanDisconnect proto.Header) {
 	if c.early.Load() > 0 {

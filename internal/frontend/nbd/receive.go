@@ -17,7 +17,7 @@ import (
 // maxStretches is the most of an export's stretches that one request zeroes. The rest of a longer zeroing waits its turn.
 const maxStretches = core.ModestCost / core.MinCost
 
-// receive returns nil when the client says goodbye.
+// receive returns nil when the client disconnects cleanly.
 func (c *conn) receive(ctx context.Context) error {
 	var raw [proto.HeaderSize]byte
 	for {

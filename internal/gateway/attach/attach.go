@@ -131,7 +131,7 @@ func Start(ctx context.Context, cfg Config) (*Attachment, error) {
 }
 
 // Serve runs a front end for local clients until ctx ends. A client that has disconnected by then frees
-// the volume first: at a shutdown, its goodbye comes only a moment before the signal to stop.
+// the volume first: at a shutdown, its clean disconnect comes only a moment before the signal to stop.
 func (a *Attachment) Serve(ctx context.Context, frontEnd func(context.Context) error) error {
 	serving, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer hangUp()

@@ -359,7 +359,7 @@ func (a *Attachment) changeTokens(volume cluster.VolumeID, f func([]token) []tok
 	return a.tokens.change(volume, f)
 }
 
-// dropToken forgets a process that has no cache. One that has said goodbye may have, unless the volume is shared.
+// dropToken forgets a process that has no cache. One that has disconnected cleanly may have, unless the volume is shared.
 func (p *program) dropToken(unopened bool) {
 	if p.Request().Shared || unopened {
 		p.a.tidyTokens(p.Request().Volume, func(list []token) []token {

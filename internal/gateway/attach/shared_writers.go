@@ -10,7 +10,7 @@ import (
 )
 
 // On a shared volume all the processes on an attach's socket that give no tag are one writer. But each has a cache of its own, which
-// must not reach a later volume of the name, and which keeps the writer's goodbye from counting. So each also has
+// must not reach a later volume of the name, and which keeps the writer's clean disconnect from counting. So each also has
 // a token, from its first connection until it exits. That token is never shown to the log.
 
 // sharedWriters are the processes that have a shared volume open.
@@ -26,11 +26,11 @@ type sharedWriterKey struct {
 
 type sharedWriter struct {
 	connections int
-	// lost means that a connection of the process has ended without a goodbye, and that it has not written since.
+	// lost means that a connection of the process has ended without a clean disconnect, and that it has not written since.
 	lost bool
 }
 
-// sharing is a sharer's connection.
+// sharing is a shared writer's connection.
 type sharing struct {
 	frontend.Export
 	writer *gateway.Writer

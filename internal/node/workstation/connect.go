@@ -82,7 +82,7 @@ func (c *Connection) Submit(r *frontend.Request) {
 	c.export.Submit(r)
 }
 
-// Disconnect says goodbye, which frees a volume that this connection owns.
+// Disconnect disconnects cleanly, which frees a volume that this connection owns.
 func (c *Connection) Disconnect() {
 	c.close(true)
 	c.stop()

@@ -39,7 +39,7 @@ func (q *Request) span() (s span) {
 	return s
 }
 
-// startAt is for a copy that was found on the disk, or sealed. Nothing says where its last changes were.
+// startAt is for a copy that was found on the disk, or given its catch-up point. Nothing says where its last changes were.
 func (a *agreement) startAt(head cluster.Head) {
 	*a = agreement{}
 	if head != (cluster.Head{}) {

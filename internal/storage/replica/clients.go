@@ -37,7 +37,7 @@ func (r *Replica) Request(q *Request) {
 		return
 	}
 	if q.IO.Writer.Shared && !c.rec.Shared && q.IO.Epoch > c.rec.Epoch {
-		c.answer(q, wire.Busy) // until the managers tell this server: by the old record, each sharer would displace the others
+		c.answer(q, wire.Busy) // until the managers tell this server: by the old record, each shared writer would displace the others
 		return
 	}
 	q.IO.Writer.Shared = c.rec.Shared

@@ -14,7 +14,7 @@ import (
 	"causeway/internal/testbed/load"
 )
 
-// clients are all who use a run's volumes, from their mounts to their goodbyes.
+// clients are all who use a run's volumes, from their mounts to their clean disconnects.
 type clients struct {
 	stations   []workstation
 	inspectors []load.Client

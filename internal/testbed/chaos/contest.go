@@ -88,7 +88,7 @@ func startContest(ctx context.Context, target Target, volume *history.Volume, se
 type contender struct {
 	name   string
 	random *rand.Rand
-	// mounted means that it has had a writable export and not said goodbye. It has seen so many changes of writer.
+	// mounted means that it has had a writable export and not disconnected cleanly. It has seen so many changes of writer.
 	mounted     bool
 	changesSeen int
 	// pardoned means that a readmission got no answer, and may yet take effect at any time.

@@ -17,7 +17,7 @@ import (
 // unreadBytes is more than a connection's socket buffers hold.
 const unreadBytes = 2 * nbd.MaxPayload
 
-// partWithRepliesUnread sends reads and a goodbye through g1, which must demand TLS. It returns nil if it is not let in.
+// partWithRepliesUnread sends reads and a clean disconnect through g1, which must demand TLS. It returns nil if it is not let in.
 func (r *rig) partWithRepliesUnread(held *pki.Credentials, volume string) net.Conn {
 	socket, err := net.Dial("tcp", r.Gateway(0).NBD)
 	r.must(err)
@@ -58,7 +58,7 @@ func TestAGoodbyeDoesNotOutlastACredential(t *testing.T) {
 	if conn == nil {
 		t.Fatal("the client was not served")
 	}
-	time.Sleep(time.Second) // for the goodbye to be read
+	time.Sleep(time.Second) // for the clean disconnect to be read
 	r.do("credential revoke edit1")
 	expectCutOff("was revoked", conn)
 

@@ -4,7 +4,7 @@ package guest
 
 import "testing"
 
-// An abort's goodbye would wait for room in the socket, under a lock of the kernel that every connection needs.
+// An abort's clean disconnect would wait for room in the socket, under a lock of the kernel that every connection needs.
 func TestAnAbortBehindAHungGatewayHoldsUpNoOtherVolume(t *testing.T) {
 	needTools(t)
 	t.Parallel()

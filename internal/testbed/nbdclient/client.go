@@ -74,14 +74,14 @@ func (c *Client) Info() frontend.Info { return c.info }
 // Closed is closed once the connection has ended and every Done has returned.
 func (c *Client) Closed() <-chan struct{} { return c.closed }
 
-// Close hangs up without a goodbye, as a crash would, and fails what is in
+// Close hangs up without a clean disconnect, as a crash would, and fails what is in
 // flight. It waits for those callbacks, so none of them may call it.
 func (c *Client) Close() {
 	c.fail(ErrClosed)
 	<-c.closed
 }
 
-// Disconnect says goodbye, which frees a volume that this connection owns, and
+// Disconnect disconnects cleanly, which frees a volume that this connection owns, and
 // waits for the server to hang up. If ctx ends first, it closes the connection.
 func (c *Client) Disconnect(ctx context.Context) {
 	defer context.AfterFunc(ctx, c.Close)()

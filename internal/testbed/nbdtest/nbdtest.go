@@ -44,7 +44,7 @@ type Disk struct {
 	Intercept func(*frontend.Request)
 	// Unreachable, if set, is how long Reach takes to fail.
 	Unreachable time.Duration
-	// OnParting, if set, is called when a goodbye is found ahead.
+	// OnParting, if set, is called when a clean disconnect is found ahead.
 	OnParting func()
 	parting   sync.Once
 

@@ -83,7 +83,7 @@ func (r *run) use(export string, do func(*client)) {
 	do(c)
 }
 
-// free releases a volume whose last owner's goodbye was lost.
+// free releases a volume whose last owner's clean disconnect was lost.
 func (r *run) free(v *volume) {
 	shown, err := r.admin().Volume(r.Context(), v.name)
 	if err == nil && shown.Owner != nil {

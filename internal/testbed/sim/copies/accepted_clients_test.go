@@ -56,7 +56,7 @@ func TestAnAcceptedLossShutsOutTheClientsThatSawIt(t *testing.T) {
 					expectShutOut(s, writer)
 					expectShutOut(s, reader)
 
-					writer.Close() // with no goodbye, as a client that keeps its cache
+					writer.Close() // with no clean disconnect, as a client that keeps its cache
 					time.Sleep(5 * time.Second)
 					if s.Open(dial).Write(sim.BlockOf('x'), 0) == nil {
 						s.Error("the writer has reconnected, and writes on")

@@ -100,7 +100,7 @@ func TestOnlyASiblingThatHasWrittenCostsAFirstWrite(t *testing.T) {
 	})
 }
 
-// Its replies fill its connection, so the goodbye is never reached.
+// Its replies fill its connection, so the clean disconnect is never reached.
 func TestAnOwnerThatDiesBehindItsGoodbyeCanReturn(t *testing.T) {
 	for name, last := range map[string]proto.Header{"a read": {Command: proto.CmdRead}, "a trim": {Command: proto.CmdTrim}} {
 		t.Run(name, func(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 const blocksBeforeDisconnect = 24
 
-// leaveUnreadWrites has a client close behind its goodbye, while its writes wait in the socket behind one that waits for its limit.
+// leaveUnreadWrites has a client close behind its clean disconnect, while its writes wait in the socket behind one that waits for its limit.
 func leaveUnreadWrites(s *sim.Story, dial load.Dialer) {
 	for _, host := range []string{"", "w1"} {
 		setLimit(s, admin.Limit{Client: host + "/backup", Rate: 64 << 10})

@@ -12,7 +12,7 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// abortInAnOutage has an owner that asked to wait say goodbye and hang up, with a write and that many of the largest reads unanswered.
+// abortInAnOutage has an owner that asked to wait disconnect cleanly and hang up, with a write and that many of the largest reads unanswered.
 func abortInAnOutage(s *sim.Story, reads int) {
 	c, err := s.TryExport("w1", "g1", "v/desk/wait")
 	s.Must(err)

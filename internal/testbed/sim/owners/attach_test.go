@@ -37,13 +37,13 @@ func TestAProcessThatAnotherFollowedNeverWritesAgain(t *testing.T) {
 		s.Write(lost, '1')
 		lost.Close()
 		s.Connect("w1+b", "w1").Disconnect(s.Context())
-		expectOwner(s, "w1") // a goodbye from one that only looked frees nothing
+		expectOwner(s, "w1") // a clean disconnect from one that only looked frees nothing
 		s.Release(true)
 		next := s.Connect("w1+c", "w1")
 		s.Write(next, '2')
 		next.Disconnect(s.Context())
 		expectOwner(s, "")
-		for range 2 { // QEMU says goodbye to a read-only export, and tries again
+		for range 2 { // QEMU disconnects cleanly to a read-only export, and tries again
 			again := s.Open(dial)
 			expectReadOnly(s, again)
 			again.Disconnect(s.Context())

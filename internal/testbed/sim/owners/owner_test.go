@@ -93,7 +93,7 @@ func TestOnlyAGoodbyeFreesAVolume(t *testing.T) {
 	})
 }
 
-// QEMU and nbd-client do not wait for the server after their goodbye.
+// QEMU and nbd-client do not wait for the server after their clean disconnect.
 func TestAHandshakeWaitsForAGoodbyeOnItsWay(t *testing.T) {
 	sim.EitherWay(t, admin.NewVolume{}, func(s *sim.Story, dial load.Dialer) {
 		c := s.Open(dial)

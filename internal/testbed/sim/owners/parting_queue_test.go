@@ -40,7 +40,7 @@ func TestAGoodbyeFailsNoWriteThatWaitsBehindOtherVolumes(t *testing.T) {
 	})
 }
 
-// leaveBehindALongWrite checks that a write succeeds though its client says goodbye, and it then waits past the deadline.
+// leaveBehindALongWrite checks that a write succeeds though its client disconnects cleanly, and it then waits past the deadline.
 func leaveBehindALongWrite(s *sim.Story, c *nbdclient.Client, size int) {
 	s.Helper()
 	began := time.Now()

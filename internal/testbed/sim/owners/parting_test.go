@@ -27,7 +27,7 @@ func tellOfParting(t *testing.T, script func(s *sim.Story, c *nbdclient.Client))
 	})
 }
 
-// readAndPart sends reads and a goodbye, and takes the replies.
+// readAndPart sends reads and a clean disconnect, and takes the replies.
 func readAndPart(s *sim.Story, c *nbdclient.Client, reads, size int) (err error) {
 	results := make(chan error, reads)
 	for range reads {

@@ -106,7 +106,7 @@ func TestNobodyWritesWhileACopyIsCompared(t *testing.T) {
 		s.Must(s.UseAside(s.Unit().Aside[0]))
 		_, err = s.Admin().SetAccess(s.Context(), admin.Access{Name: "v", Open: true})
 		s.Must(err)
-		expectReadOnly(s, s.Connect("w1", "g1")) // its goodbye followed a refusal, and the data has changed since
+		expectReadOnly(s, s.Connect("w1", "g1")) // its clean disconnect followed a refusal, and the data has changed since
 		_, err = s.Admin().Readmit(s.Context(), "v", identityOf("w1"))
 		s.Must(err)
 		c = s.Connect("w1", "g1")

@@ -12,7 +12,7 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// These are stories of clients that keep a cache though they have no connection, or have said goodbye on one.
+// These are stories of clients that keep a cache though they have no connection, or have disconnected cleanly on one.
 
 // eachSharedFront tells a story of a shared volume through a gateway, an attach's socket and an attach's port.
 // restart stops whichever of them the client is connected to in order, and starts it again.
@@ -100,7 +100,7 @@ func TestAClientOfAnOwnedVolumeDoesNotWriteIntoASharedNamesake(t *testing.T) {
 	})
 }
 
-// A client that reconnects after an error may say goodbye first.
+// A client that reconnects after an error may disconnect cleanly first.
 func TestAClientThatWasRefusedAsOutdatedIsNotClearedByItsGoodbye(t *testing.T) {
 	everyWay(t, func(s *sim.Story, dial load.Dialer, _ func()) {
 		c := s.Open(dial)

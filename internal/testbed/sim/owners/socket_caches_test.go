@@ -54,7 +54,7 @@ func TestAnOwnerThatStillRunsKeepsTheVolumeFromOtherProcesses(t *testing.T) {
 		expectReadOnly(s, s.Connect("w1+c", "w1"))
 		s.Exited.Store(true)
 		s.Connect("w1+d", "w1").Disconnect(s.Context())
-		expectOwner(s, "w1") // a goodbye from one that only looked frees nothing
+		expectOwner(s, "w1") // a clean disconnect from one that only looked frees nothing
 		s.Write(s.Connect("w1+e", "w1"), '3')
 	})
 }

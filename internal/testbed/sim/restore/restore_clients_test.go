@@ -20,7 +20,7 @@ func TestARestoreLeavesAVolumeToItsLastWriter(t *testing.T) {
 			return c
 		}
 		restore := s.BackUp()
-		open("w2").Close() // without a goodbye, so it may keep its cache
+		open("w2").Close() // without a clean disconnect, so it may keep its cache
 		last := open("w1")
 		s.Write(last, '1')
 		last.Close()

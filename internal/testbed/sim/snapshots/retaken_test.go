@@ -42,7 +42,7 @@ func TestAReaderThatReconnectsIsNotGivenAnotherSnapshotOfTheName(t *testing.T) {
 	})
 }
 
-// An emulator says goodbye as it saves its guest.
+// An emulator disconnects cleanly as it saves its guest.
 func TestASavedReaderIsNotGivenAnotherSnapshotOfTheName(t *testing.T) {
 	sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
 		o := &operator{Story: s}
