@@ -299,7 +299,7 @@ func (w *Writer) mayLackCleanDisconnect() bool {
 
 // claimAtOpen makes a writer the owner in its handshake. To the log that is a first write, so the same rules keep it safe.
 //
-// The claim may take the place of the client's earlier connection in the roster. So from here on, a handshake that
+// The claim may take the place of the client's earlier connection in the client table. So from here on, a handshake that
 // fails counts as a lost connection, and the log goes on remembering a client that may have a cache.
 func (w *Writer) claimAtOpen(ctx context.Context) error {
 	w.mu.Lock()

@@ -12,7 +12,7 @@ var markSeed = maphash.MakeSeed()
 
 // markOf returns the mark of a write that is being numbered. See writers.Stamp.
 //
-// A process that is put back to a snapshot draws the same random numbers again, so the mark is made of the write itself.
+// A process that is reverted to a snapshot draws the same random numbers again, so the mark is made of the write itself.
 // The moment only adds to that: it also tells apart two writes of the same data, between which the block may have changed.
 // A CRC would not do, since all blocks that end in their own CRC have the same one.
 func markOf(p *piece) uint32 {

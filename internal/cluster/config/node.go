@@ -60,7 +60,7 @@ type NodeFile struct {
 	// NeverPutBack promises that a server's machine is never reverted to a snapshot, so that its requests need not wait for the managers. Off by default.
 	//
 	// It saves each request a round trip to the managers, and their work (journal/design/managers-as-witnesses.md). It is off because
-	// a server that is put back after all could then serve old data. Turn it on for bare metal whose disks have no snapshots.
+	// a server that is reverted after all could then serve old data. Turn it on for bare metal whose disks have no snapshots.
 	NeverPutBack bool `toml:"never_put_back,omitempty"`
 	// Managers is a list of `{ name, address }`, the same on all of a new cluster's managers. Required.
 	Managers []Endpoint `toml:"managers"`

@@ -8,7 +8,7 @@
 //   - A write that is re-sent, by any route, is found in the table and takes
 //     effect once.
 //   - Another write with the same number has another mark, and is refused. It comes
-//     from a writer that was put back to an earlier state of its memory.
+//     from a writer that was reverted to an earlier state of its memory.
 //   - A write that was given up is below the low-water mark that any later write
 //     carries, so it cannot land on top of one.
 //   - A write from an older generation cannot land on top of a newer one's,

@@ -20,7 +20,7 @@ func (l Loss) Add(bytes int64, one, other string) {
 // Shortfall returns how many bytes would find no space. spare has the space of each rack that is left, and can take copies.
 // enoughRacks is false if some copy would have nowhere to go, however small it is.
 //
-// A copy may go to any rack but those Beside it. By Hall's theorem, the shortfall is the most by which some copies exceed the room
+// A copy may go to any rack but those Beside it. By Hall's theorem, the shortfall is the most by which some copies exceed the space
 // of the racks that any of them may go to. Those are all racks but the ones that are beside every one of them: none, one or two.
 func (l Loss) Shortfall(spare map[string]int64) (bytes int64, enoughRacks bool) {
 	barred := map[Beside]int64{} // the bytes that may go to none of these racks

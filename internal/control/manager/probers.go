@@ -31,7 +31,7 @@ type round struct {
 // convict returns the verdict that a server is down, or nil if somebody reaches it or ctx ends first.
 //
 // The asker's word is not enough, because a server that is itself cut off finds every
-// partner unreachable. The witnesses do reach those partners, so it is refused. When the
+// partner unreachable. The probers do reach those partners, so it is refused. When the
 // partners ask about it in turn, their requests are granted.
 func (l *leader) convict(ctx context.Context, suspect, asker cluster.NodeID) *placement.Reaction {
 	peer := l.peer(suspect)

@@ -12,7 +12,7 @@ import (
 
 // answerStanding is this manager's part in a quorum read, by which a copy answers reads without its partners.
 //
-// The managers' disks may all have been put back. So it answers only once its state lists this very process. If the log
+// The managers' disks may all have been reverted. So it answers only once its state lists this very process. If the log
 // may have lost its end, the entry that did so has also marked every server as Unheard. model/standing.pml checks this.
 func (m *Manager) answerStanding(ctx context.Context, from cluster.Identity, q wire.Stands) (a wire.Stood, code wire.Code) {
 	ctx, cancel := context.WithTimeout(ctx, timing.QuorumRead)

@@ -15,12 +15,12 @@ import (
 
 // Why a server that is reverted, by however little, serves no old data.
 //
-// Its partner and the writer's gateway know better, but may be silent, or put back too. So no copy acknowledges a write
+// Its partner and the writer's gateway know better, but may be silent, or reverted too. So no copy acknowledges a write
 // until most managers have answered a call that it made after it had that write. The call leaves a signed count with each
 // (seal/counts.go). A snapshot that lacks the write also lacks those counts. Before a copy answers a read,
 // or asks to serve alone, it calls most managers too. One of them has such a count, and that stops the process.
 //
-// A primary's call also has the unit's floor. The managers hold that against a disk that was put back (manager/floors.go).
+// A primary's call also has the unit's floor. The managers hold that against a disk that was reverted (manager/floors.go).
 //
 // Clients must go on without the managers. So once most of them are late, nothing waits for them until they are prompt
 // again. What is acknowledged meanwhile has only its partners and gateways as witnesses, and the reports that get through.

@@ -11,7 +11,7 @@ import (
 // Stand reports, for each of a server's records, whether it still stood in the log at some moment after the call. It asks
 // every manager, and takes the word of the first majority. A record that it could not find out about does not stand.
 //
-// The server must ask for itself. It reports to every manager, so any of them finds out a process that was put back with its memory.
+// The server must ask for itself. It reports to every manager, so any of them finds out a process that was reverted with its memory.
 func (m *Member) Stand(units []wire.UnitAt) []bool {
 	question := wire.Marshal(wire.Stands{Cluster: m.joined.Cluster, Joined: m.joined.Epoch, Units: units})
 	managers := m.View().Managers

@@ -20,20 +20,20 @@ const (
 // clientTable lists the clients that were given a writable export under one volume's name, and may still have a cache of it.
 //
 // NBD has no session. A client that reconnects keeps its cache, and looks like a new one. So every connection is
-// listed before its client can read, every first write marks the visits of all other caches as outdated, and an outdated
-// visit shuts out whoever may be its client. No sign of life can show that a new connection is another
+// listed before its client can read, every first write marks the client records of all other caches as outdated, and an outdated
+// client record shuts out whoever may be its client. No sign of life can show that a new connection is another
 // client's: a proxy answers for a client that has gone, and a client may reconnect before it closes.
 //
-// A tag names one cache, however many connections it has. A cache may outlast a goodbye, as a saved guest's
+// A tag names one cache, however many connections it has. A cache may outlast a clean disconnect, as a saved guest's
 // does. So a tag stays listed, and a client that starts afresh takes a new one.
 //
 // An identity with no tag may be several programs. So there every connection counts as a cache of its own when
 // it writes. But any of them may be an outdated one's return, even at another address. clean_disconnect.go says how a tool can be run twice.
 //
 // An attach tells the processes on its socket apart by their tokens. But behind a relay that forks, a client returns as a new
-// process. So the roster lists those too, and one that is outdated shuts its socket out.
+// process. So the client table lists those too, and one that is outdated shuts its socket out.
 //
-// Clients reconnect by name, so a roster outlasts its volume. It is changed in place, and never handed out.
+// Clients reconnect by name, so a client table outlasts its volume. It is changed in place, and never handed out.
 type clientTable []clientRecord
 
 // clientTables go by a volume's name. None is empty.
@@ -166,8 +166,8 @@ func (v *clientRecord) alike(e clientRecord) bool {
 // wrote takes note of a new owner. It outdates every other cache. Its client record stands for
 // its own cache from now on, in place of the connections that it has lost.
 //
-// An owner with no visit of its own takes nobody's place. Its claim may have arrived
-// after its connection's end, and those visits are then all that remembers its client. So it may
+// An owner with no client record of its own takes nobody's place. Its claim may have arrived
+// after its connection's end, and those client records are then all that remembers its client. So it may
 // be a guest, unless it has an incarnation: then it is a process behind an attach, and may have tags.
 func (r clientTable) wrote(id cluster.VolumeID, owner cluster.Writer, tags []string, lost func(clientRecord) bool) clientTable {
 	own := clientRecord{Writer: owner, Guest: owner.Incarnation == 0}

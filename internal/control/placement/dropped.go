@@ -10,7 +10,7 @@ import (
 //
 // A record that does not name a server shows only that the log does not count on its copy. The log
 // may never have known of it: the disk may have been away during a restore, or replaced and
-// then mended. So a server deletes a copy only if its volume was destroyed, or the unit's
+// then repaired. So a server deletes a copy only if its volume was destroyed, or the unit's
 // record has it in Dropped. Any other copy is a stray, and is set aside (strays.go).
 //
 // Only editDropping adds to that list. An entry that is lost costs room, and never data.

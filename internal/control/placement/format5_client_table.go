@@ -32,7 +32,7 @@ func (v *clientRecord) sharesGateway(e clientRecord) bool {
 
 // left5 takes note of a connection's end.
 //
-// A guest that says goodbye may have been saved, whatever errors it has had, and any later start may be the one that
+// A guest that disconnects cleanly may have been saved, whatever errors it has had, and any later start may be the one that
 // resumes it. So it gives its start up, unless it would then shut out the run that has taken its place.
 func (r clientTable) left5(q *wire.Leave, itself func(cluster.Writer) bool) clientTable {
 	for i := range r {
@@ -70,8 +70,8 @@ func (r clientTable) lose5(which func(cluster.Writer) bool) clientTable {
 // wrote5 takes note of a new owner. It has taken the place of its identity's other
 // connections. One that is still open stays listed, since another's write is news to whoever has it.
 //
-// An owner with no visit of its own takes nobody's place. Its claim may have arrived
-// after its connection's end, and those visits are then all that remembers its client. So it may
+// An owner with no client record of its own takes nobody's place. Its claim may have arrived
+// after its connection's end, and those client records are then all that remembers its client. So it may
 // be a guest, unless it has an incarnation: then it is a process behind an attach.
 func (r clientTable) wrote5(id cluster.VolumeID, owner cluster.Writer, keepOpen bool) clientTable {
 	var own clientRecord

@@ -13,7 +13,7 @@ import (
 //
 // Data goes only with its volume, with a copy that is discarded, or with a disk that is given up. The volume cannot be deleted.
 // The log does not know which snapshots a copy has, so before the other two the leader asks the copies (admin/guards.go).
-// Accepting a copy needs no guard, since it sets the others aside.
+// Accepting a copy needs no guard, since it quarantines the others.
 
 // Guarded returns a volume's snapshots that are locked or cloned.
 func (s *State) Guarded(id cluster.VolumeID) []cluster.Snapshot {

@@ -19,7 +19,7 @@ import (
 // then does the second ask the gateways for writes that it lacks.
 //
 // Only the first process's own record of its stop shows that it has ended. A clone can have
-// the same address, folder, machine ID and firmware UUID, so none of those tells it from a reboot.
+// the same address, directory, machine ID and firmware UUID, so none of those tells it from a reboot.
 //
 // A copy of a pair needs its partner's consent, which the partner gives to one process at a time, and never
 // to one that it knows to be replaced. So a pair is contested only if both servers may have two processes,

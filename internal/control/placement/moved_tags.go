@@ -9,7 +9,7 @@ import (
 // A cache keeps its tag when it moves, as a saved guest does to another host. Its certificate, and so its identity,
 // may change. So a tag that is outdated under one identity is refused under every other.
 //
-// That ends once the tag has a visit that is not outdated. Such a one was let in by this rule, or by an operator, and has seen
+// That ends once the tag has a client record that is not outdated. Such a one was let in by this rule, or by an operator, and has seen
 // every write since. Otherwise a guest that has rightly moved would be shut out by what it left behind.
 
 // tagIsOutdated reports whether a client's tag is outdated under any identity. Boot is its mount, if it names one.

@@ -6,7 +6,7 @@ import "slices"
 // what it had before is outdated in the same entry. The kind of data makes no difference: a cache fits the zeros of a new
 // volume no better than a clone's blocks, or a snapshot's.
 //
-// The log knows a name's clients in three ways, and all are covered. The roster's visits are marked. Those that a restore has
+// The log knows a name's clients in three ways, and all are covered. The client table's client records are marked. Those that a restore has
 // forgotten lose their last writer (unlisted.go). Hashed tags are outdated on every volume of their name already.
 
 // outdateCaches is called when a volume's name comes to mean other data, with no new owner. Stale picks the client records that have not seen it.

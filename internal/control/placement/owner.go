@@ -19,7 +19,7 @@ import (
 // Both follow from one rule: whenever the owner's connection ends, the fence rises above every generation issued
 // so far. Only a generation above the fence can become the owner, and so only a client that registered after the
 // last one had ended. Until it writes it is not listed here, so its coming and going changes nothing for others.
-// That covers a client for as long as it keeps its token. The roster covers one that reconnects without it.
+// That covers a client for as long as it keeps its token. The client table covers one that reconnects without it.
 //
 // A unit knows a write by its generation and number, and acknowledges a pair that it has seen without storing it. So a
 // generation is given to one incarnation only, however many hold its token.

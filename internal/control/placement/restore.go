@@ -24,7 +24,7 @@ import (
 //     servers to wait for, what became of the volumes, and which copies were stale.
 //     A unit whose newest copy is known to lack writes waits for an operator.
 //   - If a server is gone, so does a unit of which only one current copy is found.
-//   - The catalogs also name each server's last start. A disk that lacks it was put back, and may have
+//   - The catalogs also name each server's last start. A disk that lacks it was reverted, and may have
 //     been a unit's only copy since. Neither it nor a server that was down then shows that a unit is whole.
 //   - A unit reads as zeros only if a catalog lists a copy that was never written. A server
 //     takes a copy off its catalog before it deletes the data.

@@ -19,7 +19,7 @@ import (
 // every operator's command that any other has. If there is none, the disks are rivals: it refuses, until the operator
 // has given up the servers of all sides but one. Their disks are left as they are, for a restore of their own.
 //
-// A branch with no command is no rival. Servers join a log that was put back within moments, and nobody should have to
+// A branch with no command is no rival. Servers join a log that was reverted within moments, and nobody should have to
 // give them up for that. What such a branch says of volumes counts as of the fork, and its copies are weighed by fork.rivals.
 
 // past is how far one disk's catalog, or the backup, has come.

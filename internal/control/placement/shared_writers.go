@@ -13,7 +13,7 @@ import (
 // The log does not see who writes to a shared volume, or when. So it takes one for written to from the start:
 // every client of another volume of its name is outdated there. No client becomes so while it is one of the writers.
 //
-// The roster also orders a client's plain connections: same_client.go says which those are. A client may give a write up,
+// The client table also orders a client's plain connections: same_client.go says which those are. A client may give a write up,
 // connect again, and write the same blocks. Nothing tells its old write, when that arrives late, from one that was sent
 // late: a proxy may hold it, and answer for the client. So a writer's first write replaces its client's earlier
 // connections. They are fenced, and only a connection that is open and has not been replaced gets another generation.

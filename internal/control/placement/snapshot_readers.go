@@ -10,7 +10,7 @@ import (
 // A snapshot's name can be taken again once it is deleted, and a client reconnects by name. So a snapshot's reader is listed,
 // and is refused any other snapshot of that name. It would take that for the rest of the first.
 //
-// An emulator says goodbye as it saves its guest, so a tag stays listed past that. A reader that cannot take a new tag does not.
+// An emulator disconnects cleanly as it saves its guest, so a tag stays listed past that. A reader that cannot take a new tag does not.
 
 // maxSnapshotReaders bounds the cluster's list. At the bound it forgets the oldest that has disconnected cleanly, or else the oldest.
 const maxSnapshotReaders = 16_384

@@ -20,10 +20,10 @@ import (
 // went on without asking this disk. A copy from before one of those is a stray, whatever the record says.
 //
 // A restore and a declaration take no write back on purpose, so a stray from before one may have acknowledged writes
-// that its unit lacks. So may any copy on another disk, if the disks that serve were put back. Such a head is weighed, and the unit
+// that its unit lacks. So may any copy on another disk, if the disks that serve were reverted. Such a head is weighed, and the unit
 // stops if it has more (replica/returned.go). Any other stray was left behind by a copy that had every acknowledged write, or by an operator's choice.
 //
-// A Join sets the disk's strays aside in the same entry, before anything can write to it.
+// A Join quarantines the disk's strays in the same entry, before anything can write to it.
 // A server that comes back on the same disk, or never stopped, finds its strays itself (server/origin.go).
 
 // Stray is such a copy. Incomplete is set unless its server knows that the unit was not, when it was last told.

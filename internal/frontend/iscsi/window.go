@@ -8,7 +8,7 @@ import (
 // libiscsi's pings take command numbers, so they wait behind any command that the window has no room for, and QEMU drops a session
 // that leaves three unanswered. Commands may wait longer than that, for a limit or a route. So a window that closes is widened.
 //
-// Each further place has memory set aside, as the first ones have. What a command does not need for its immediate data goes towards
+// Each further place has memory reserved, as the first ones have. What a command does not need for its immediate data goes towards
 // more places. A session widens only if that leaves a quarter of the memory for logins, and half as much as it holds for other sessions.
 const widestWindow = 32 * window
 

@@ -28,7 +28,7 @@ func (c *conn) lookAhead(payload int64) func() error {
 // checkEnd returns io.EOF if the client has left without a clean disconnect, even if requests that it sent before that are
 // still unread. Those must not start: the client, or one that took its place, may have written the same blocks since.
 //
-// A client has left if its stream ends with no goodbye in it. One that says goodbye may close at once, and is still served. Its TCP
+// A client has left if its stream ends with no clean disconnect in it. One that disconnects cleanly may close at once, and is still served. Its TCP
 // then answers any reply with a reset, which on Linux leaves what has arrived to be read. payload is how much of the present request is unread.
 func (c *conn) checkEnd(payload int64) error {
 	if c.disconnectAhead || !stream.Ended(c.Socket) {

@@ -15,8 +15,8 @@ import (
 // keepToFirstCluster is for an attach that was not told its cluster. It fails if one with these settings has served another,
 // under the same certificate authority. A new authority is a deliberate change.
 //
-// The note must outlast a reboot, so it lies with the settings, or in the folder that systemd gives a service.
-// It is the name of an empty folder, which several volumes' processes can make at once, and which is never half written.
+// The note must outlast a reboot, so it lies with the settings, or in the directory that systemd gives a service.
+// It is the name of an empty directory, which several volumes' processes can make at once, and which is never half written.
 func keepToFirstCluster(settingsDir string, credentials *pki.Credentials, id cluster.Nonce) error {
 	authority := sha256.Sum256(credentials.Authority().Raw)
 	notes := filepath.Join(cmp.Or(os.Getenv("STATE_DIRECTORY"), settingsDir), "served-clusters", fmt.Sprintf("%x", authority[:8]))

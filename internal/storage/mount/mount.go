@@ -1,12 +1,12 @@
 // Package mount keeps a node from starting while its data disk is not mounted.
 //
 // The bare mount point looks like a new, empty disk, so the cluster would give up
-// the node's copies and rebuild them onto the root file system. Nothing in the folder
+// the node's copies and rebuild them onto the root file system. Nothing in the directory
 // can tell the two apart. So each start notes, elsewhere, where the disk is mounted.
-// A new disk at the same place passes, and so does a folder that never had a disk of its own.
+// A new disk at the same place passes, and so does a directory that never had a disk of its own.
 //
-// In a container the folder is a mount point either way, since it is bound from the host. So
-// the note also says which folder of its file system that mount shows.
+// In a container the directory is a mount point either way, since it is bound from the host. So
+// the note also says which directory of its file system that mount shows.
 package mount
 
 import (

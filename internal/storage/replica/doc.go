@@ -53,11 +53,11 @@
 // it. It stays one until the epoch has moved on, after which that request cannot
 // commit. A restart forgets this, so the log takes requests only from a server's
 // latest process. See learner.go. The log may forget too, if the managers' disks are
-// put back, so every current copy first stores the learner's name. See pending_replicas.go.
+// reverted, so every current copy first stores the learner's name. See pending_replicas.go.
 //
 // # Why an old disk serves nothing
 //
-// A disk may have been put back to an earlier state while its server was down. So
+// A disk may have been reverted to an earlier state while its server was down. So
 // a restarted copy serves, or takes over, only once it has compared its head with
 // the evidence that others hold. See trust.go.
 //

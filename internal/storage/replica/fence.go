@@ -22,7 +22,7 @@ import (
 // copy is primary by then. Units that nobody touches cost nothing.
 //
 // A release waits until the servers of the current copies have heard the first way. Another copy can
-// become current, and then the primary, with no word from a manager. So its seal carries the fence too.
+// become current, and then the primary, with no word from a manager. So its catch-up point carries the fence too.
 
 // fence returns the newest fence that the log has sent, to this server or to one that filled this copy.
 func (e *env) fence() *cluster.Fence {

@@ -92,7 +92,7 @@ func (c *clients) finishHedge(q *Request) {
 
 // FollowerIsLate says that a Confirm has long been unanswered.
 //
-// A read is left to its gateway where that has offered to confirm it. A primary that was put back with its memory has broken
+// A read is left to its gateway where that has offered to confirm it. A primary that was reverted with its memory has broken
 // its own connections to the followers, and the managers may not know. The gateway's still work, and so it hears the truth.
 // No gateway knows of a learner or a quorum, so while one is required, reads wait for it.
 func (r *Replica) FollowerIsLate() {

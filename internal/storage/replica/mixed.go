@@ -8,13 +8,13 @@ import (
 
 // Why a resync that does not end costs a copy none of its snapshots.
 //
-// A copy that was whole when its filling began is mixed until its seal. By the order of columns.go each of its blocks is
+// A copy that was whole when its filling began is mixed until its catch-up point. By the order of columns.go each of its blocks is
 // its own or newer, and each snapshot that it had reads as ever. So it is as good as a stale copy at every moment, also
 // if an operator accepted it just before. It only must not claim the other snapshots. Its table therefore has their
-// layers as merging: those count for the volume, and no read of such a snapshot is served. The seal brings the true table.
+// layers as merging: those count for the volume, and no read of such a snapshot is served. The catch-up point brings the true table.
 //
 // A mixed copy has no head, like any that is being filled, and is told from those by keeping its terms.
-// Once it has lost them, only a seal gives it any.
+// Once it has lost them, only a catch-up point gives it any.
 
 // Mixed reports whether a store's copy is mixed.
 func Mixed(s interface {

@@ -10,13 +10,13 @@ import (
 
 // Why a log that forgets having counted a learner causes no wrong answer.
 //
-// If the managers' disks are put back, the log loses its end (placement/gap.go). A learner may have been counted there,
+// If the managers' disks are reverted, the log loses its end (placement/gap.go). A learner may have been counted there,
 // and then have written alone, while the old copies were off or cut off and heard nothing. The log calls those current.
 //
 // So a primary first makes the learner a pending replica: it puts the name in the unit's order of writes, and asks the log only once
 // every required copy has that on disk. This is a write-ahead record of the request. After a gap the log marks every
 // server as MayBeAhead, until it has checked that server's epochs or an operator has given it up. A copy neither serves
-// nor takes over without a nominee that is so marked. A server takes no record from after a gap before it has those
+// nor takes over without a pending replica that is so marked. A server takes no record from after a gap before it has those
 // marks (member/records.go), and until the epoch moves on, a primary that has asked keeps its learner required anyway.
 //
 // A primary that may serve withdraws a name as soon as it goes on without that server. So a unit does not wait

@@ -26,7 +26,7 @@ func (c *clients) startRead(q *Request) {
 
 // Vouch answers a gateway that confirms a read.
 //
-// The session alone would not do. A primary that is put back with its memory is still in it, has forgotten its later
+// The session alone would not do. A primary that is reverted with its memory is still in it, has forgotten its later
 // writes, and in such a read meets no other copy. It can get nothing agreed, so its agreed head stays below those writes.
 func (r *Replica) Vouch(read wire.Vouch) wire.Vouched {
 	session, _ := r.Following()

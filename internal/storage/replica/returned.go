@@ -12,9 +12,9 @@ import (
 // like a receipt. So a partner that had been reverted stops serving, however late that is found out.
 //
 // A head also counts writes that were never acknowledged, and no disk knows which those are.
-// The unit stops for them too, and only an operator can say that no disk was put back.
+// The unit stops for them too, and only an operator can say that no disk was reverted.
 //
-// Every copy may also have been put back with nobody left who knew. The right disk then returns as any old disk does: its copies are stale.
+// Every copy may also have been reverted with nobody left who knew. The right disk then returns as any old disk does: its copies are stale.
 // So none of those is overwritten, or deleted (server/strays.go), before its head has been held against the primary's terms.
 // An old snapshot has no more than the next term inherited, or else that term is Unbroken. Any other copy is set aside, and shows its head.
 

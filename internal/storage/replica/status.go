@@ -47,7 +47,7 @@ func (r *Replica) InDoubt() bool {
 // Report adds the copy's part to its server's report to the managers, and says whether it listed the unit.
 //
 // That includes the floor: a head that every current copy has reached. If all copies
-// are put back to an earlier state and no gateway remembers, only the log can tell.
+// are reverted to an earlier state and no gateway remembers, only the log can tell.
 // The managers may have missed it before the acknowledgement, or have forgotten it.
 // So the floor goes with each report, until a manager answers that the log has it.
 func (r *Replica) Report(status *wire.Status) (listed bool) {

@@ -10,7 +10,7 @@ import (
 // So one that has been filled trails until it keeps up: it is given its catch-up point only once its answers have lately been as prompt as
 // a current copy's must be. It gets every write meanwhile, and so is at hand if the unit needs it: see reserve.go.
 //
-// This only delays a seal, which may come at any time once every chunk has been sent. Safety does not rest on it.
+// This only delays a catch-up point, which may come at any time once every chunk has been sent. Safety does not rest on it.
 
 const (
 	// A learner may be later by a leewayShare of the time that it has trailed. So a slow one counts in the end, at a good moment.

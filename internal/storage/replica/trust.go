@@ -11,7 +11,7 @@ import (
 // trust is whether this copy is known to hold every acknowledged write.
 //
 // After a restart the log's word that a copy is current is not enough, since the
-// disk may have been put back to an earlier state. The log itself catches a disk
+// disk may have been reverted to an earlier state. The log itself catches a disk
 // from before the server's last start. A later one is trusted only once its head
 // has reached each of these:
 //
@@ -19,7 +19,7 @@ import (
 //     all that the others have, so it is whole unless every disk is old.
 //   - The floor in the record, and any that a manager has yet to put there. See Report and Floor.
 //   - Every receipt that it has been shown. A primary gives a receipt with each answer,
-//     and gateways keep the highest. An only copy also lodges its receipts with two
+//     and gateways keep the highest. An only copy also stores its receipts with two
 //     gateways. The copy waits for the answers of them all, however long that
 //     takes, unless a trusted copy has vouched for it.
 //

@@ -10,7 +10,7 @@ import (
 
 // Why an edit misses nothing.
 //
-// What the catalog says of a copy depends on its record, its origin, its nominees, and whether it has a replica, is a stray
+// What the catalog says of a copy depends on its record, its origin, its pending replicas, and whether it has a replica, is a stray
 // or is gone. Each change to those is noted among the active units, afterwards or under the lock that guards it, and a delta's are noted
 // before the catalog takes its epoch. It also depends on the nodes' names and marks. When those change, the file is written anew.
 

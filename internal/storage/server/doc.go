@@ -9,6 +9,6 @@
 // # Locks
 //
 // Each unit has one mutex, which guards its replica. Nothing waits while holding it.
-// Server.mu and the mutexes of partner, asker, keepers and watchdog may be taken under a unit's,
+// Server.mu and the mutexes of partner, asker, receiptHolders and watchdog may be taken under a unit's,
 // never the other way round.
 package server

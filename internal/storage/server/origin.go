@@ -9,7 +9,7 @@ import (
 
 // Why no record makes a server give up a copy that the log did not have in mind.
 //
-// A record names a server, and not the copy that it has. Accepting a loss starts a new history, and sets aside
+// A record names a server, and not the copy that it has. Accepting a loss starts a new history, and quarantines
 // only the copies that the record then names. A server that was away may have another, perhaps the last with
 // the data, and the log may next make it a target or a secondary, and then let it delete.
 //

@@ -20,7 +20,7 @@ import (
 // better than a disk that was reverted. So the server also stores each such write's receipt with
 // two gateways, its receipt holders, which a restarted copy asks like any other.
 //
-// No write waits for a keeper. A receipt is given only for what is on disk, so no power cut makes one false.
+// No write waits for a receipt holder. A receipt is given only for what is on disk, so no power cut makes one false.
 
 const (
 	// holderWait is how long a receipt holder has to answer before the next gateway takes its place.

@@ -8,19 +8,19 @@
 // way, and a large overwrite into a second slot.
 // Other writes go into the journal and then, unsynced, into their
 // slot, small ones after a while in RAM. A checkpoint syncs the slots and saves
-// what changed in the index, in the background, after which the journal's room
+// what changed in the index, in the background, after which the journal's space
 // is reused.
 //
 // # The bytes
 //
 // The manifest has the format version, the current index, where replay starts,
 // and whether the store stopped in order. The index has each unit's head, terms,
-// writers, nominees and layer table, and each chunk's version, slot, holes, zeroed
+// writers, pending replicas and layer table, and each chunk's version, slot, holes, zeroed
 // blocks and missing blocks.
 //
 // Slot s is in the file data-(s mod 8), at MiB s div 8. The file sums has 1 KiB for
 // each slot: a CRC-32C for each block, seeded with its position. Zero means unknown.
-// Second slots borrow up to 256 MiB while the disk has room, and each is joined
+// Second slots borrow up to 256 MiB while the disk has space, and each is joined
 // with its first within seconds.
 //
 // A journal batch is whole blocks. Each 512-byte sector holds, little-endian: its

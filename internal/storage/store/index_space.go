@@ -10,10 +10,10 @@ import (
 
 // A checkpoint that waits for space soon stops every op, and so also those that would free some. Two rules keep that from happening.
 //
-// The room that the index may come to need is not available, so the store is full before the index outgrows the disk.
+// The space that the index may come to need is not available, so the store is full before the index outgrows the disk.
 //
-// And a checkpoint that cannot fit does not begin. The room that it would have used up goes to the journal instead, which grows
-// past its turn. The store is Spent meanwhile, so that room serves trims and deletions. Nothing is less safe for it:
+// And a checkpoint that cannot fit does not begin. The space that it would have used up goes to the journal instead, which grows
+// past its turn. The store is Spent meanwhile, so that space serves trims and deletions. Nothing is less safe for it:
 // the journal has all that no checkpoint covers, and a restart replays it.
 
 const (

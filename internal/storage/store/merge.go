@@ -12,7 +12,7 @@ import (
 //
 // Either the upper chunk's blocks are copied down, and it is removed. Or the blocks that it does not hide are copied up,
 // and it is relinked in the lower one's place. The way that copies less is taken. A chunk that was written
-// whole, or for the first time, copies nothing and needs no room.
+// whole, or for the first time, copies nothing and needs no space.
 
 // Merge is the plan for one chunk. It holds for as long as no other op changes the chunk in either layer.
 type Merge struct {

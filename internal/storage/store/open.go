@@ -234,8 +234,8 @@ func (c *committer) loadIndex() error {
 // the journal could not restore. For the same reason it spares the blocks that
 // a later record staged in the same slot.
 //
-// A power loss can undo the freeing of the room that those records took. So what is free is found between the passes.
-// The second writes only blocks that keep their room in the end, and frees only the others, since another program may take whatever is free.
+// A power loss can undo the freeing of the space that those records took. So what is free is found between the passes.
+// The second writes only blocks that keep their space in the end, and frees only the others, since another program may take whatever is free.
 func (c *committer) replay() error {
 	var effects []effect
 	lastFreed, staged := map[slot]int{}, stagedRuns{}

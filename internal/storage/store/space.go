@@ -37,9 +37,9 @@ const (
 // An op that was accepted has to finish. So Submit refuses data while the
 // file system still has some headroom. Someone else may take that too,
 // so the store also owns ballast: a file that it cuts down when a write meets
-// a full disk. With that gone the write waits for room, and nothing is lost.
+// a full disk. With that gone the write waits for space, and nothing is lost.
 //
-// Overwrites and trims go on meanwhile. They use room that the store has already,
+// Overwrites and trims go on meanwhile. They use space that the store has already,
 // in the slots, the journal and the manifest. The index takes some ballast,
 // until it has two files that take turns. What it may yet need beyond the ballast is not available: see index_space.go.
 type space struct {

@@ -12,7 +12,7 @@ const firstBroadcast = 16
 
 // broadcast asks every node, once, whether it has a link to the target or could make one.
 //
-// It finds a lone link to the target much sooner than a survey. A dead target costs each node a frame and
+// It finds a lone link to the target much sooner than a path search. A dead target costs each node a frame and
 // an unanswered dial, and no reply. It stops at the first answer, and then has those that answered make their links
 // one by one. So a target that is only starved, and that everybody could dial, gets few handshakes.
 type broadcast struct {

@@ -37,7 +37,7 @@ type Query struct {
 // A node that the last pass missed is first asked only for its links, and for tests when the rest of the pass has been asked.
 // When an isolated node returns it misses everybody, and each of the first that it reached would otherwise dial the whole fleet.
 //
-// Every pass has to ask every node in reach: a limit may slow the survey, but must not skip a node.
+// Every pass has to ask every node in reach: a limit may slow the path search, but must not skip a node.
 type pathSearch struct {
 	sound    bool
 	searches []*Search

@@ -3,8 +3,8 @@
 // A Search guesses: it probes a few short paths over links that the Fleet says
 // should stand, and that finds nearly every detour within a round trip. When
 // guesses have failed a broadcast asks all nodes for a link to the target. Last, the node's
-// survey asks one node after another for its working links, and that finds any path there is.
-// A second survey asks only for links that lose no packets, for a target whose detours keep failing.
+// pathSearch asks one node after another for its working links, and that finds any path there is.
+// A second path search asks only for links that lose no packets, for a target whose detours keep failing.
 //
 // The package has no locks, clocks or I/O. Each time is a reading of one clock
 // that starts at zero, and the caller sends what is returned.

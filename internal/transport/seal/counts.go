@@ -21,7 +21,7 @@ import (
 // No healthy process meets such a proof: its counts never fall, and only it has their key. A peer can forget,
 // repeat or invent counts, which can at most hide a snapshot.
 //
-// A process that was put back goes on sending, into dead connections, and so issues the forgotten numbers again.
+// A process that was reverted goes on sending, into dead connections, and so issues the forgotten numbers again.
 // Two rules keep that from hiding anything. Each count has a salt, which differs between the histories.
 // And no number is issued more than countWindow beyond the last that was shown back.
 //

@@ -5,7 +5,7 @@
 // travel in sealed records (records.go). So do a direct connection's, under keys from its own TLS handshake.
 // On any connection, a large body is sealed under a key
 // of its own (body.go), so that it need not be encrypted again for each link that it crosses.
-// Any two processes exchange signed counts (counts.go), which show if one is put back with its memory.
+// Any two processes exchange signed counts (counts.go), which show if one is reverted with its memory.
 //
 // The primitives are the standard library's HMAC-SHA-256 and AES-128, and AES-128-GCM from package gcm.
 //
@@ -28,7 +28,7 @@
 // tag covers its number, and the first record that does not open ends the stream.
 //
 // No nonce is used twice under one key. An opener never repeats a serial number, an acceptor
-// never takes one twice under one salt, and a body's key seals one body. A process that is put back with
+// never takes one twice under one salt, and a body's key seals one body. A process that is reverted with
 // its memory does repeat serial numbers and forget marks, so each sender also draws a salt for its own records.
 // It also repeats the record numbers of its open connections, and perhaps what it draws. So a record's nonce and a body's key
 // depend on the text too (digest.go). Whoever has recorded both histories learns only which records are the same in both.
