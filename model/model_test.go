@@ -53,6 +53,28 @@ func TestRestartRuleModel(t *testing.T) {
 	search(t, "copies.pml", "EPOCHS=2", []string{twoOld + ",RESTARTS=3"}, nil)
 }
 
+// TestRoundsModel checks the rounds with the managers against copies that are reverted.
+func TestRoundsModel(t *testing.T) {
+	search(t, "rounds.pml", "WRITES=2", []string{"WHOLE", "MEMORY,SEE_STOP", "MEMORY,OWNER", "DISKS", "DISKS,OWNER"}, []string{
+		"MEMORY,NO_ASK", "MEMORY,NO_TELL", "MEMORY,NO_SALT", "MEMORY,NO_FOLLOWS", "MEMORY,NO_SECOND_ROUND", "MEMORY,NO_LIMIT",
+		"MEMORY,SEE_STOP,NO_CHECK", "DISKS,NO_TELL", "DISKS,NO_WRITE_BACK",
+		"DISKS,OWNER,OWN_WRITE_IGNORED", "DISKS,OWNER,LATER_WRITE_IGNORED", "MEMORY,SEE_TAKEOVER", "MEMORY,OWNER,SEE_INFORMED",
+	})
+	search(t, "rounds.pml", "WRITES=3", []string{"MEMORY,TOGETHER"}, nil)
+}
+
+// TestRoundsOfThreeModel has three copies, or three managers. With two writers and a drop, the wider searches take minutes.
+func TestRoundsOfThreeModel(t *testing.T) {
+	search(t, "rounds.pml", "COPIES=3", []string{"WHOLE", "MEMORY,OWNER", "MEMORY,SURVIVOR=0"}, []string{"MEMORY,NO_SECOND_ROUND"})
+	search(t, "rounds.pml", "MANAGERS=3", []string{"MEMORY,TOGETHER,OWNER"}, []string{"MEMORY,TOGETHER,ANY_ANSWER_IS_FOLLOWED"})
+}
+
+// TestLateRoundsModel lets requests go on without the managers. With two writers and a drop, a whole search takes minutes.
+func TestLateRoundsModel(t *testing.T) {
+	search(t, "rounds.pml", "LATE", []string{"OWNER", "MEMORY,OWNER", "DISKS,OWNER", "MEMORY,TOGETHER", "MEMORY,OWNER,COPIES=3"},
+		[]string{"MEMORY,TOGETHER,SEE_UNTOLD", "MEMORY,SURVIVOR=1,NO_OVERTAKEN"})
+}
+
 // TestRangesModel checks the order of five overlapping requests on one primary.
 func TestRangesModel(t *testing.T) {
 	search(t, "ranges.pml", "REQUESTS=5", []string{"WHOLE"}, []string{"READS_FOLLOW", "NO_HOLD_BACK", "JOIN_WIDER", "SEE_PASS"})
