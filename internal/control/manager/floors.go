@@ -137,6 +137,12 @@ func (b *floorBatch) remove(committed []wire.Floor) {
 	}
 }
 
+// unloggedFloors returns those that the log lacks, but for the early ones.
+func (m *Manager) unloggedFloors() (all []wire.Floor) {
+	m.View(func(s *placement.State) { all = m.floors.prune(s) })
+	return all
+}
+
 // logFloors runs for the whole term. It adds no entry while nothing is written.
 func (l *leader) logFloors() {
 	for wait.Sleep(l.ctx, floorsEvery) {
@@ -148,9 +154,7 @@ func (l *leader) logFloors() {
 
 // commitFloors returns once every floor that has been reported to this manager is in the log.
 func (l *leader) commitFloors() error {
-	var all []wire.Floor
-	l.View(func(s *placement.State) { all = l.floors.prune(s) })
-	for floors := range slices.Chunk(all, floorsPerEntry) {
+	for floors := range slices.Chunk(l.unloggedFloors(), floorsPerEntry) {
 		if _, err := l.propose(l.ctx, &placement.Command{Floors: floors}); err != nil {
 			return err
 		}
