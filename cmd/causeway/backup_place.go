@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,15 +101,32 @@ func (a *app) backupVerify() *cobra.Command {
 			}
 			err = a.emit(all, func() {
 				a.printBackups(all)
-				a.printf("Read %s: %d whole, %d damaged, %d unfinished.\n",
+				a.printf("Read %s: %d whole, %d damaged, %d unfinished",
 					formatSize(r.watcher.Done.Load()), count[backup.Whole], count[backup.Damaged], count[backup.Unfinished])
+				if n := count[backup.Unreadable]; n > 0 {
+					a.printf(", %d unreadable", n)
+				}
+				a.printf(".\n")
 			})
-			if faults := faultsOf(all); len(faults) > 0 {
-				return fmt.Errorf("%s in %s, the first being that %s: make a new one with `causeway backup create --full`",
-					words.Count(len(faults), "fault"), words.Count(count[backup.Damaged], "backup"), faults[0])
-			}
-			return err
+			return cmp.Or(verifyFailure(all), err)
 		})
+}
+
+// verifyFailure advises a new backup only for damage.
+func verifyFailure(all []backup.Backup) error {
+	in := func(state backup.State) []backup.Backup {
+		return slices.DeleteFunc(slices.Clone(all), func(b backup.Backup) bool { return b.State != state })
+	}
+	if damaged := in(backup.Damaged); len(damaged) > 0 {
+		faults := faultsOf(damaged)
+		return fmt.Errorf("%s in %s, the first being that %s: make a new one with `causeway backup create --full`",
+			words.Count(len(faults), "fault"), words.Count(len(damaged), "backup"), faults[0])
+	}
+	if unreadable := in(backup.Unreadable); len(unreadable) > 0 {
+		return fmt.Errorf("%s could not be checked, and may be sound: %s: %s",
+			words.Count(len(unreadable), "backup"), faultsOf(unreadable)[0], backup.OnceReadable)
+	}
+	return nil
 }
 
 func (a *app) backupPrune() *cobra.Command {

@@ -86,7 +86,9 @@ func (e *BadObject) Error() string {
 
 // isDamage tells what is wrong with an object from what may be wrong only with the way to it.
 func isDamage(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errChecksum) || errors.Is(err, errInvalid) || errors.Is(err, syscall.EIO)
+	wrongContent := errors.Is(err, errChecksum) || errors.Is(err, errInvalid) || errors.Is(err, place.ErrTooLarge)
+	missing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, errNotPresent)
+	return wrongContent || missing || errors.Is(err, syscall.EIO)
 }
 
 func list(ctx context.Context, p place.Place, dir string) (map[string]int64, error) {

@@ -21,17 +21,24 @@ type State string
 const (
 	Whole      State = "whole"
 	Unfinished State = "unfinished" // it has no manifest: it is running, or was interrupted
-	Damaged    State = "damaged"
+	Damaged    State = "damaged"    // an object is known to be missing or wrong
+	Unreadable State = "unreadable" // the place does not serve an object now, which says nothing against the object
 )
 
-// Backup is one copy of a snapshot. Of a damaged one, only the ID and the volume may be known.
+// faulty reports whether some object of the backup could not be used.
+func (s State) faulty() bool { return s == Damaged || s == Unreadable }
+
+// OnceReadable is the advice for an unreadable object. Its backup may be sound, so no message offers to delete that.
+const OnceReadable = "run the command again once that can be read"
+
+// Backup is one copy of a snapshot. Of a damaged or unreadable one, only the ID and the volume may be known.
 type Backup struct {
 	Description
 	State State `json:"state"`
 	// Data is what a restore writes, and Added what this backup stored itself.
 	Data  int64 `json:"data_bytes"`
 	Added int64 `json:"added_bytes"`
-	// Faults name the objects that are missing or damaged.
+	// Faults name the objects that are missing, damaged or unreadable.
 	Faults []string `json:"faults,omitempty"`
 	// record is its manifest, or else its begun record, or else empty.
 	record record
@@ -61,7 +68,8 @@ func describe(r *record, state State) Backup {
 var errListed = errors.New("it is listed, but was not found")
 
 // load reads a backup's records. The error is fs.ErrNotExist if it has neither.
-// A record that cannot be read makes the backup damaged, and so does one that is among the listed names and is not found.
+// A record that the place does not serve makes the backup unreadable, and so does a listed one that is not found.
+// That holds even if the other record is missing, as the manifest of an unfinished backup is.
 func (a *Archive) load(ctx context.Context, id string, listed map[string]int64) (Backup, error) {
 	read := func(suffix string) (*record, error) {
 		r, err := a.readRecord(ctx, id, suffix)
@@ -89,11 +97,16 @@ func (a *Archive) load(ctx context.Context, id string, listed map[string]int64) 
 	}
 	b := describe(cmp.Or(manifest, begun, &record{Description: Description{ID: id, Volume: a.volume}}), Damaged)
 	for _, err := range []error{noManifest, noBegun} {
+		if err != nil && !isDamage(err) {
+			b.State, b.doubt = Unreadable, cmp.Or(b.doubt, err)
+		}
+	}
+	if unfinished && b.State == Unreadable { // it may never have had a manifest
+		noManifest = nil
+	}
+	for _, err := range []error{noManifest, noBegun} {
 		if err != nil {
 			b.Faults = append(b.Faults, err.Error())
-		}
-		if !isDamage(err) {
-			b.doubt = cmp.Or(b.doubt, err)
 		}
 	}
 	return b, nil
@@ -213,13 +226,15 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 	if err != nil {
 		return Backup{}, err
 	}
-	if found[0].ID == name && found[0].State == Damaged {
+	if found[0].ID == name && found[0].State.faulty() {
 		// A restore checks every object, so a manifest is enough.
 		manifest, err := a.readRecord(ctx, name, manifestSuffix)
-		if err != nil {
+		if isDamage(err) {
 			return Backup{}, fmt.Errorf("%w: restore another backup", err)
+		} else if err != nil {
+			return Backup{}, fmt.Errorf("%w: %s", err, OnceReadable)
 		}
-		return describe(manifest, Damaged), nil
+		return describe(manifest, found[0].State), nil
 	}
 	bySnapshot := name != "" && found[0].ID != name
 	if bySnapshot {
@@ -241,6 +256,8 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 		switch {
 		case b.State == Damaged && mayBeLater:
 			return Backup{}, fmt.Errorf("the latest backup is not whole, since %s: %s", words.And(b.Faults), remedy)
+		case b.State == Unreadable && mayBeLater:
+			return Backup{}, fmt.Errorf("%s may be the latest backup, but %w: %s, or %s", b.Ref(), b.doubt, OnceReadable, remedy)
 		case b.State == Unfinished && mayBeLater:
 			a.Notef("Backup %s is unfinished: there is no %s.", b.Ref(), a.place.Name(a.recordKey(b.ID, manifestSuffix)))
 		case b.State == Whole && (otherCluster || otherVolume && name != ""):

@@ -18,6 +18,10 @@ func (a *Archive) Surplus(ctx context.Context, keep int) (surplus []Backup, _ er
 	}
 	var kept, latest []Backup
 	for _, b := range slices.Backward(all) {
+		if b.State == Unreadable {
+			a.Notef("Backup %s stays, since %v.", b.Ref(), b.doubt)
+			continue
+		}
 		newer := filter(kept, func(o Backup) bool { return b.precedes(o) && !disputed(b, o, kept) })
 		tooOld := b.State != Unfinished && len(newer) >= keep // a deletion that was interrupted leaves a damaged one
 		superseded := b.State == Unfinished && slices.ContainsFunc(newer, func(o Backup) bool { return b.number() < o.number() })
@@ -34,13 +38,17 @@ func (a *Archive) Surplus(ctx context.Context, keep int) (surplus []Backup, _ er
 		if !slices.ContainsFunc(surplus, func(old Backup) bool { return old.Origin == b.Origin }) {
 			continue
 		}
-		if err := a.checkPresent(ctx, b); err != nil {
+		if err := a.checkPresent(ctx, b); isDamage(err) {
 			return nil, fmt.Errorf("nothing was deleted, since %s may not be whole: %w: make a new backup first", b.Ref(), err)
+		} else if err != nil {
+			return nil, fmt.Errorf("nothing was deleted, since %s could not be checked: %w: %s", b.Ref(), err, OnceReadable)
 		}
 	}
 	slices.Reverse(surplus)
 	return surplus, nil
 }
+
+var errNotPresent = errors.New("is missing, or has another size")
 
 // checkPresent fails unless every object of a backup is there, at its size. It reads no pack.
 func (a *Archive) checkPresent(ctx context.Context, b Backup) error {
@@ -56,7 +64,7 @@ func (a *Archive) checkPresent(ctx context.Context, b Backup) error {
 		}
 		for _, p := range x {
 			if present[p.Name] != p.Size {
-				return fmt.Errorf("%s is missing, or has another size", a.place.Name(a.objectKey(used[i], p.Name)))
+				return fmt.Errorf("%s %w", a.place.Name(a.objectKey(used[i], p.Name)), errNotPresent)
 			}
 		}
 		return nil

@@ -15,10 +15,14 @@ import (
 	"causeway/internal/base/words"
 )
 
-// ErrNotFreed means that backups were deleted, but that their objects stay, since a damaged one may need any.
+// ErrNotFreed means that backups were deleted, but that their objects stay, since a faulty one may need any.
 var ErrNotFreed = errors.New("no space can be freed")
 
+// notFreed offers to delete a backup only if it is known to be damaged.
 func notFreed(b Backup, fault error) error {
+	if b.State != Damaged {
+		return fmt.Errorf("%w, since %w: %s", ErrNotFreed, fault, OnceReadable)
+	}
 	return fmt.Errorf("%w, since %w: run the command again once that is back, or run `causeway backup delete %s`", ErrNotFreed, fault, b.Ref())
 }
 
@@ -97,7 +101,7 @@ func (s *sweep) guardedIndexes(ctx context.Context, segment int64) (indexes map[
 	}
 	for _, b := range s.guarded {
 		switch {
-		case b.State != Damaged:
+		case !b.State.faulty():
 		case s.isDeleted(ctx, b.ID): // a deletion is between its two records
 			continue
 		case s.listed.has(b.ID):
@@ -183,7 +187,9 @@ func (s *sweep) readProposals(ctx context.Context) error {
 			s.proposals[name], err = decodeRecord(data)
 		}
 		if err != nil {
-			return notFreed(s.guarded[parts[1]], s.bad(key, err))
+			owner, fault := s.guarded[parts[1]], s.bad(key, err)
+			owner.addFaults([]error{fault})
+			return notFreed(owner, fault)
 		}
 	}
 	return nil

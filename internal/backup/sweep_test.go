@@ -101,7 +101,7 @@ func TestAListedRecordThatIsNotFoundIsNeitherPassedOverNorPruned(t *testing.T) {
 		return r.denying(func(call, key string) bool { return call == "get" && strings.Contains(key, word) })
 	}
 	_, err := without(made[2].ID).Choose(t.Context(), "", "a")
-	r.refused(err, "the latest backup is not whole")
+	r.refused(err, made[2].Ref()+" may be the latest backup")
 	r.refused(without(made[1].ID+manifestSuffix).prune(3), "is listed, but was not found")
 	r.has(made...)
 	r.check(v)
@@ -138,7 +138,7 @@ func TestARecordThatIsNotServedHarmsOnlyItsOwnBackup(t *testing.T) {
 		r.restores(b, v.live)
 		r.restores(r.create(v.write(1, 1)), v.live)
 		_, err = r.Delete(t.Context(), nil)
-		r.refused(err, "backup delete "+rotten.Ref())
+		r.refused(err, rotten.ID+manifestSuffix+" cannot be read")
 		doomed, err := r.Named(t.Context(), rotten.ID)
 		r.must(err)
 		_, err = r.Delete(t.Context(), doomed)

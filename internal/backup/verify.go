@@ -7,8 +7,8 @@ import (
 	"sync"
 )
 
-// Verify reads every object that some finished backups need, each once. It returns them with their faults, and Damaged if they have any.
-// One that is deleted meanwhile may be left out.
+// Verify reads every object that some finished backups need, each once. It returns them with their faults:
+// as Damaged if any of those is damage, and otherwise as Unreadable. One that is deleted meanwhile may be left out.
 func (a *Archive) Verify(ctx context.Context, backups []Backup) ([]Backup, error) {
 	backups = slices.Clone(backups)
 	users := map[int64]map[string][]int{} // of each index of each segment
@@ -32,7 +32,7 @@ func (a *Archive) Verify(ctx context.Context, backups []Backup) ([]Backup, error
 		defer mu.Unlock()
 		for name, found := range faults {
 			for _, i := range users[segment][name] {
-				backups[i].State, backups[i].Faults = Damaged, append(backups[i].Faults, found...)
+				backups[i].addFaults(found)
 			}
 		}
 		return err
@@ -44,7 +44,7 @@ func (a *Archive) Verify(ctx context.Context, backups []Backup) ([]Backup, error
 		return nil, err
 	}
 	return slices.DeleteFunc(backups, func(b Backup) bool {
-		deleted := b.State == Damaged && a.isDeleted(ctx, b.ID)
+		deleted := b.State.faulty() && a.isDeleted(ctx, b.ID)
 		if deleted {
 			a.Notef("Backup %s has been deleted.", b.Ref())
 		}
@@ -52,15 +52,26 @@ func (a *Archive) Verify(ctx context.Context, backups []Backup) ([]Backup, error
 	}), nil
 }
 
+func (b *Backup) addFaults(faults []error) {
+	for _, fault := range faults {
+		b.Faults = append(b.Faults, fault.Error())
+		if isDamage(fault) {
+			b.State = Damaged
+		} else if b.State != Damaged {
+			b.State = Unreadable
+		}
+	}
+}
+
 // verifySegment returns the faults that each index has or leads to.
-func (a *Archive) verifySegment(ctx context.Context, segment int64, indexes []string) (map[string][]string, error) {
-	faults := map[string][]string{}
+func (a *Archive) verifySegment(ctx context.Context, segment int64, indexes []string) (map[string][]error, error) {
+	faults := map[string][]error{}
 	users := map[string][]string{} // of each pack
 	var packs []pack
 	for _, name := range indexes {
 		x, err := a.readIndex(ctx, segment, name)
 		if err != nil {
-			faults[name] = []string{err.Error()}
+			faults[name] = []error{err}
 		}
 		for _, p := range x {
 			if users[p.Name] == nil {
@@ -75,7 +86,7 @@ func (a *Archive) verifySegment(ctx context.Context, segment int64, indexes []st
 			continue
 		}
 		for _, name := range users[packs[i].Name] {
-			faults[name] = append(faults[name], fault.Error())
+			faults[name] = append(faults[name], fault)
 		}
 	}
 	return faults, err

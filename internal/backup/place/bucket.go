@@ -18,6 +18,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"causeway/internal/base/wait"
 )
 
 // Server says how to reach S3. There is no default endpoint, and no metadata service is asked for keys.
@@ -72,10 +74,21 @@ func (b *bucket) Put(ctx context.Context, key string, data []byte) error {
 	return b.put(ctx, key, data, minio.PutObjectOptions{})
 }
 
+// conflictRetries bounds how often PutNew asks again after a conflict. The waits double, and come to 6.3 s at most.
+const conflictRetries, firstConflictWait = 6, 100 * time.Millisecond
+
+// PutNew asks again if S3 says that another conditional write of the key was under way. The library does not.
 func (b *bucket) PutNew(ctx context.Context, key string, data []byte) error {
 	var ifNone minio.PutObjectOptions
 	ifNone.SetMatchETagExcept("*")
 	err := b.put(ctx, key, data, ifNone)
+	for retry := range conflictRetries {
+		conflict := minio.ToErrorResponse(err).Code == "ConditionalRequestConflict"
+		if !conflict || !wait.Sleep(ctx, firstConflictWait<<retry) {
+			break
+		}
+		err = b.put(ctx, key, data, ifNone)
+	}
 	switch refusal := minio.ToErrorResponse(err); {
 	case refusal.StatusCode == http.StatusPreconditionFailed:
 		return fs.ErrExist
@@ -116,11 +129,11 @@ func (b *bucket) get(ctx context.Context, key string, into []byte) ([]byte, erro
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fs.ErrNotExist
 	} else if err != nil {
-		return nil, err
+		return nil, explainRefusal(err)
 	}
 	defer func() { _ = body.Close() }()
 	if info.Size > MaxObject {
-		return nil, errTooLarge
+		return nil, ErrTooLarge
 	}
 	var data []byte
 	if info.Size < 0 { // a proxy may leave out the length

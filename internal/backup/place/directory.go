@@ -206,7 +206,7 @@ func (f *Directory) Get(ctx context.Context, key string, into []byte) ([]byte, e
 		return nil, err
 	}
 	if info.Size() > MaxObject {
-		return nil, errTooLarge
+		return nil, ErrTooLarge
 	}
 	data := sized(into, info.Size())
 	bypassCache(file, data)

@@ -28,7 +28,8 @@ type Place interface {
 // MaxObject bounds an object, and so the memory that a damaged one can take.
 const MaxObject = 1 << 30
 
-var errTooLarge = errors.New("it is larger than any object of a backup")
+// ErrTooLarge is the error of Get for an object of more than MaxObject bytes.
+var ErrTooLarge = errors.New("it is larger than any object of a backup")
 
 // Open returns the place at a directory's path, or at s3://BUCKET/PREFIX.
 func Open(address string, server Server) (Place, error) {

@@ -9,6 +9,7 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A sound backup in an archive class was called damaged](archived-backup-was-called-damaged.md)
 - [No backup finished if conditions were refused with status 400](conditions-refused-with-another-status.md)
 - [`create --full` copied twice, or failed though its backup was whole](full-backup-did-not-go-on.md)
 - [A plain `create` deleted the snapshot of a `--full` that began with it](full-backup-lost-its-snapshot.md)
