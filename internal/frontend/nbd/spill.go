@@ -6,7 +6,8 @@ import (
 )
 
 // A plain socket shows all that has arrived. Through TLS that must be decrypted, and kept until it is read.
-// mostSpilled is as much as Linux lets a socket hold by default. The memory is set aside only while spillSpare is left.
+// mostSpilled is as much as Linux lets a socket hold by default: 32 MiB in recent kernels, and 6 MiB in older ones.
+// The memory is set aside only while spillSpare is left.
 const mostSpilled, spillSpare = 32 << 20, core.StagingBytes * 3 / 8
 
 // peek returns a copy of what has arrived.
