@@ -73,6 +73,11 @@ func unitState(u admin.Unit) string {
 	case u.Degraded:
 		states = append(states, "one copy")
 	}
+	if u.InheritedCurrent == 1 {
+		states = append(states, "inherited data on one copy")
+	} else if u.InheritedCurrent > 1 {
+		states = append(states, "inherited data on two copies")
+	}
 	switch {
 	case u.Paused:
 		states = append(states, "move to "+u.MovingTo+" paused")

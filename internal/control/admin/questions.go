@@ -110,8 +110,9 @@ func showVolume(e evidence, n named) (Volume, error) {
 func describeVolume(state *placement.State, v cluster.Volume, service policy.Service) Volume {
 	counts := UnitCounts{Total: v.Units()}
 	for _, u := range state.UnitsOf(v.ID) {
-		counts.Degraded += one(u.CurrentCount() < v.CopyCount())
-		counts.TwoOfThree += one(state.TwoOfThree(u))
+		copies := state.FewestCopies(u)
+		counts.Degraded += one(copies < v.CopyCount())
+		counts.TwoOfThree += one(copies < v.CopyCount() && copies > 1)
 		counts.Moving += one(u.Target != 0 && !u.Paused)
 		counts.Paused += one(u.Paused)
 		unavailable, unknown := service.Of(u)
@@ -145,12 +146,16 @@ func describeUnits(e evidence, n named, all bool) ([]Unit, error) {
 		for _, u := range state.UnitsOf(v.ID) {
 			degraded := u.CurrentCount() < v.CopyCount()
 			unavailable, unknown := service.Of(u)
-			notable := degraded || unavailable && !unknown || u.Lost || u.Target != 0
+			copies := state.FewestCopies(u)
+			notable := copies < v.CopyCount() || unavailable && !unknown || u.Lost || u.Target != 0
 			if !all && !notable {
 				continue
 			}
 			unit := describeUnit(state, &u.Unit)
 			unit.Degraded, unit.Unavailable, unit.Unknown = degraded, unavailable, unknown
+			if copies < min(u.CurrentCount(), v.CopyCount()) {
+				unit.InheritedCurrent = copies
+			}
 			units = append(units, unit)
 		}
 	}

@@ -73,6 +73,7 @@ type Status struct {
 type UnitCounts struct {
 	Total int `json:"total"`
 	// Degraded units have fewer current copies than their volumes ask for: one, but for the TwoOfThree among them.
+	// In a Volume that is a clone, a unit also counts if a unit that it inherits from has too few.
 	Degraded   int `json:"degraded"`
 	TwoOfThree int `json:"two_of_three,omitempty"`
 	// Moving units have a move that runs, and Paused units one that does not.

@@ -112,6 +112,8 @@ func fault(kind incident.Kind, since incident.Time, nodes ...string) incident.Fa
 }
 
 func (o *observer) seeDecisions(seen *incident.Observation, s *placement.State, after cluster.Epoch) {
+	var degrades []*incident.Fault
+	exposed := exposure{}
 	for _, d := range s.Decisions(after) {
 		at, nodes := incident.Time(d.Wall), slices.Concat(d.Servers, d.Gateways)
 		if left := o.leaving.follow(d); len(left) > 0 {
@@ -127,19 +129,27 @@ func (o *observer) seeDecisions(seen *incident.Observation, s *placement.State, 
 			f := fault(incident.Behind, at, s.Name(d.Units[0].Secondary))
 			f.Over, f.Until = true, at
 			for _, t := range d.Units {
-				countUnit(&f, s, t.Unit)
+				exposed.count(&f, s, t.Unit)
 			}
-			seen.Faults = append(seen.Faults, f)
+			degrades = append(degrades, &f)
 		}
+	}
+	exposed.nameClones(s)
+	for _, f := range degrades {
+		seen.Faults = append(seen.Faults, *f)
 	}
 }
 
 func countUnit(f *incident.Fault, s *placement.State, id cluster.UnitID) {
 	f.Units++
+	nameVolume(f, s, id.Volume())
+}
+
+func nameVolume(f *incident.Fault, s *placement.State, id cluster.VolumeID) {
 	if len(f.Volumes) >= incident.Listed {
 		return
 	}
-	if v := s.Volume(id.Volume()); v != nil && !slices.Contains(f.Volumes, v.Name) {
+	if v := s.Volume(id); v != nil && !slices.Contains(f.Volumes, v.Name) {
 		f.Volumes = append(f.Volumes, v.Name)
 	}
 }
@@ -216,7 +226,7 @@ func seeDisks(seen *incident.Observation, e Evidence) {
 }
 
 func seeStaleCopies(seen *incident.Observation, s *placement.State) {
-	byServer := map[cluster.NodeID]*incident.Fault{}
+	byServer, exposed := map[cluster.NodeID]*incident.Fault{}, exposure{}
 	for u := range s.EachBehind() {
 		stale := u.Secondary
 		if !u.Degraded && len(u.Further) > 0 {
@@ -226,9 +236,10 @@ func seeStaleCopies(seen *incident.Observation, s *placement.State) {
 			byServer[stale] = new(fault(incident.Behind, seen.Now, s.Name(stale)))
 		}
 		if u.CurrentCount() == 1 {
-			countUnit(byServer[stale], s, u.ID)
+			exposed.count(byServer[stale], s, u.ID)
 		}
 	}
+	exposed.nameClones(s)
 	for _, id := range slices.Sorted(maps.Keys(byServer)) {
 		seen.Faults = append(seen.Faults, *byServer[id])
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"iter"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -19,13 +20,38 @@ func (s *State) InheritedBy(u *Unit) *Unit {
 }
 
 // inherits is false for the units that a clone has grown by.
-func (v *volume) inherits(u *Unit) bool {
+func (v *volume) inherits(u *Unit) bool { return u.ID.Index() < v.inheritedUnits() }
+
+func (v *volume) inheritedUnits() int {
 	if v.Parent == (cluster.Parent{}) {
-		return false
+		return 0
 	}
 	asCloned := v.Volume
 	asCloned.Size = v.Inherited
-	return u.ID.Index() < asCloned.Units()
+	return asCloned.Units()
+}
+
+// Ancestors yields each volume that a clone reads from, and how many of that volume's first units it reads.
+func (s *State) Ancestors(id cluster.VolumeID) iter.Seq2[cluster.VolumeID, int] {
+	return func(yield func(cluster.VolumeID, int) bool) {
+		reach := len(s.UnitsOf(id))
+		for v := s.volumes[id]; v != nil; v = s.volumes[v.Parent.Volume] {
+			reach = min(reach, v.inheritedUnits())
+			if reach == 0 || !yield(v.Parent.Volume, reach) {
+				return
+			}
+		}
+	}
+}
+
+// FewestCopies returns the lowest number of current copies among a unit and the units that it inherits from.
+// No report says what a clone has overwritten, so it is taken to need its ancestors until it is flattened.
+func (s *State) FewestCopies(u *Unit) int {
+	fewest := u.CurrentCount()
+	for a := s.InheritedBy(u); a != nil; a = s.InheritedBy(a) {
+		fewest = min(fewest, a.CurrentCount())
+	}
+	return fewest
 }
 
 // LacksData reports whether part of a unit may give errors until it is written: a copy that lacked it was accepted, or it is inherited and lost.

@@ -39,6 +39,7 @@
 - [`server --check` passed settings that the start refused](check-passed-a-refused-start.md)
 - [The check from outside ran out of moments, and blamed a release](check-ran-out-of-moments.md)
 - [A clone made after a loss is shown as well](clone-made-after-a-loss-looks-well.md)
+- [A clone was called healthy while its data was on one copy](clone-was-healthy-on-one-copy.md)
 - [A clone was rolled back onto a lost parent](clone-was-rolled-back-onto-a-lost-parent.md)
 - [A new volume was open to every admitted client](closed-by-default.md)
 - [A process died when its log's reader went away](closed-log-kills-the-process.md)
