@@ -102,7 +102,12 @@ func quarantineNotes(state *placement.State, n *placement.Node, data quarantined
 		notes[0] += fmt.Sprintf(" Those of %s have not been compared, and may have acknowledged writes that no other has: --volume limits either command.",
 			unitsOfVolumes(state, uncompared))
 	}
-	note(blank, "%s's copies of %s are quarantined, but its present disk has nothing of them. If it had another, keep that: only there can they be. "+
-		"`causeway node discard-aside %[1]s` gives up all that is quarantined on it.")
+	// A copy that was never written looks the same as one whose disk has been replaced.
+	ofBlank := "%s's copies of %s are quarantined, and empty. Either they were never written, " +
+		"or it had another disk and its present disk has nothing of them. If it had another, keep that one."
+	if len(blank) == len(units) { // or else the command would destroy copies with data too
+		ofBlank += " `causeway node discard-aside %[1]s` gives them up."
+	}
+	note(blank, ofBlank)
 	return append(notes, waysBack(state, n, units, data)...)
 }

@@ -140,6 +140,7 @@
 - [A second gateway of one name hid the first one's clients](two-gateways-of-one-name.md)
 - [Two revoked managers vouched for each other](two-revoked-managers-vouched-for-each-other.md)
 - [Two ways past the guard that keeps a reader from becoming a writer](two-ways-past-the-guard-on-readers.md)
+- [An unwritten unit looked like a replaced disk](unwritten-unit-looked-like-another-disk.md)
 - [An upgrade during a drain stopped it](upgrade-during-a-drain.md)
 - [An upgrade accepted a command that the old release had refused](upgrade-replays-a-refused-command.md)
 - [`--volume` also took a namesake in the trash](volume-flag-took-a-trashed-namesake.md)
