@@ -47,7 +47,8 @@ func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Ba
 	}
 	name := t.unfinished(b.Cluster, b.Ref())
 	v, err := c.takeOver(ctx, name)
-	if hasCode(err, admin.NotFound) {
+	isNew := hasCode(err, admin.NotFound)
+	if isNew {
 		v, err = c.create(ctx, name, b, from.Watcher)
 	} else if err == nil {
 		from.Notef("Going on with the unfinished volume %s.", name)
@@ -56,6 +57,12 @@ func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Ba
 		return admin.Volume{}, err
 	}
 	err = c.fill(ctx, v, from, b)
+	if isNew && errors.Is(err, errNoSpace) { // so that the next attempt is placed on the servers that have space then
+		_, notDeleted := c.admin.DeleteVolume(ctx, v, admin.DeleteOptions{Now: true})
+		if logged(notDeleted) == nil {
+			return admin.Volume{}, err
+		}
+	}
 	if err == nil {
 		v, err = c.publish(ctx, v, t)
 	}
@@ -204,6 +211,9 @@ func (c *Cluster) fill(ctx context.Context, v admin.Volume, from *backup.Archive
 		return err
 	}
 	defer to.Close()
+	if err := c.checkSpace(ctx, v, from, b, to); err != nil {
+		return err
+	}
 	return from.Restore(ctx, b, to)
 }
 

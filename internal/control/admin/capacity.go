@@ -64,6 +64,8 @@ type ServerRoom struct {
 	Name string `json:"name"`
 	Rack string `json:"rack"`
 	Room
+	// Free is what clients may still write there before they get ENOSPC. It is left out if the server has not reported.
+	Free *int64 `json:"free_bytes,omitempty"`
 }
 
 // RackRoom is one rack's.
@@ -130,7 +132,7 @@ func (s *Service) measureSpace() (c Capacity) {
 			if space.UseUnknown {
 				c.Unheard = append(c.Unheard, n.Name)
 			}
-			c.Room, c.Servers = c.plus(space), append(c.Servers, ServerRoom{n.Name, n.Rack, space})
+			c.Room, c.Servers = c.plus(space), append(c.Servers, ServerRoom{n.Name, n.Rack, space, freeOn(e, n)})
 			meanCopy[n.ID] = space.Used / int64(max(1, e.State.Load(n.ID).Copies))
 		}
 		for v := range e.State.EachVolume() {
@@ -168,6 +170,14 @@ func spaceOf(e manager.Evidence, n *placement.Node) Room {
 		space.Spare = max(0, said.Spare(e.State.Settings().FullPercent))
 	}
 	return space
+}
+
+func freeOn(e manager.Evidence, n *placement.Node) *int64 {
+	report, _ := e.Matrix.Latest(n.ID)
+	if report == nil || report.Status.Capacity == 0 {
+		return nil
+	}
+	return new(max(0, report.Status.Spare(100)))
 }
 
 // lossesOfRacks looks at one volume at a time, so that the log does not wait for them all.

@@ -26,6 +26,7 @@
 - [An old snapshot's backup passed for the latest](old-snapshot-passed-for-the-latest.md)
 - [One rotten record on S3 blocked every backup of its volume](one-rotten-record-blocked-all.md)
 - [A prune destroyed data whose records had yet to arrive](prune-took-absent-records-for-deleted.md)
+- [A restore that could not fit stopped other volumes](restore-filled-the-servers.md)
 - [A restore succeeded though its writes had been given up](restore-missed-an-accepted-loss.md)
 - [An interrupted restore started over after a new backup](restore-started-over.md)
 - [A backup that went on had its first attempt's access lists](resumed-backup-had-old-lists.md)
