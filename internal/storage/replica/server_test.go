@@ -316,7 +316,11 @@ func (p *process) perform(r *replica.Replica, out replica.Output) {
 			}
 		})
 	case replica.NameLimit:
-		r.LimitNamed(w.now, out)
+		if w.limits != nil {
+			w.limits[p.id] = out
+		} else {
+			r.LimitNamed(w.now, out)
+		}
 	case replica.AskGateways:
 		w.send(gateway, p.id, "receipts", func() {
 			if p.replica == r {

@@ -171,7 +171,8 @@ func (t *trust) needed() cluster.Head {
 // The head would not do, since a merge or a write that is not yet agreed moves it too. Such a process may be the only one that
 // was reverted, so it compares itself with the others again before it drops any.
 func (t *trust) weigh(receipt wire.Receipt, term *term) (refuted bool) {
-	ofThisTerm, contradicted := term.since <= receipt.Since && receipt.Since <= term.latest, t.local.salts.contradict(receipt)
+	ofThisTerm := term.since <= receipt.Since && receipt.Since <= term.latest
+	contradicted := t.local.salts.contradict(receipt) && t.rec.Current(t.Self) // a dropped copy may have changes that nobody saw
 	harmless := !contradicted && (receipt.Since > term.latest || ofThisTerm && receipt.Head.Compare(term.given()) <= 0)
 	switch {
 	case t.trusted && (!term.leading || harmless) || !t.rec.Counts(receipt.Head):

@@ -30,7 +30,9 @@ type world struct {
 	// leaderless is whether the servers know that no leader answers. A cut from the log alone leaves them believing in one.
 	leaderless bool
 	// quorums is whether they answer by messages and not at once, and quorumTook how long the servers expect one to take.
-	quorums    bool
+	quorums bool
+	// limits, unless nil, keeps each server's last limit for the test to answer.
+	limits     map[cluster.NodeID]replica.NameLimit
 	quorumTook time.Duration
 
 	now      time.Time
