@@ -16,8 +16,9 @@ type exchange struct {
 	p       *piece
 	attempt int
 	sentAt  time.Duration
+	form
 	// parallel is set if the gateway confirms the read, and large if it then asks only after the primary's answer.
-	scheduled, parallel, large bool
+	parallel, large bool
 
 	// These callbacks are made at their first use.
 	onPrimary   outcome
@@ -33,7 +34,7 @@ func (d *dispatcher) beginExchange(p *piece) *exchange {
 		x = new(exchange)
 	}
 	x.d, x.p, x.attempt, x.sentAt = d, p, p.attempt, p.sentAt
-	x.scheduled, x.parallel, x.large = p.io.Scheduled, p.to.confirmers[0] != nil, p.io.Length > wire.ParallelLimit
+	x.form, x.parallel, x.large = formOf(&p.io), p.to.confirmers[0] != nil, p.io.Length > wire.ParallelLimit
 	if x.onPrimary == nil {
 		x.onPrimary = x.primaryReplied
 	}
@@ -41,15 +42,15 @@ func (d *dispatcher) beginExchange(p *piece) *exchange {
 }
 
 func (x *exchange) primaryReplied(code wire.Code, header []byte, body buf.Buf) {
-	timed, header := cutTimed(x.scheduled, code, header)
+	front, header := x.cut(code, header)
 	if x.parallel && code == wire.OK {
 		named, toConfirm := wire.ParseSessions(header[:max(len(header)-wire.TrailerSize, 0)])
 		if toConfirm { // otherwise the primary has confirmed it after all
-			x.dataCame(named, timed, header, body)
+			x.dataCame(named, front, header, body)
 			return
 		}
 	}
-	x.d.answer(x.p, x.attempt, timed, code, header, body)
+	x.d.answer(x.p, x.attempt, front, code, header, body)
 }
 
 // confirmer returns the callback for one of the secondaries.
@@ -58,4 +59,25 @@ func (x *exchange) confirmer(i int) outcome {
 		x.onConfirmer[i] = func(code wire.Code, header []byte, _ buf.Buf) { x.confirmerReplied(i, code, header) }
 	}
 	return x.onConfirmer[i]
+}
+
+// form says what begins the header of a good reply to a request.
+type form struct{ scheduled, noted bool }
+
+func formOf(io *wire.IO) form { return form{io.Scheduled, io.Rounds != wire.AtLevel7} }
+
+// preamble is that beginning.
+type preamble struct {
+	timed wire.Timed
+	note  wire.Note
+}
+
+func (f form) cut(code wire.Code, header []byte) (front preamble, rest []byte) {
+	if f.scheduled && code == wire.OK {
+		header = front.timed.Cut(header)
+	}
+	if f.noted && code == wire.OK {
+		front.note, header = wire.CutNote(header)
+	}
+	return front, header
 }

@@ -41,6 +41,7 @@ func (g *Gateway) handleForward(call *link.Request, source source) {
 		}
 		var space [wire.TimedSize + 2*wire.ReceiptSize]byte
 		if code == wire.OK && p.io.Scheduled {
+			p.timed.Arrived -= p.round.askTook // or its sender would take that for a queue in the network
 			header = append(p.timed.Append(space[:0]), header...)
 		}
 		call.Reply(code, header, body)

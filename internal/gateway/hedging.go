@@ -207,14 +207,15 @@ func (h *hedger) send(p *piece, unit *route, to *cluster.Node, against cluster.N
 	if p.hedging.diverted { // its window then follows it to the secondary
 		h.d.admission.stamp(p, now)
 	}
-	scheduled := p.io.Scheduled && p.hedging.diverted
-	done := func(code wire.Code, header []byte, body buf.Buf) {
-		call.timed, header = cutTimed(scheduled, code, header)
-		h.replied(p, call, code, header, body)
-	}
 	var room [wire.HedgeSize]byte
 	io := p.io
-	io.Joined, io.Scheduled = to.Joined, scheduled
+	io.Joined, io.Scheduled = to.Joined, p.io.Scheduled && p.hedging.diverted
+	form := formOf(&io)
+	done := func(code wire.Code, header []byte, body buf.Buf) {
+		front, header := form.cut(code, header)
+		call.timed = front.timed
+		h.replied(p, call, code, header, body)
+	}
 	if call.confirms {
 		io.Op, io.Offset, io.Length = wire.Confirm, 0, 0
 		call.attempt, call.id = p.attempt, call.peer.Call(wire.KindIO, io.Append(room[:0]), buf.Buf{}, done)
@@ -243,6 +244,7 @@ func (h *hedger) replied(p *piece, call *hedgeCall, code wire.Code, header []byt
 		body = p.parallel.data.Retain()
 		defer body.Release()
 	}
+	var finished bool
 	firstLoss := won && raced && !h.policy.Slow(call.against)
 	if won {
 		now := time.Now()
@@ -253,15 +255,18 @@ func (h *hedger) replied(p *piece, call *hedgeCall, code wire.Code, header []byt
 		h.won.Add(1)
 		p.timed = cmp.Or(call.timed, p.timed)
 		d.deadlines.answered(p)
+		d.receipts.keep(&p.io, header)
 		d.remove(p)
+		finished = !d.rounds.tellsFirst(p, wire.ParseReceipt(header), body, false)
 	} else {
 		if code == wire.Stale {
 			h.routes.learnFrom(header, p.io.Unit)
 		}
 		code = d.place(p)
+		finished = code != wire.OK
 	}
 	d.mu.Unlock()
-	if won || code != wire.OK {
+	if finished {
 		p.done(code, header, body)
 	}
 	if firstLoss { // the loser's other late reads need not wait for the next tick

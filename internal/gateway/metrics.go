@@ -84,17 +84,23 @@ func (t topClients) Collect(out chan<- prometheus.Metric) {
 // Collector returns the gateway's metrics.
 func (g *Gateway) Collector() prometheus.Collector {
 	c, registry := &g.pipeline.counts, prometheus.NewRegistry()
-	counter := func(name, help string, n *atomic.Int64) {
-		registry.MustRegister(prometheus.NewCounterFunc(
-			prometheus.CounterOpts{Name: "causeway_gateway_" + name + "_total", Help: help},
-			func() float64 { return float64(n.Load()) }))
+	counter := func(name, help string, value func() float64) {
+		opts := prometheus.CounterOpts{Name: "causeway_gateway_" + name + "_total", Help: help}
+		registry.MustRegister(prometheus.NewCounterFunc(opts, value))
 	}
-	counter("hedged_reads", "Pieces of reads that were late, and were sent once more to do without a slow copy.", &g.routes.hedger.hedged)
-	counter("diverted_reads", "Pieces of reads that went to a secondary first, because the primary was slow.", &g.routes.hedger.diverted)
-	counter("rescued_reads", "Pieces of reads, hedged or diverted, that were answered without the slow copy.", &g.routes.hedger.won)
-	counter("forwarded", "Calls served for workstations and fenced gateways.", &c.forwarded)
+	hedger, rounds := &g.routes.hedger, g.member.Rounds()
+	counter("hedged_reads", "Pieces of reads that were late, and were sent once more to do without a slow copy.", asFloat(hedger.hedged.Load))
+	counter("diverted_reads", "Pieces of reads that went to a secondary first, because the primary was slow.", asFloat(hedger.diverted.Load))
+	counter("rescued_reads", "Pieces of reads, hedged or diverted, that were answered without the slow copy.", asFloat(hedger.won.Load))
+	counter("forwarded", "Calls served for workstations and fenced gateways.", asFloat(c.forwarded.Load))
+	counter("rounds", "Exchanges of receipts with the managers.", asFloat(rounds.Made.Load))
+	counter("late_managers", "Times that the managers were late, so that their rounds were left to the servers.", asFloat(rounds.FoundLate.Load))
 	registry.MustRegister(prometheus.CollectorFunc(g.collectTotals), topClients{&g.pipeline.traffic}, prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "causeway_gateway_clients", Help: "Open NBD connections."},
 		func() float64 { return float64(c.clients.Load()) }))
 	return registry
+}
+
+func asFloat[N int64 | uint64](load func() N) func() float64 {
+	return func() float64 { return float64(load()) }
 }

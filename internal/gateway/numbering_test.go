@@ -29,7 +29,7 @@ func TestNoWriteIsOpenBesideAnotherToItsBytes(t *testing.T) {
 		n.submit(p)
 		return p
 	}
-	end := func(p *piece, code wire.Code) { d.answer(p, p.attempt, wire.Timed{}, code, nil, buf.Buf{}) }
+	end := func(p *piece, code wire.Code) { d.answer(p, p.attempt, preamble{}, code, nil, buf.Buf{}) }
 	expect := func(when string, want ...int64) (underWay []*piece) {
 		t.Helper()
 		var offsets []int64
@@ -89,7 +89,7 @@ func TestAHeldWriteIsReplacedOnlyByOneJustLikeIt(t *testing.T) {
 	write('h', 4096, one)
 	for p := d.pieces.first; p != nil; p = d.pieces.first {
 		sent = append(sent, p.body.B...)
-		d.answer(p, p.attempt, wire.Timed{}, wire.OK, nil, buf.Buf{})
+		d.answer(p, p.attempt, preamble{}, wire.OK, nil, buf.Buf{})
 	}
 	if string(sent) != "adefgh" || string(answered) != "abcdefgh" {
 		t.Errorf("%s were sent, and %s answered", sent, answered)

@@ -42,6 +42,7 @@ type piece struct {
 	lane          *link.Peer // has the call: to.peer, or another lane to its node
 	attempt       int
 	setbacks
+	round    roundWait
 	parallel parallel
 	hedging  hedging
 	watch    watch
@@ -97,10 +98,14 @@ const (
 	unsubmitted stage = iota
 	// readsFirst is a write in that line which will stand aside before it is sent. See sequence.stillBad and suspect.
 	readsFirst
+	// asking pieces wait for the managers' receipt. See rounds.go.
+	asking
 	// dispatched pieces are in their flow's queue, or under way.
 	dispatched
 	// parked pieces are under way as far as deadlines go, but are not sent. See reread.go.
 	parked
+	// telling pieces have their reply, and wait for the managers to hear of it.
+	telling
 )
 
 // wishes are what a piece's maker asks of the dispatcher. Any may go with any other.

@@ -46,11 +46,20 @@ func (rs receipts) dropDestroyed(d *cluster.Delta) {
 	})
 }
 
-// show puts the unit's receipt in a piece. A forwarded piece keeps its sender's, since
+// of returns the receipt that a piece's sender has. A forwarded piece keeps its sender's, since
 // this gateway's may be higher and yet from copies that lack the sender's writes.
+func (rs receipts) of(p *piece) wire.Receipt {
+	if p.forwarded() && p.io.Seen != (wire.Receipt{}) {
+		return p.io.Seen
+	}
+	return rs[p.io.Unit]
+}
+
+// show puts that in the piece, or the managers' if that is as high. Only theirs is sure to have a salt.
 func (rs receipts) show(p *piece) {
-	if !p.forwarded() || p.io.Seen == (wire.Receipt{}) {
-		p.io.Seen = rs[p.io.Unit]
+	p.io.Seen = rs.of(p)
+	if asked := p.round.asked; asked.Head.Compare(p.io.Seen.Head) > 0 || asked.Covers(p.io.Seen) {
+		p.io.Seen = asked
 	}
 }
 

@@ -22,13 +22,13 @@ func (f fixedHop) route(*piece) (hop, wire.Code) { return f.to, wire.OK }
 
 func TestAPieceIsReusedOnlyIfNoReplyCanFollow(t *testing.T) {
 	answer := func(x *exchange) { x.onPrimary(wire.OK, nil, buf.Buf{}) }
-	data := func(x *exchange) { x.dataCame(wire.Sessions{}, wire.Timed{}, nil, buf.Buf{}) }
+	data := func(x *exchange) { x.dataCame(wire.Sessions{}, preamble{}, nil, buf.Buf{}) }
 	vouch := func(x *exchange) { x.confirmerReplied(0, wire.OK, nil) }
 	hedge := func(x *exchange) { x.p.hedging.tries++ }
 	resendAndAnswer := func(x *exchange) {
 		x.d.recall(x.p)
 		_ = x.d.place(x.p) // its router fails nothing
-		x.d.answer(x.p, x.p.attempt, wire.Timed{}, wire.OK, nil, buf.Buf{})
+		x.d.answer(x.p, x.p.attempt, preamble{}, wire.OK, nil, buf.Buf{})
 	}
 	expire := func(x *exchange) {
 		x.d.stopped = true

@@ -34,7 +34,7 @@ func TestDeepQueuesWaitInTheirFlows(t *testing.T) {
 		}
 	}
 	for !d.pieces.empty() {
-		d.answer(d.pieces.first, d.pieces.first.attempt, wire.Timed{}, wire.OK, nil, buf.Buf{})
+		d.answer(d.pieces.first, d.pieces.first.attempt, preamble{}, wire.OK, nil, buf.Buf{})
 	}
 	if want := units*each + sharedPieces/(units+1); served != want || d.flows.busy != 0 {
 		t.Errorf("%d of %d were served, and %d flows are busy", served, want, d.flows.busy)

@@ -48,6 +48,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A rack's loss and return in a fleet](fleet-returns.md)
 - [Floors and receipts](floors-and-receipts.md)
 - [A server behind a full port](full-ports.md)
+- [Gateways, not servers, call the managers](gateways-make-the-rounds.md)
 - [Large work gives way](giving-way.md)
 - [Hedged reads](hedged-reads.md)
 - [Checking hot blocks: reduce first, then search](history-checker.md)

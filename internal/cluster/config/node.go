@@ -57,9 +57,9 @@ type NodeFile struct {
 	Capacity string `toml:"capacity,omitempty"`
 	// Memory is about the most that a server's requests take; at least `"64MiB"`. The default is `"512MiB"`.
 	Memory string `toml:"memory,omitempty"`
-	// NeverPutBack promises that a server's machine is never reverted to a snapshot, so that its requests need not wait for the managers. Off by default.
+	// NeverPutBack promises that a server's machine is never reverted to a snapshot. Requests wait for no manager if all of their unit's servers have it. Off by default.
 	//
-	// It saves each request a round trip to the managers, and their work (journal/design/managers-as-witnesses.md). It is off because
+	// It saves each request its rounds with the managers, and their work (journal/design/gateways-make-the-rounds.md). It is off because
 	// a server that is reverted after all could then serve old data. Turn it on for bare metal whose disks have no snapshots.
 	NeverPutBack bool `toml:"never_put_back,omitempty"`
 	// Managers is a list of `{ name, address }`, the same on all of a new cluster's managers. Required.

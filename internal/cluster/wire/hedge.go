@@ -3,7 +3,7 @@ package wire
 import "causeway/internal/cluster"
 
 // HedgeSize is the length of the header of KindHedge: an IO that is a Read, and then the highest agreed head that its
-// sender knows. The IO's Joined names the secondary's process. The reply is as a primary's, with a zero Receipt.
+// sender knows. The IO's Joined names the secondary's process. The reply is as a primary's. Before level 8 its Receipt is zero.
 const HedgeSize = IOSize + HeadSize
 
 // TrailerSize is the length of what ends the header of a server's good reply to a read or write: an agreed head, and a Receipt.

@@ -79,6 +79,7 @@ type IO struct {
 	Waited time.Duration
 	// Doubted marks a read whose blocks a secondary may have changed since the primary's answer. The managers may not confirm it.
 	Doubted bool
+	Rounds  Rounds
 	// Seen is the highest Receipt that the sender has for the unit.
 	Seen Receipt
 }
@@ -98,7 +99,22 @@ func (m *IO) Append(b []byte) []byte {
 	b = appendDemand(appendBool(appendBool(b, m.Trims), m.Scheduled), m.Demand)
 	b = le.AppendUint64(b, uint64(m.Waited))
 	b = le.AppendUint64(b, uint64(m.Swapped))
-	return m.Seen.Append(appendBool(appendStamp(b, m.Writer), m.Doubted))
+	return m.Seen.Append(append(appendStamp(b, m.Writer), m.flags()))
+}
+
+// The flags share one byte, of which level 7 takes any bit for Doubted.
+const (
+	flagDoubted = 1 << 0
+	roundsShift = 1
+	roundsMask  = 3
+)
+
+func (m *IO) flags() byte {
+	flags := byte(m.Rounds) << roundsShift
+	if m.Doubted {
+		flags |= flagDoubted
+	}
+	return flags
 }
 
 // Parse decodes the message.
@@ -106,6 +122,7 @@ func (m *IO) Parse(b []byte) Code {
 	if len(b) != IOSize {
 		return Invalid
 	}
+	flags := b[IOSize-ReceiptSize-1]
 	*m = IO{
 		Op:       IOOp(b[0]),
 		Unit:     cluster.UnitID(le.Uint64(b[1:])),
@@ -119,7 +136,8 @@ func (m *IO) Parse(b []byte) Code {
 		Trims:    b[73] != 0,
 		Writer:   parseStamp(b[91+demandSize:]),
 		Swapped:  cluster.Epoch(le.Uint64(b[83+demandSize:])),
-		Doubted:  b[IOSize-ReceiptSize-1] != 0,
+		Doubted:  flags&flagDoubted != 0,
+		Rounds:   Rounds(flags >> roundsShift & roundsMask),
 		Seen:     ParseReceipt(b),
 	}
 	m.Scheduled, m.Demand = b[74] != 0, parseDemand(b[75:])

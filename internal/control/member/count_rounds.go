@@ -13,7 +13,7 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// Why a server that is reverted, by however little, serves no old data.
+// Why, at level 7, a server that is reverted, by however little, serves no old data. rounds.go has the rule that replaces this.
 //
 // Its partner and the writer's gateway know better, but may be silent, or reverted too. So no copy acknowledges a write
 // until most managers have answered a call that it made after it had that write. The call leaves a signed count with each
@@ -28,11 +28,6 @@ import (
 // The durations here choose only between waiting and doing without. See journal/design/managers-as-witnesses.md.
 
 const (
-	// maxLogLag bounds the writes that the log lacks, and that a power cut would take from the managers' memory. Later ones wait.
-	maxLogLag = 2 * time.Second
-	// longestHold ends that wait: a log that is further behind is stuck. A held write spends its deadline,
-	// so it is held for less than the timing.Grace that a failover may take from it.
-	longestHold = 2500 * time.Millisecond
 	// unawaitedWithin is how soon a round follows a change for which no request waits.
 	unawaitedWithin = 250 * time.Millisecond
 )
@@ -197,10 +192,6 @@ func (w *CountRounds) notePace(took, logLag time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.tooSlow = w.slow.steady() && !holdsWrites(logLag)
-}
-
-func holdsWrites(logLag time.Duration) bool {
-	return logLag >= maxLogLag && logLag < maxLogLag+longestHold
 }
 
 func (w *CountRounds) take() (waiting [patiences][]waiter, floors []wire.Floor) {

@@ -60,6 +60,7 @@ type Member struct {
 	newLeader wait.Broadcast
 
 	secondOpinions Share
+	rounds         *Rounds
 	// slowQuorums is AskQuorum's.
 	slowQuorums slowRounds
 	admission   admission
@@ -90,6 +91,7 @@ func newMember(ctx context.Context, cfg Config) (*Member, error) {
 		deltas: make(chan offer), wake: make(chan struct{}, 1), managers: map[string]*manager{},
 	}
 	m.view.Store(&View{Settings: cluster.DefaultSettings(), Managers: cfg.Managers})
+	m.rounds = newRounds(m)
 	m.leader.Store(new(string))
 	m.ledAt.Store(new(time.Time))
 	m.cutFrom.Store(new([]string))

@@ -41,11 +41,8 @@ func (m *Member) askQuorumOf(ctx context.Context, view *View, receipts wire.Rece
 		}
 	}
 	askEach(cluster.Manager, view.managerNames())
-	headStart := time.NewTimer(timing.QuorumRead)
+	headStart := time.NewTimer(m.managersHeadStart(view))
 	defer headStart.Stop()
-	if m.slowQuorums.steady() {
-		headStart.Reset(0)
-	}
 	review := time.NewTicker(timing.Retry)
 	defer review.Stop()
 	for {
@@ -68,10 +65,29 @@ func (m *Member) askQuorumOf(ctx context.Context, view *View, receipts wire.Rece
 			if g.role == cluster.Manager {
 				m.slowQuorums.note(time.Since(began))
 			} else {
-				m.slowQuorums.noteMissed()
+				m.noteMissedQuorum(view, time.Since(began))
 			}
 			return true, gatewaysAsked
 		}
+	}
+}
+
+// managersHeadStart is how long the managers have before the gateways are asked too.
+func (m *Member) managersHeadStart(view *View) time.Duration {
+	switch {
+	case m.slowQuorums.steady() || m.rounds.Late():
+		return 0
+	case view.Level < 8:
+		return timing.QuorumRead
+	}
+	return serverPatience
+}
+
+// noteMissedQuorum takes one that the gateways have made. They may only have been the quicker.
+func (m *Member) noteMissedQuorum(view *View, took time.Duration) {
+	m.slowQuorums.noteMissed()
+	if view.Level >= 8 && took >= serverPatience {
+		m.rounds.noteLate()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/base/fifo"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/store"
 )
 
@@ -17,6 +18,8 @@ type agreement struct {
 	// head is the last that it does.
 	head     cluster.Head
 	unagreed fifo.Queue[unagreedChange]
+	// written is the receipt of the last client's write among those before. The primary has given it, or a higher one.
+	written wire.Receipt
 }
 
 type unagreedChange struct {
@@ -25,6 +28,17 @@ type unagreedChange struct {
 	shown span
 	// horizon is the writer table's before it.
 	horizon cluster.Generation
+	// term is the one that took a client's write, and zero for any other change.
+	term cluster.Epoch
+}
+
+// agreeToNext takes the oldest change that was not agreed.
+func (a *agreement) agreeToNext() {
+	c := a.unagreed.Pop()
+	a.head = c.head
+	if c.term != 0 {
+		a.written = wire.Receipt{Head: c.head, Since: c.term}
+	}
 }
 
 // span is a range of the unit, in every layer.
@@ -51,7 +65,7 @@ func (a *agreement) startAt(head cluster.Head) {
 func (a *agreement) reach(head cluster.Head) {
 	at := slices.IndexFunc(a.unagreed.All(), func(c unagreedChange) bool { return c.head == head })
 	for range at + 1 {
-		a.head = a.unagreed.Pop().head
+		a.agreeToNext()
 	}
 }
 
@@ -87,11 +101,15 @@ func (l *local) noteChange(op *store.Op, replacesHistory bool) {
 		return
 	}
 	for a.unagreed.Len() > 0 && a.unagreed.Peek().head.Seq+uint64(op.Unagreed) < op.Head.Seq {
-		a.head = a.unagreed.Pop().head
+		a.agreeToNext()
 	}
 	shown := l.shownBy(op)
 	l.spoilHedges(shown)
-	a.unagreed.Push(unagreedChange{op.Head, shown, l.writers.Horizon})
+	change := unagreedChange{head: op.Head, shown: shown, horizon: l.writers.Horizon}
+	if op.Writer.Generation != 0 {
+		change.term = l.writingTerm
+	}
+	a.unagreed.Push(change)
 }
 
 // shownBy returns where an op may change what a read finds. Of one that it does not know, that is everywhere.

@@ -85,9 +85,21 @@ func (c *clients) finishHedge(q *Request) {
 	h.all = slices.DeleteFunc(h.all, func(other *Request) bool { return other == q })
 	if q.spoilt || c.dropped {
 		c.refuse(q)
-	} else {
-		c.answer(q, wire.OK)
+		return
 	}
+	if c.Host.Level() >= 8 {
+		q.Receipt = c.local.hedgeReceipt(q)
+	}
+	c.answer(q, wire.OK)
+}
+
+// hedgeReceipt covers every write that a hedged read shows. The copy has reached Seen, which covers those from before its start.
+func (l *local) hedgeReceipt(q *Request) wire.Receipt {
+	written := l.agreed.written
+	if q.IO.Seen.Head.Compare(written.Head) >= 0 {
+		return q.IO.Seen
+	}
+	return l.receiptFor(written.Head, written.Since)
 }
 
 // FollowerIsLate says that a Confirm has long been unanswered.

@@ -7,11 +7,24 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// This file says what waits until most managers have heard from the server. member/count_rounds.go has the argument.
+// This file says what waits, at level 7, until most managers have heard from the server. member/count_rounds.go has the argument.
 
-// untilWitnessed is member.CountRounds.Defer, unless the server's settings waive that.
-func (s *Server) untilWitnessed(patience member.Patience, floor wire.Floor, done func()) (deferred bool) {
-	return !s.neverPutBack && s.countRounds.Defer(patience, floor, done)
+// leavesCounts reports whether it still does that for each request.
+func (s *Server) leavesCounts() bool { return !s.neverPutBack && !s.pastCounts.Load() }
+
+// learnLevel ends that at level 8, though only after one more round. A process that is reverted to level 7
+// trusts its counts again, and later writes leave none. So the managers must have one that it lacks.
+func (s *Server) learnLevel(level cluster.Level) {
+	switch isFirst := s.lastView == nil; {
+	case level < 8:
+	case isFirst:
+		s.pastCounts.Store(true)
+	case s.lastView.Level < 8:
+		s.spawn(func() {
+			s.countRounds.Await(s.ctx)
+			s.pastCounts.Store(true)
+		})
+	}
 }
 
 // countGuard leaves a signed count with the managers for each request.
@@ -28,7 +41,7 @@ func (countGuard) release(u *unit, q *request) {
 	if q.IO.Op.Writes() {
 		floor = wire.Floor{Unit: u.id, Epoch: q.Receipt.Head.Epoch, Seq: q.Receipt.Head.Seq}
 	}
-	deferred := !q.Hedged && u.s.untilWitnessed(patience, floor, func() {
+	deferred := !q.Hedged && u.s.countRounds.Defer(patience, floor, func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.s.answer(u, q)
@@ -41,8 +54,8 @@ func (countGuard) release(u *unit, q *request) {
 // acknowledgeOnceWitnessed holds back a follower's answer to a change that moves its head.
 // An answer covers all the changes before it, so the others wait too while one is held.
 func (u *unit) acknowledgeOnceWitnessed(call *link.Request, code wire.Code) {
-	mustWait := code == wire.OK && (u.unwitnessedAcks > 0 || movesHead(call))
-	deferred := mustWait && u.s.untilWitnessed(member.Briefly, wire.Floor{}, func() {
+	mustWait := code == wire.OK && (u.unwitnessedAcks > 0 || u.s.leavesCounts() && movesHead(call))
+	deferred := mustWait && u.s.countRounds.Defer(member.Briefly, wire.Floor{}, func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.unwitnessedAcks--

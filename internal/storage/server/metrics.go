@@ -72,6 +72,8 @@ func (s *Server) Collector() prometheus.Collector {
 	counter("hedged_reads", "Reads that the other copy answered because this disk was late.", &c.hedged)
 	counter("manager_confirmed_reads", "Reads that most managers confirmed, because another copy was slow.", &c.managerConfirmed)
 	counter("quorum_reads", "Calls to the managers to confirm such reads.", &c.quorumReads)
+	counter("rounds", "Exchanges of receipts with the managers, for requests whose gateways made none.", &s.member.Rounds().Made)
+	counter("late_managers", "Times that requests began to go on without the managers.", &s.member.Rounds().FoundLate)
 	gauge("used_bytes", "Bytes stored.", func() int64 { return s.store.Usage().Used })
 	gauge("capacity_bytes", "Bytes that may be stored.", func() int64 { return s.store.Usage().Capacity })
 	return registry

@@ -77,11 +77,14 @@ func (s *Server) noteSize(bytes int64) {
 }
 
 func (s *Server) answer(u *unit, q *request) {
-	var space [wire.TimedSize + len(q.Sessions)*wire.SessionSize + wire.TrailerSize]byte
+	var space [wire.TimedSize + 1 + len(q.Sessions)*wire.SessionSize + wire.TrailerSize]byte
 	header, body := space[:0], buf.Buf{}
 	if q.Code == wire.OK && q.IO.Scheduled {
 		timed := u.timed(q)
 		header = timed.Append(header)
+	}
+	if q.Code == wire.OK && q.IO.Rounds != wire.AtLevel7 {
+		header = append(header, byte(u.note()))
 	}
 	news, missed := s.access.missedBy(&q.IO)
 	switch {
@@ -111,4 +114,11 @@ func (s *Server) answer(u *unit, q *request) {
 		*q = request{}
 		spareRequests.Put(q)
 	}
+}
+
+func (u *unit) note() (note wire.Note) {
+	if u.neverReverted() {
+		note |= wire.NeverReverted
+	}
+	return note
 }

@@ -99,6 +99,7 @@ func (st *stream) sendOpen() {
 				return
 			} else if code == wire.OK {
 				st.answered(0)
+				st.peer.neverReverted.Store(reply.NeverReverted)
 			} else if code == wire.Stale {
 				newer = u.s.fromPartner(reply.Record, u.id, r.Record().Epoch)
 			}

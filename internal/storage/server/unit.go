@@ -37,6 +37,8 @@ type unit struct {
 	tail    unitTail
 	need    fair.Need // of its last writer
 
+	// told is a receipt that most managers are known to have.
+	told wire.Receipt
 	// unwitnessedAcks counts its answers to changes that wait for the managers.
 	unwitnessedAcks int
 	// changedBefore is the first round with the managers to begin after the head last moved, or zero.
@@ -102,6 +104,7 @@ func (u *unit) perform(out replica.Output) {
 		u.stream(out.Session).close()
 
 	case *replica.OpenReply:
+		out.Msg.NeverReverted = s.neverPutBack
 		out.Call.(*link.Request).Reply(out.Code, wire.Marshal(&out.Msg), buf.Buf{})
 	case *replica.Ack:
 		u.acknowledgeOnceWitnessed(out.Call.(*link.Request), out.Code)

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
 )
 
@@ -23,6 +24,25 @@ func (s *Story) SnapshotMemory(name string, idle ...string) (fork *link.Node, re
 		resume()
 		fork.Close()
 	}
+}
+
+// WithoutRounds is how long a write takes to be ordered when its gateway and its primary have just lost the managers.
+const WithoutRounds = 30 * time.Millisecond
+
+// ForksVersion is the version of every write that a fork takes, and so its salt.
+const ForksVersion = 1
+
+// AcknowledgeWrite returns the header with which a primary's fork answers a write, and in it the receipt after the one that it is shown.
+func AcknowledgeWrite(question []byte) []byte {
+	var io wire.IO
+	_ = io.Parse(question)
+	header := new(wire.Timed).Append(nil)
+	if io.Rounds != wire.AtLevel7 {
+		header = append(header, 0) // an empty wire.Note
+	}
+	io.Seen.Head.Seq++
+	io.Seen.Tag = ForksVersion
+	return io.Seen.Append(header)
 }
 
 // BeSeenBy has a fork probe some nodes, as its process would in the course of a few seconds.

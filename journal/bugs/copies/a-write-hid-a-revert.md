@@ -24,4 +24,4 @@
 
 **Tests.** `TestAWriteCarriesNoRevertedCopyPastItsFloor` read old data with one, two and three copies, in 3 runs of 3. `TestARevertedPrimaryDoesNotOutbidItsSecondary` did with an equal head and a higher one. Its first form passed without the fix, since the writes had not reached the primary in 10 ms. Forks of the links play the forgotten write: no real machine was reverted.
 
-**What remains.** A process that is killed after such a write, and before it is found out, leaves no trace (`TestRevertedCopiesTakeAWriteAndAreKilledBeforeTheyAreFoundOut`).
+**What remained.** A process that is killed after such a write, and before it is found out, left no trace, until [receipts had salts and every request met the managers'](../../design/gateways-make-the-rounds.md) (`TestRevertedCopiesTakeAWriteAndAreKilledBeforeTheyAreFoundOut`).

@@ -13,12 +13,7 @@ import (
 
 // acknowledgeWrites has a primary's fork answer each write with the receipt after the one that it is shown.
 func acknowledgeWrites(fork *link.Node) {
-	fork.Handle(wire.KindIO, func(r *link.Request) {
-		var io wire.IO
-		code := io.Parse(r.Header)
-		io.Seen.Head.Seq++
-		r.Reply(code, io.Seen.Append(new(wire.Timed).Append(nil)), buf.Buf{})
-	})
+	fork.Handle(wire.KindIO, func(r *link.Request) { r.Reply(wire.OK, sim.AcknowledgeWrite(r.Header), buf.Buf{}) })
 }
 
 func TestCopiesThatArePutBackWithTheirMemoryServeNoOldData(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/transport/link"
@@ -30,7 +29,7 @@ func forgetAWitnessedWrite(s *sim.Story, copies []string) (other *nbdclient.Clie
 	}
 	var floor wire.Floor
 	forks[0].Handle(wire.KindIO, func(r *link.Request) {
-		reply := acknowledgeWrite(r.Header)
+		reply := sim.AcknowledgeWrite(r.Header)
 		head := wire.ParseReceipt(reply).Head
 		floor = wire.Floor{Unit: s.Record().ID, Epoch: head.Epoch, Seq: head.Seq}
 		r.Reply(wire.OK, reply, buf.Buf{})
@@ -77,7 +76,7 @@ func TestAWriteCarriesNoRevertedCopyPastItsFloor(t *testing.T) {
 	})
 }
 
-// The servers end before any manager has answered them, so nothing on their disks shows the revert.
+// The servers end before any manager has answered them, so only the salt of their last write shows the revert.
 func TestRevertedCopiesTakeAWriteAndAreKilledBeforeTheyAreFoundOut(t *testing.T) {
 	sim.Tell(t, sharedUnit, func(s *sim.Story) {
 		copies := []string{s.A, s.B}
@@ -85,12 +84,14 @@ func TestRevertedCopiesTakeAWriteAndAreKilledBeforeTheyAreFoundOut(t *testing.T)
 		s.CutBetween(true, copies, s.Besides("", s.A, s.B, "g2"))
 		s.CutBetween(true, []string{"g2"}, s.Besides("", s.A, s.B, "g2"))
 		s.BeginWrite(other, 1<<20, 4096, 'y')
-		time.Sleep(20 * time.Millisecond)
+		time.Sleep(sim.WithoutRounds + 20*time.Millisecond)
 		s.Restart(copies...)
 		s.CutBetween(false, s.Besides(""), s.Besides(""))
 		s.Must(s.Start("g1"))
 		time.Sleep(10 * time.Second)
-		known.Bug(s, known.Always, s.ByteAt(other, 0) == '1', "the write hides that both copies were reverted")
+		if got := s.ByteAt(other, 0); got != sim.Failing {
+			s.Errorf("the read gave %q", got)
+		}
 	})
 }
 

@@ -15,7 +15,8 @@ import (
 // forgetAWriteOnBoth writes '2' over '1', and reverts both copies to snapshots of their memory from before that.
 // Only g1, and the managers that hear of a real write, have heard from them since.
 func forgetAWriteOnBoth(s *sim.Story) (viewer *nbdclient.Client) {
-	managers := managersThatHearDuringAWrite(s, s.A)[:2]
+	managers := managersThatHearDuringAWrite(s, s.A)
+	managers = managers[:min(len(managers), 2)]
 	idle := s.Besides("", append([]string{"g1"}, managers...)...)
 	editor, viewer := s.Connect("w1", "g1"), s.Connect("w2", "g2")
 	s.Write(editor, '1')
@@ -23,7 +24,7 @@ func forgetAWriteOnBoth(s *sim.Story) (viewer *nbdclient.Client) {
 	time.Sleep(3 * time.Second)
 	primary, revertPrimary := s.SnapshotMemory(s.A, idle...)
 	secondary, revertSecondary := s.SnapshotMemory(s.B, idle...)
-	primary.Handle(wire.KindIO, func(r *link.Request) { r.Reply(wire.OK, acknowledgeWrite(r.Header), buf.Buf{}) })
+	primary.Handle(wire.KindIO, func(r *link.Request) { r.Reply(wire.OK, sim.AcknowledgeWrite(r.Header), buf.Buf{}) })
 	s.Write(editor, '2')
 	sim.BeSeenBy(primary, managers...)
 	sim.BeSeenBy(secondary, managers...)
@@ -37,7 +38,7 @@ func TestAPairThatIsPutBackWithItsMemoryServesNoOldData(t *testing.T) {
 	t.Parallel()
 	for name, size := range map[string]int{"small read": 4 << 10, "large read": 512 << 10} {
 		t.Run(name, func(t *testing.T) {
-			sim.Tell(t, sharedUnit, func(s *sim.Story) {
+			atEachLevel(t, func(s *sim.Story) {
 				viewer := forgetAWriteOnBoth(s)
 				// A hedge would send the secondary in search of the managers, but not every read has one.
 				s.LinksOf(s.B).Handle(wire.KindHedge, func(r *link.Request) { r.Reply(wire.Busy, nil, buf.Buf{}) })
@@ -91,7 +92,7 @@ func TestManagersThatAreSteadilySlowAreSoonNotWaitedFor(t *testing.T) {
 				for _, manager := range s.Named("m") {
 					s.Net.Delay(manager, 0)
 				}
-				managersThatHearDuringAWrite(s, s.A)
+				expectAWriteToBeTold(s)
 			})
 		})
 	}

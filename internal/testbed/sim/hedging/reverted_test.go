@@ -36,9 +36,9 @@ func forgetAWrite(s *sim.Story, witnesses []string) (viewer *nbdclient.Client) {
 		_ = io.Parse(r.Header)
 		io.Seen.Head.Seq++
 		change := wire.Apply{Session: session, Index: io.Seen.Head.Seq, Op: wire.ApplyWrite, Length: io.Length,
-			Version: 1, Head: io.Seen.Head, Writer: io.Writer}
+			Version: sim.ForksVersion, Head: io.Seen.Head, Writer: io.Writer}
 		fork.Peer(s.B, link.Main).Call(wire.KindApply, change.Append(nil), r.Body, func(code wire.Code, _ []byte, _ buf.Buf) {
-			r.Reply(code, io.Seen.Append(new(wire.Timed).Append(nil)), buf.Buf{})
+			r.Reply(code, sim.AcknowledgeWrite(r.Header), buf.Buf{})
 		})
 	})
 	sim.BeSeenBy(fork, s.B)
@@ -59,7 +59,7 @@ func TestAPrimaryThatIsPutBackAloneServesNoOldData(t *testing.T) {
 		"new writes carry its head past the secondary's": {size: 4 << 10, writes: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
-			sim.Tell(t, sharedUnit, func(s *sim.Story) {
+			atEachLevel(t, func(s *sim.Story) {
 				witnesses := s.Besides("", s.A, "g2")
 				viewer := forgetAWrite(s, witnesses)
 				s.CutBetween(true, []string{s.A}, witnesses) // so that the read is the first to reach it
@@ -83,7 +83,7 @@ func TestAPrimaryThatIsPutBackByAMomentServesNoOldData(t *testing.T) {
 	t.Parallel()
 	for name, size := range map[string]int{"small read": 4 << 10, "large read": 512 << 10} {
 		t.Run(name, func(t *testing.T) {
-			sim.Tell(t, sharedUnit, func(s *sim.Story) {
+			atEachLevel(t, func(s *sim.Story) {
 				viewer := forgetAWrite(s, []string{s.B, "g1"})
 				s.Must(s.Stop("g1", true))
 				s.CutBetween(true, []string{s.B}, s.Besides("", s.B, "g2")) // so that a detour takes some finding
@@ -103,7 +103,7 @@ func TestAPrimaryThatIsPutBackByAMomentServesNoOldData(t *testing.T) {
 // The primary has forgotten too little to have sent the managers a report. To them and to it, the secondary is merely paused.
 // The forgotten write is heard of by just those managers that hear of a real one.
 func TestAPrimaryIsPutBackByAMomentWhileAllWhoKnowAreSilent(t *testing.T) {
-	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+	atEachLevel(t, func(s *sim.Story) {
 		witnesses := []string{s.B, "g1"}
 		viewer := forgetAWrite(s, slices.Concat(witnesses, managersThatHearDuringAWrite(s, s.A)))
 		for _, name := range witnesses {
@@ -115,7 +115,7 @@ func TestAPrimaryIsPutBackByAMomentWhileAllWhoKnowAreSilent(t *testing.T) {
 
 // The managers would confirm the read, but the gateway has heard from the secondary.
 func TestTheManagersDoNotOverruleASecondaryThatHasMore(t *testing.T) {
-	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+	atEachLevel(t, func(s *sim.Story) {
 		viewer := forgetAWrite(s, []string{s.B, "g1"})
 		s.Must(s.Stop("g1", true))
 		s.CutBetween(true, []string{s.B}, s.Besides("", s.B, "g2")) // so that a detour takes some finding

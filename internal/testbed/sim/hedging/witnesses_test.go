@@ -13,14 +13,72 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// managersThatHearDuringAWrite makes a real write. It returns the managers that would then find out a snapshot of a server from just before it.
-func managersThatHearDuringAWrite(s *sim.Story, server string) (heard []string) {
+// atEachLevel tells a story at level 7, where servers leave counts with the managers, and at the newest, where receipts are left.
+func atEachLevel(t *testing.T, script func(s *sim.Story)) {
+	t.Parallel()
+	t.Run("level 7", func(t *testing.T) { sim.TellOn(t, sim.Shapes[0].AtLevel(7), sharedUnit, script) })
+	t.Run("newest level", func(t *testing.T) { sim.Tell(t, sharedUnit, script) })
+}
+
+// managersThatHearDuringAWrite returns those that a server's fork must call, to be as well known as the server after a real write.
+// From level 8 on that is none, since the real gateway tells them.
+func managersThatHearDuringAWrite(s *sim.Story, server string) []string {
+	if s.Level() >= 8 {
+		return nil
+	}
+	return managersWithACountAfterAWrite(s, server, func() {})
+}
+
+// expectAWriteToBeTold makes a real write. Most managers must have its receipt as it is acknowledged.
+func expectAWriteToBeTold(s *sim.Story) {
+	s.Helper()
+	c := s.Connect("w3", "g1")
+	s.Write(c, '0')
+	time.Sleep(3 * time.Second)
+	before, callers := keptReceipts(s), s.Besides("", append(s.Named("m"), "g2")...)
+	s.Write(c, '0')
+	s.CutBetween(true, append(callers, "g2"), s.Named("m")) // so that nothing arrives after the acknowledgement
+	s.CutBetween(true, callers, []string{"g2"})
+	s.CutBetween(false, []string{"g2"}, s.Named("m"))
+	var told []string
+	for manager, kept := range keptReceipts(s) {
+		if kept.Supersedes(before[manager]) {
+			told = append(told, manager)
+		}
+	}
+	s.CutBetween(false, s.Besides(""), s.Besides(""))
+	if len(told) <= len(before)/2 {
+		s.Errorf("only %v had the write's receipt before it was acknowledged", told)
+	}
+}
+
+// keptReceipts has g2 ask each manager for the unit's.
+func keptReceipts(s *sim.Story) map[string]wire.Receipt {
+	question := wire.Round{Receipts: []wire.UnitReceipt{{Unit: s.Record().ID}}}
+	kept := map[string]wire.Receipt{}
+	for _, manager := range s.Named("m") {
+		answered := make(chan []byte)
+		s.LinksOf("g2").Peer(manager, link.Main).Call(wire.KindRound, question.Append(nil), buf.Buf{},
+			func(_ wire.Code, header []byte, _ buf.Buf) { answered <- slices.Clone(header) })
+		var answer wire.RoundReply
+		if code := answer.Parse(<-answered, 1); code != wire.OK {
+			s.Fatalf("%s gave no receipt: %v", manager, code)
+		}
+		kept[manager] = answer.Kept[0].Receipt
+	}
+	return kept
+}
+
+// managersWithACountAfterAWrite calls first, and makes a real write.
+// It returns the managers that would then find out a snapshot of a server from just before those.
+func managersWithACountAfterAWrite(s *sim.Story, server string, first func()) (heard []string) {
 	c, snapshots := s.Connect("w3", "g1"), map[string]*link.Node{}
 	s.Write(c, '0')
 	time.Sleep(3 * time.Second)
 	for _, manager := range s.Named("m") {
 		snapshots[manager] = s.LinksOf(server).Fork(s.Net.Host("snapshot"))
 	}
+	first()
 	s.Write(c, '0')
 	s.CutBetween(true, []string{server}, s.Named("m")) // so that nothing arrives after the acknowledgement
 	for manager, snapshot := range snapshots {
@@ -72,7 +130,7 @@ func forgetAnAnswer(s *sim.Story, server string, kind wire.Kind, answer func(que
 
 // It would answer a hedge, or take over.
 func TestASecondaryIsPutBackByAMomentWhileAllWhoKnowAreSilent(t *testing.T) {
-	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+	atEachLevel(t, func(s *sim.Story) {
 		viewer := forgetAnAnswer(s, s.B, wire.KindApply, func([]byte) []byte { return new(wire.Timed).Append([]byte{0}) })
 		s.Must(s.Pause(s.A, true))
 		s.Must(s.Pause("g1", true))
@@ -80,18 +138,10 @@ func TestASecondaryIsPutBackByAMomentWhileAllWhoKnowAreSilent(t *testing.T) {
 	})
 }
 
-// acknowledgeWrite is a primary's answer to a gateway.
-func acknowledgeWrite(question []byte) []byte {
-	var io wire.IO
-	_ = io.Parse(question)
-	io.Seen.Head.Seq++
-	return io.Seen.Append(new(wire.Timed).Append(nil))
-}
-
 func TestAnOnlyCopyIsPutBackByAMomentWhileItsWritersGatewayIsSilent(t *testing.T) {
-	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+	atEachLevel(t, func(s *sim.Story) {
 		s.CurrentCopies(s.Connect("w4", "g1"), true)
-		viewer := forgetAnAnswer(s, s.A, wire.KindIO, acknowledgeWrite)
+		viewer := forgetAnAnswer(s, s.A, wire.KindIO, sim.AcknowledgeWrite)
 		s.Must(s.Pause("g1", true))
 		s.ExpectUnavailable(viewer)
 	})
@@ -176,7 +226,7 @@ func TestManagersThatReturnAreWaitedForAgain(t *testing.T) {
 		s.Write(c, '1')
 		s.WithoutManagers(func() { waitsOfWrites(s, c, 50*time.Millisecond) })
 		time.Sleep(5 * time.Second)
-		managersThatHearDuringAWrite(s, s.A)
+		expectAWriteToBeTold(s)
 	})
 }
 

@@ -1,15 +1,14 @@
-package open
+package three
 
 import (
 	"testing"
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
-// A secondary waits longer for the managers than its primary waits for it.
+// A secondary that waited for the managers would be dropped by its primary meanwhile.
 func TestACutFromTheManagersCostsNoThirdCopy(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Copies: 3}, func(s *sim.Story) {
 		c := s.Connect("w1", "g1")
@@ -27,6 +26,8 @@ func TestACutFromTheManagersCostsNoThirdCopy(t *testing.T) {
 		s.Whole()
 		s.Expect(c, '1')
 		s.BlamesNobody()
-		known.Bug(s, known.Always, s.Decided("drop-copy") > dropped, "a secondary was dropped while it waited for the managers")
+		if s.Decided("drop-copy") > dropped {
+			s.Error("a secondary was dropped")
+		}
 	})
 }

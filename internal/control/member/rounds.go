@@ -1,0 +1,352 @@
+package member
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/timing"
+)
+
+// Why copies that were reverted, by however little, serve no old data.
+//
+// A round is an exchange of receipts with most managers, who keep each unit's highest. Each request has two:
+//
+//   - Ask. Before the request reaches a copy, somebody fetches the managers' receipt, and the copy must have reached it.
+//   - Tell. Before its answer reaches the client, somebody leaves the answer's receipt with most managers.
+//
+// Any two majorities share a manager. So a request meets the receipt of every write that any client had seen when it began.
+// A read tells too, or it could show a write that its writer's gateway has yet to tell, and that old disks could take back.
+//
+// The gateway makes both rounds, since it can share them among the requests to all servers. While the managers are late
+// there, the copy makes them. Clients must go on without the managers, so while they are late there too, nobody waits.
+// The managers are still told then, and servers report their floors. The durations here choose only between waiting
+// and doing without. See journal/design/gateways-make-the-rounds.md.
+
+const (
+	// A request can meet both patiences in turn, and must still be answered within a frame of film.
+	gatewayPatience = 2 * timing.Tick
+	serverPatience  = timing.Stall
+	// roundsBurst is how far a node may get ahead of its pace, so that a lone request waits for no timer.
+	roundsBurst = 5 * time.Millisecond
+)
+
+// Verdict is how a wait for a round has ended.
+type Verdict uint8
+
+const (
+	// Heard means that most managers have answered, and keep the receipt.
+	Heard Verdict = iota
+	// Late means that they have not answered in time.
+	Late
+	// Refused means that a manager cannot tell whether the receipt follows from its own. Only a server can.
+	Refused
+	// PastLimit means that the unit has gone on without the receipt's write, which must not be acknowledged or shown.
+	PastLimit
+)
+
+// Outcome is a round's result for one unit.
+type Outcome struct {
+	Verdict Verdict
+	// Kept has the different receipts that the majority had before. It is empty if the managers were late.
+	Kept []wire.Receipt
+}
+
+// Highest returns the highest of Kept.
+func (o Outcome) Highest() (highest wire.Receipt) {
+	for _, r := range o.Kept {
+		if r.Head.Compare(highest.Head) > 0 {
+			highest = r
+		}
+	}
+	return highest
+}
+
+// Waiter takes an Outcome. It is called once, with no lock held, and must not block.
+type Waiter interface{ RoundEnded(Outcome) }
+
+// WaiterFunc is a Waiter.
+type WaiterFunc func(Outcome)
+
+// RoundEnded calls f.
+func (f WaiterFunc) RoundEnded(o Outcome) { f(o) }
+
+// Rounds makes a node's rounds. One is in flight while the next gathers.
+type Rounds struct {
+	member *Member
+	// Made counts the rounds, and FoundLate the times that prompt managers have become late.
+	Made, FoundLate atomic.Uint64
+
+	mu sync.Mutex
+	// present is nil unless a round is in flight.
+	present, next *round
+	// calls has the one call that each manager may have in flight, so that a lost manager costs nothing more.
+	calls map[string]func() // each cancels a call
+	// late is set from a round that outlasts the node's patience until one that does not.
+	late bool
+	// recheckAfter is the pause before a round that only finds out whether the managers are still late.
+	recheckAfter time.Duration
+	hold         logHold
+	pace         pace
+	// watch ticks while a round is in flight, and starter begins one that could not begin at once.
+	watch, starter *time.Timer
+}
+
+func newRounds(m *Member) *Rounds {
+	r := &Rounds{member: m, next: new(round), calls: map[string]func(){}}
+	r.watch, r.starter = stoppedTimer(r.tick), stoppedTimer(r.start)
+	return r
+}
+
+func stoppedTimer(f func()) *time.Timer {
+	t := time.AfterFunc(time.Hour, f)
+	t.Stop()
+	return t
+}
+
+// Rounds returns the node's. They need level 8.
+func (m *Member) Rounds() *Rounds { return m.rounds }
+
+// Ask fetches a unit's receipt, in a round that begins after the call. If the managers are late, it returns false, and w is not called.
+func (r *Rounds) Ask(id cluster.UnitID, w Waiter) (waits bool) {
+	return r.Tell(wire.UnitReceipt{Unit: id}, false, w)
+}
+
+// Tell is like Ask, and leaves a receipt with the managers even if they are late. A write also waits for a log that is behind.
+func (r *Rounds) Tell(told wire.UnitReceipt, write bool, w Waiter) (waits bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	entry := r.next.add(told)
+	switch {
+	case !r.late:
+		r.next.waiting, waits = append(r.next.waiting, waiting{waiter: w, entry: entry, write: write}), true
+	case write:
+		waits = r.hold.takes(ended{w, Outcome{Verdict: Late}})
+	}
+	if len(r.next.entries) == 1 {
+		r.beginWhenDue()
+	}
+	return waits
+}
+
+// Late reports whether the managers are, as far as this node knows.
+func (r *Rounds) Late() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.late
+}
+
+// noteLate takes the word of another kind of call to all the managers, so that no request waits for them twice.
+func (r *Rounds) noteLate() {
+	r.mu.Lock()
+	over := r.giveUp()
+	r.planRecheck()
+	r.mu.Unlock()
+	over.deliver()
+}
+
+// beginWhenDue needs r.mu, like all the methods below that take no lock.
+func (r *Rounds) beginWhenDue() {
+	if r.present != nil {
+		return
+	}
+	now := time.Now()
+	if early := r.pace.early(now); early > 0 {
+		r.starter.Reset(early)
+		return
+	}
+	r.begin(now)
+}
+
+func (r *Rounds) start() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.next.entries) > 0 || r.late || r.hold.holds() {
+		r.beginWhenDue()
+	}
+}
+
+// begin ends the present round, for which nobody waits any longer.
+func (r *Rounds) begin(now time.Time) {
+	if r.member.ctx.Err() != nil {
+		r.present = nil
+		go r.noteLate()
+		return
+	}
+	view := r.member.View()
+	r.pace.note(now, view, r.member.cfg.Self.Role)
+	r.Made.Add(1)
+	r.present, r.next = r.next, new(round)
+	r.present.begin(now, r.member.joined.Epoch, len(view.Managers)/2+1)
+	for name, cancel := range r.calls {
+		if !view.hasManager(name) {
+			cancel()
+			delete(r.calls, name)
+		}
+	}
+	for _, manager := range view.Managers {
+		if r.calls[manager.Name] == nil {
+			r.call(manager.Name)
+		}
+	}
+	r.watch.Reset(r.tickLength())
+}
+
+func (r *Rounds) call(manager string) {
+	of := r.present
+	r.calls[manager] = of.send(r.member.peer(manager), func(a *wire.RoundReply) {
+		r.mu.Lock()
+		over := r.answered(manager, of, a)
+		r.mu.Unlock()
+		over.deliver()
+	})
+}
+
+// answered takes nil for a call that has failed. A manager that answers an earlier round is then told the present one.
+func (r *Rounds) answered(manager string, of *round, a *wire.RoundReply) endings {
+	delete(r.calls, manager)
+	switch {
+	case r.present == nil || !r.member.View().hasManager(manager):
+	case of != r.present:
+		r.call(manager)
+	case a != nil && of.count(a):
+		return r.end()
+	}
+	return nil
+}
+
+// end takes a round that most managers have answered.
+func (r *Rounds) end() (over endings) {
+	done := r.present
+	r.present = nil
+	r.watch.Stop()
+	if r.late && time.Since(done.began) < r.patience() {
+		r.late, r.recheckAfter = false, 0
+	}
+	over = r.hold.learn(done.logLag)
+	for _, w := range done.waiting {
+		e := ended{w.waiter, done.outcomes[w.entry].Outcome}
+		if !w.write || !r.hold.takes(e) {
+			over = append(over, e)
+		}
+	}
+	if len(r.next.entries) > 0 {
+		r.beginWhenDue()
+	} else {
+		r.planRecheck()
+	}
+	return over
+}
+
+// planRecheck has an idle node find out when the managers are prompt again, or their log has caught up.
+// The pauses grow, since the managers may be late for want of CPU.
+func (r *Rounds) planRecheck() {
+	switch {
+	case r.present != nil || r.member.ctx.Err() != nil:
+	case r.hold.holds():
+		r.starter.Reset(timing.Stall)
+	case r.late:
+		r.starter.Reset(r.recheckAfter)
+		r.recheckAfter = min(2*r.recheckAfter+timing.Stall, wire.ReportEvery)
+	}
+}
+
+func (r *Rounds) patience() time.Duration {
+	if r.member.cfg.Self.Role == cluster.Gateway {
+		return gatewayPatience
+	}
+	return serverPatience
+}
+
+func (r *Rounds) tickLength() time.Duration {
+	if r.late {
+		return timing.QuorumRead
+	}
+	return timing.Tick
+}
+
+// tick counts the present round's wait, so that a pause of this process, as for a snapshot, is not held against the managers.
+func (r *Rounds) tick() {
+	r.mu.Lock()
+	over := r.review(time.Now())
+	r.mu.Unlock()
+	over.deliver()
+}
+
+func (r *Rounds) review(now time.Time) (over endings) {
+	p := r.present
+	if p == nil || now.Sub(p.began) < p.waited+timing.Tick { // the tick was for an earlier round
+		return nil
+	}
+	p.waited = min(p.waited+r.tickLength(), now.Sub(p.began))
+	switch {
+	case !r.late && p.waited >= r.patience() && !r.isDeaf(p.waited):
+		over = r.giveUp()
+	case r.late:
+		over = r.hold.excuse(now)
+	}
+	if r.late && p.waited >= timing.Retry { // the managers may have been replaced, or have refused it
+		r.begin(now)
+	} else {
+		r.watch.Reset(r.tickLength())
+	}
+	return over
+}
+
+// isDeaf reports whether a server has heard no node at all since its round began, so that the fault may be its own.
+// If it gave up then, it would answer its callers so late that it passed for one with a full port.
+func (r *Rounds) isDeaf(waited time.Duration) bool {
+	m := r.member
+	if m.cfg.Self.Role != cluster.Server || waited >= timing.Retry || !m.cfg.Link.DeafFor(waited-timing.Tick) {
+		return false
+	}
+	for _, manager := range m.View().Managers {
+		m.peer(manager.Name).Probe()
+	}
+	return true
+}
+
+// giveUp lets all go who wait for a round. Their receipts are still told.
+func (r *Rounds) giveUp() (over endings) {
+	if !r.late {
+		r.FoundLate.Add(1)
+	}
+	r.late = true
+	for _, of := range []*round{r.present, r.next} {
+		if of == nil {
+			continue
+		}
+		for _, w := range of.waiting {
+			over = append(over, ended{w.waiter, Outcome{Verdict: Late}})
+		}
+		of.waiting = nil
+	}
+	return over
+}
+
+// pace spaces a node's rounds, so that all the nodes of its role together call each manager under 50,000 times a second.
+type pace struct {
+	due time.Time
+	// gap was worked out for view.
+	gap  time.Duration
+	view *View
+}
+
+func (p *pace) early(now time.Time) time.Duration { return p.due.Sub(now.Add(roundsBurst)) }
+
+func (p *pace) note(now time.Time, view *View, role cluster.Role) {
+	if view != p.view {
+		p.view, p.gap = view, 0
+		for _, n := range view.nodes {
+			if n.Role == role {
+				p.gap += timing.QuorumGapPerNode
+			}
+		}
+	}
+	if p.due.Before(now) {
+		p.due = now
+	}
+	p.due = p.due.Add(p.gap)
+}

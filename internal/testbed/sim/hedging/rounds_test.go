@@ -1,0 +1,290 @@
+package hedging
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/testbed/load"
+	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/sim"
+	"causeway/internal/transport/link"
+)
+
+const (
+	gatewaysRounds = "causeway_gateway_rounds_total"
+	serversRounds  = "causeway_server_rounds_total"
+)
+
+// edit writes a block and reads it back, at a steady pace and each time elsewhere. It returns the longest that any request took.
+func edit(s *sim.Story, c *nbdclient.Client, times int, every time.Duration) time.Duration {
+	longest := make([]time.Duration, times)
+	_, errs := sim.Flood(times, func(i int) error {
+		time.Sleep(time.Duration(i) * every)
+		offset, want, got := int64(1+i)<<12, sim.BlockOf(byte(i)), make([]byte, 4096)
+		began := time.Now()
+		if err := c.Write(want, offset); err != nil {
+			return err
+		}
+		written := time.Now()
+		err := c.Read(got, offset)
+		if err == nil && !slices.Equal(got, want) {
+			return fmt.Errorf("block %d has %d", i, got[0])
+		}
+		longest[i] = max(written.Sub(began), time.Since(written))
+		return err
+	})
+	for _, err := range errs {
+		s.Must(err)
+	}
+	return slices.Max(longest)
+}
+
+func TestNoServerMakesARoundForItsGatewaysRequests(t *testing.T) {
+	sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+		c := s.Open(dial)
+		s.Write(c, '1')
+		time.Sleep(3 * time.Second)
+		before := s.Total(serversRounds)
+		edit(s, c, 500, 100*time.Microsecond)
+		if made := s.Total(serversRounds) - before; made > 0 {
+			s.Errorf("the servers made %d rounds", made)
+		}
+		if made := s.Total(gatewaysRounds); made == 0 || made >= 1000 {
+			s.Errorf("the gateways made %d rounds for 1,000 requests", made)
+		}
+	})
+}
+
+// Requests begin every 100 µs, so the pause meets some at each of their stages.
+func TestPausedManagersCostUnderAFrame(t *testing.T) {
+	t.Parallel()
+	for name, paused := range map[string]func(*sim.Story) []string{
+		"the leader": func(s *sim.Story) []string { return []string{s.Leader()} },
+		"all":        func(s *sim.Story) []string { return s.Named("m") },
+	} {
+		for _, alone := range []bool{false, true} {
+			for _, every := range []time.Duration{100 * time.Microsecond, 3 * time.Millisecond, frame} {
+				t.Run(fmt.Sprint(name, "/only copy ", alone, "/", every), func(t *testing.T) {
+					sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+						c := s.Open(dial)
+						s.Write(c, '1')
+						s.CurrentCopies(c, alone)
+						time.Sleep(5 * time.Second)
+						managers := paused(s)
+						for _, manager := range managers {
+							time.AfterFunc(20*every, func() { s.Must(s.Pause(manager, true)) })
+							time.AfterFunc(700*every, func() { s.Must(s.Pause(manager, false)) })
+						}
+						if took := edit(s, c, 800, every); took >= frame {
+							s.Errorf("a request took %v", took)
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+// loseTheLastWrite cuts the power of all but the managers, and brings both copies back on disks from before a write.
+func loseTheLastWrite(s *sim.Story, write func()) {
+	revert := s.CopyDisks(s.A, s.B)
+	write()
+	names := slices.Concat(s.Named("s"), s.Named("g"))
+	for _, name := range names {
+		s.Must(s.Stop(name, true))
+	}
+	revert()
+	s.CutBetween(false, s.Besides(""), s.Besides(""))
+	for _, name := range names {
+		s.Must(s.Start(name))
+	}
+	time.Sleep(15 * time.Second)
+	s.ExpectUnavailable(s.Connect("w4", "g2"))
+}
+
+func TestThePrimaryTellsForAGatewayThatIsCutFromTheManagers(t *testing.T) {
+	t.Parallel()
+	for name, cutAfter := range map[string]time.Duration{"before it asks": 0, "between its rounds": 5 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, sharedUnit, func(s *sim.Story) {
+				c := s.Connect("w1", "g1")
+				s.Write(c, '1')
+				s.SlowDisks(10 * time.Millisecond)
+				time.Sleep(3 * time.Second)
+				loseTheLastWrite(s, func() {
+					time.AfterFunc(cutAfter, func() { s.CutBetween(true, []string{"g1"}, s.Named("m")) })
+					s.Within(frame, "the write", func() { s.Write(c, '2') })
+					if s.Counted(s.A, "rounds") == 0 {
+						s.Error("the write did not meet the cut")
+					}
+				})
+			})
+		})
+	}
+}
+
+// The writers' gateways are cut off before their replies come. A reader sees the first write, so its own gateway must tell of that.
+func TestAReadTellsOfAWriteThatItsWritersGatewayHasNot(t *testing.T) {
+	t.Parallel()
+	for name, hedged := range map[string]bool{"from the primary": false, "hedged": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, sharedUnit, func(s *sim.Story) {
+				writers := map[string]*nbdclient.Client{"g1": s.Connect("w1", "g1"), "g3": s.Connect("w3", "g3")}
+				viewer := s.Connect("w2", "g2")
+				s.Write(writers["g3"], '1')
+				s.Write(writers["g1"], '1')
+				s.Expect(viewer, '1')
+				s.SlowDisks(5 * time.Millisecond)
+				time.Sleep(3 * time.Second)
+				writeUntold := func(gateway string, offset int64) {
+					s.BeginWrite(writers[gateway], offset, 4096, '2')
+					time.Sleep(3 * time.Millisecond)
+					s.Isolate(true, gateway)
+					time.Sleep(20 * time.Millisecond)
+				}
+				loseTheLastWrite(s, func() {
+					writeUntold("g1", 0)
+					if hedged {
+						writeUntold("g3", 1<<20) // so that the secondary knows the first to be agreed
+						s.Isolate(true, s.A)
+					}
+					s.Within(frame, "the read", func() { s.Expect(viewer, '2') })
+				})
+			})
+		})
+	}
+}
+
+func TestARevertedPairIsFoundOutThroughAGatewayThatIsCutFromTheManagers(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		viewer := forgetAWriteOnBoth(s)
+		s.CutBetween(true, []string{"g2"}, s.Named("m"))
+		s.LinksOf(s.B).Handle(wire.KindHedge, func(r *link.Request) { r.Reply(wire.Busy, nil, buf.Buf{}) })
+		s.ExpectUnavailable(viewer)
+	})
+}
+
+func TestOldDisksAreFoundOutAtEachStageOfAnUpgrade(t *testing.T) {
+	t.Parallel()
+	finish := func(s *sim.Story) {
+		_, err := s.Admin().FinishUpgrade(s.Context())
+		s.Must(err)
+	}
+	for name, upgrade := range map[string]func(*sim.Story){
+		"rolled":   func(*sim.Story) {},
+		"finished": finish,
+		"the gateway has not heard": func(s *sim.Story) {
+			s.Isolate(true, "g1")
+			finish(s)
+			time.Sleep(100 * time.Millisecond)
+			s.CutBetween(false, []string{"g1"}, []string{s.A, s.B})
+		},
+		"the servers have not heard": func(s *sim.Story) {
+			s.CutBetween(true, []string{s.A, s.B}, s.Named("m"))
+			finish(s)
+			time.Sleep(50 * time.Millisecond)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.TellOn(t, sim.Shapes[0].AtLevel(7), sharedUnit, func(s *sim.Story) {
+				s.Roll()
+				c := s.Connect("w1", "g1")
+				s.Write(c, '1')
+				time.Sleep(3 * time.Second)
+				loseTheLastWrite(s, func() {
+					upgrade(s)
+					s.Write(c, '2')
+				})
+			})
+		})
+	}
+}
+
+func TestTwoGatewaysWriteOneUnitWithoutRepeatingTheirWrites(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		clients := []*nbdclient.Client{s.Connect("w1", "g1"), s.Connect("w2", "g2")}
+		for _, c := range clients {
+			s.Write(c, '1')
+		}
+		const writes = 1000
+		took, errs := sim.Flood(writes, func(i int) error {
+			time.Sleep(time.Duration(i) * 100 * time.Microsecond)
+			return clients[i%2].Write(sim.BlockOf('2'), int64(i)<<12)
+		})
+		for i, err := range errs {
+			s.Must(err)
+			if took := took[i] - time.Duration(i)*100*time.Microsecond; took >= frame {
+				s.Errorf("write %d took %v", i, took)
+			}
+		}
+		if repeats := s.Counted(s.A, "duplicate_writes"); repeats > writes/10 {
+			s.Errorf("%d of %d writes were repeated", repeats, writes)
+		}
+	})
+}
+
+// Receipts are what finds out a secondary, so one server's setting is not enough.
+func TestRoundsAreWaivedOnlyIfNoCopyIsEverReverted(t *testing.T) {
+	t.Parallel()
+	for name, all := range map[string]bool{"both servers": true, "only the primary": false} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, oneUnit, func(s *sim.Story) {
+				c := s.Connect("w1", "g1")
+				s.Write(c, '1')
+				s.NeverPutBack.Store(true)
+				s.Restart(s.A)
+				s.NeverPutBack.Store(all)
+				s.Restart(s.B)
+				time.Sleep(30 * time.Second)
+				s.Write(c, '1')
+				before := s.Total(gatewaysRounds) + s.Total(serversRounds)
+				edit(s, c, 50, time.Millisecond)
+				if made := s.Total(gatewaysRounds) + s.Total(serversRounds) - before; (made == 0) != all {
+					s.Errorf("%d rounds were made", made)
+				}
+			})
+		})
+	}
+}
+
+// A process that is reverted to level 7 relies on its counts alone, so level 8 must begin with one.
+func TestAServerLeavesALastCountAsTheLevelRises(t *testing.T) {
+	sim.TellOn(t, sim.Shapes[0].AtLevel(7), sharedUnit, func(s *sim.Story) {
+		s.Roll()
+		managersWithACountAfterAWrite(s, s.Unit().Copies[0], func() {
+			_, err := s.Admin().FinishUpgrade(s.Context())
+			s.Must(err)
+			time.Sleep(5 * time.Millisecond) // the nodes learn of it
+		})
+	})
+}
+
+// The secondary forgets a write while the gateway is paused with its reply, and then takes over.
+func TestAGatewayRepeatsAWriteThatTheUnitHasGoneOnWithout(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		editor, other := s.Connect("w1", "g1"), s.Connect("w2", "g2")
+		s.Write(other, '1')
+		s.Write(editor, '1')
+		time.Sleep(3 * time.Second)
+		s.CutBetween(true, []string{s.A}, s.Besides("", s.A, s.B, "g1"))
+		fork, revert := s.SnapshotMemory(s.B, s.Besides("", s.A, s.B)...)
+		fork.Handle(wire.KindApply, func(r *link.Request) {
+			s.Must(s.Pause("g1", true))
+			r.Reply(wire.OK, new(wire.Timed).Append([]byte{0}), buf.Buf{})
+		})
+		outcome := s.BeginWrite(editor, 0, 4096, '2')
+		time.Sleep(20 * time.Millisecond)
+		s.Must(s.Stop(s.A, false))
+		revert()
+		s.Must(other.Write(sim.BlockOf('y'), 1<<20))
+		s.Must(s.Pause("g1", false))
+		err := outcome()
+		if got := s.ByteAt(other, 0); err == nil && got != '2' && got != sim.Failing {
+			s.Errorf("the write was acknowledged, and the read gave %q", got)
+		}
+	})
+}
