@@ -19,6 +19,7 @@ const sharedPieces = 8 << 10
 
 // flow is one unit's reads, or its writes. The dispatcher's lock guards it.
 type flow struct {
+	writes bool
 	pieces int
 	bytes  int64
 	queue  []*piece // in order of arrival; empty unless pieces > 0
@@ -81,7 +82,7 @@ func (fs *flows) count(p *piece, n int) {
 func (fs *flows) of(p *piece) *flow {
 	pair := fs.units[p.io.Unit]
 	if pair == nil {
-		pair = new([2]flow)
+		pair = &[2]flow{1: {writes: true}}
 		fs.units[p.io.Unit] = pair
 	}
 	if p.io.Op.Writes() {

@@ -155,7 +155,8 @@ type hop struct {
 // pieceList keeps pieces in the order in which they were started, so that a backlog is sent again oldest first.
 type pieceList struct {
 	first, last *piece
-	len         int
+	// Of len pieces, so many are in flows of writes.
+	len, writes int
 }
 
 func (l *pieceList) empty() bool { return l.first == nil }
@@ -168,7 +169,7 @@ func (l *pieceList) push(p *piece) {
 		l.last.after = p
 	}
 	l.last = p
-	l.len++
+	l.count(p, 1)
 }
 
 func (l *pieceList) remove(p *piece) {
@@ -183,7 +184,14 @@ func (l *pieceList) remove(p *piece) {
 		p.after.before = p.before
 	}
 	p.before, p.after = nil, nil
-	l.len--
+	l.count(p, -1)
+}
+
+func (l *pieceList) count(p *piece, n int) {
+	l.len += n
+	if p.flow.writes {
+		l.writes += n
+	}
 }
 
 // all allows the piece that it yields to be removed, and others to be pushed.

@@ -73,11 +73,25 @@ func (r *rounds) asksFirst(p *piece) (waits bool) {
 		p.io.Rounds = wire.ByGateway
 	case r.d.admission.now() < unit.rounds.contendedUntil:
 	case mustAsk || unit.rounds.told == wire.Receipt{}: // the managers take no receipt that follows none of theirs
-		return managers.Ask(p.io.Unit, r.await(p, asking))
+		return managers.Ask(p.io.Unit, r.company(p), r.await(p, asking))
 	case !managers.Late():
 		p.io.Rounds = wire.ByGateway
 	}
 	return false
+}
+
+// company is how many pieces should share a piece's round. It grows with those of its kind that are under way,
+// so the wait is a small share of the time that they take anyway. A few have no wait at all.
+func (r *rounds) company(p *piece) int {
+	const few = 8
+	alike := r.d.pieces.writes
+	if !p.io.Op.Writes() {
+		alike = r.d.pieces.len - alike
+	}
+	if alike < few {
+		return 0
+	}
+	return alike / 2
 }
 
 func (r *rounds) await(p *piece, s stage) *roundWait {
@@ -128,7 +142,7 @@ func (r *rounds) tellsFirst(p *piece, receipt wire.Receipt, body buf.Buf, unused
 	}
 	w := r.await(p, telling)
 	w.receipt, w.body, w.unused = receipt, body.Retain(), unused
-	if !r.routes.member.Rounds().Tell(told, p.io.Op.Writes(), w) {
+	if !r.routes.member.Rounds().Tell(told, member.Sharing{Write: p.io.Op.Writes(), Company: r.company(p)}, w) {
 		go w.RoundEnded(member.Outcome{Verdict: member.Late})
 	}
 	return true

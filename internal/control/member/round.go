@@ -16,6 +16,9 @@ type round struct {
 	entries []wire.UnitReceipt
 	places  map[entryKey]int // in entries
 	waiting []waiting
+	// It has gathered since opened, until it is full: some request has all the company that it wants.
+	opened time.Time
+	full   bool
 
 	question []byte
 	outcomes []outcome // of the entries
@@ -62,6 +65,25 @@ func (r *round) add(told wire.UnitReceipt) int {
 		e.Receipt = told.Receipt
 	}
 	return at
+}
+
+// noteCompany follows add. It reports whether the round may now be due sooner.
+func (r *round) noteCompany(company int) (sooner bool) {
+	if r.opened.IsZero() {
+		r.opened, sooner = time.Now(), true
+	}
+	if !r.full && len(r.waiting) >= company {
+		r.full, sooner = true, true
+	}
+	return sooner
+}
+
+// mayGather returns for how much longer.
+func (r *round) mayGather(now time.Time) time.Duration {
+	if r.full || len(r.waiting) == 0 {
+		return 0
+	}
+	return gatherWithin - now.Sub(r.opened)
 }
 
 func (r *round) begin(now time.Time, joined cluster.Epoch, majority int) {

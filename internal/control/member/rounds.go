@@ -29,6 +29,8 @@ const (
 	// A request can meet both patiences in turn, and must still be answered within a frame of film.
 	gatewayPatience = 2 * timing.Tick
 	serverPatience  = timing.Stall
+	// gatherWithin is the longest that a request waits for company. See Sharing.
+	gatherWithin = 2 * time.Millisecond
 	// roundsBurst is how far a node may get ahead of its pace, so that a lone request waits for no timer.
 	roundsBurst = 5 * time.Millisecond
 )
@@ -73,6 +75,14 @@ type WaiterFunc func(Outcome)
 // RoundEnded calls f.
 func (f WaiterFunc) RoundEnded(o Outcome) { f(o) }
 
+// Sharing says how a request shares its round.
+type Sharing struct {
+	// Write is set for a write's receipt, which also waits for a log that is behind.
+	Write bool
+	// Company is how many requests should wait before the round begins. A round costs the same for one as for many.
+	Company int
+}
+
 // Rounds makes a node's rounds. One is in flight while the next gathers.
 type Rounds struct {
 	member *Member
@@ -110,22 +120,22 @@ func stoppedTimer(f func()) *time.Timer {
 func (m *Member) Rounds() *Rounds { return m.rounds }
 
 // Ask fetches a unit's receipt, in a round that begins after the call. If the managers are late, it returns false, and w is not called.
-func (r *Rounds) Ask(id cluster.UnitID, w Waiter) (waits bool) {
-	return r.Tell(wire.UnitReceipt{Unit: id}, false, w)
+func (r *Rounds) Ask(id cluster.UnitID, company int, w Waiter) (waits bool) {
+	return r.Tell(wire.UnitReceipt{Unit: id}, Sharing{Company: company}, w)
 }
 
-// Tell is like Ask, and leaves a receipt with the managers even if they are late. A write also waits for a log that is behind.
-func (r *Rounds) Tell(told wire.UnitReceipt, write bool, w Waiter) (waits bool) {
+// Tell is like Ask, and leaves a receipt with the managers even if they are late.
+func (r *Rounds) Tell(told wire.UnitReceipt, s Sharing, w Waiter) (waits bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	entry := r.next.add(told)
 	switch {
 	case !r.late:
-		r.next.waiting, waits = append(r.next.waiting, waiting{waiter: w, entry: entry, write: write}), true
-	case write:
+		r.next.waiting, waits = append(r.next.waiting, waiting{waiter: w, entry: entry, write: s.Write}), true
+	case s.Write:
 		waits = r.hold.takes(ended{w, Outcome{Verdict: Late}})
 	}
-	if len(r.next.entries) == 1 {
+	if r.next.noteCompany(s.Company) {
 		r.beginWhenDue()
 	}
 	return waits
@@ -153,7 +163,7 @@ func (r *Rounds) beginWhenDue() {
 		return
 	}
 	now := time.Now()
-	if early := r.pace.early(now); early > 0 {
+	if early := max(r.pace.early(now), r.next.mayGather(now)); early > 0 {
 		r.starter.Reset(early)
 		return
 	}

@@ -14,7 +14,7 @@ import (
 type receiptGuard struct{}
 
 func (receiptGuard) admit(u *unit, q *request) {
-	if !u.s.member.Rounds().Ask(u.id, u.afterRound(q, u.begin)) {
+	if !u.s.member.Rounds().Ask(u.id, 0, u.afterRound(q, u.begin)) {
 		u.begin(q)
 	}
 }
@@ -25,7 +25,7 @@ func (receiptGuard) release(u *unit, q *request) {
 		return
 	}
 	w := u.afterRound(q, func(q *request) { u.s.answer(u, q) })
-	if !u.s.member.Rounds().Tell(wire.UnitReceipt{Unit: u.id, Receipt: q.Receipt}, q.IO.Op.Writes(), w) {
+	if !u.s.member.Rounds().Tell(wire.UnitReceipt{Unit: u.id, Receipt: q.Receipt}, member.Sharing{Write: q.IO.Op.Writes()}, w) {
 		u.s.answer(u, q)
 	}
 }
