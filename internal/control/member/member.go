@@ -34,6 +34,8 @@ type Config struct {
 	Status func() wire.Status
 	// Logged gets the Status.Floors that a manager has found in the log. It may be nil if there are none.
 	Logged func([]wire.Floor)
+	// Weigh gets the receipts of a round that was too late for some request. It must not block, and may be nil.
+	Weigh func(cluster.UnitID, wire.Receipt)
 	// Partners lists the servers whose links a server reports too. It may be nil.
 	Partners func() []cluster.NodeID
 	// Retire is called, perhaps more than once, when the log no longer counts a gateway's process. It may be nil.

@@ -16,6 +16,8 @@ type round struct {
 	entries []wire.UnitReceipt
 	places  map[entryKey]int // in entries
 	waiting []waiting
+	// unawaited is set if some request has gone on without it.
+	unawaited bool
 	// It has gathered since opened, until it is full: some request has all the company that it wants.
 	opened time.Time
 	full   bool
@@ -123,6 +125,15 @@ func (r *round) count(a *wire.RoundReply) (enough bool) {
 	}
 	r.answers, r.logLag = r.answers+1, min(r.logLag, a.LogLag)
 	return r.answers == r.majority
+}
+
+// eachKept lists the receipts of a round that has ended.
+func (r *round) eachKept(f func(cluster.UnitID, wire.Receipt)) {
+	for i, o := range r.outcomes {
+		for _, kept := range o.Kept {
+			f(r.entries[i].Unit, kept)
+		}
+	}
 }
 
 // ended is a wait that is over.

@@ -129,6 +129,7 @@ func (r *Rounds) Tell(told wire.UnitReceipt, s Sharing, w Waiter) (waits bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	entry := r.next.add(told)
+	r.next.unawaited = r.next.unawaited || r.late
 	switch {
 	case !r.late:
 		r.next.waiting, waits = append(r.next.waiting, waiting{waiter: w, entry: entry, write: s.Write}), true
@@ -236,6 +237,9 @@ func (r *Rounds) end() (over endings) {
 		r.late, r.recheckAfter = false, 0
 	}
 	over = r.hold.learn(done.logLag)
+	if weigh := r.member.cfg.Weigh; weigh != nil && done.unawaited {
+		over = append(over, ended{waiter: WaiterFunc(func(Outcome) { done.eachKept(weigh) })})
+	}
 	for _, w := range done.waiting {
 		e := ended{w.waiter, done.outcomes[w.entry].Outcome}
 		if !w.write || !r.hold.takes(e) {
@@ -331,7 +335,7 @@ func (r *Rounds) giveUp() (over endings) {
 		for _, w := range of.waiting {
 			over = append(over, ended{w.waiter, Outcome{Verdict: Late}})
 		}
-		of.waiting = nil
+		of.waiting, of.unawaited = nil, true
 	}
 	return over
 }

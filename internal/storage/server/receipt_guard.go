@@ -14,7 +14,8 @@ import (
 type receiptGuard struct{}
 
 func (receiptGuard) admit(u *unit, q *request) {
-	if !u.s.member.Rounds().Ask(u.id, 0, u.afterRound(q, u.begin)) {
+	isStale := q.IO.Epoch < u.replica.Record().Epoch // its refusal has the record, whatever this copy lacks
+	if isStale || !u.s.member.Rounds().Ask(u.id, 0, u.afterRound(q, u.begin)) {
 		u.begin(q)
 	}
 }
@@ -51,4 +52,9 @@ func (u *unit) afterRound(q *request, goOn func(*request)) member.Waiter {
 			goOn(q)
 		})
 	})
+}
+
+// weigh takes a manager's receipt for which no request has waited. While managers are slow, that is what stops a reverted copy.
+func (s *Server) weigh(id cluster.UnitID, kept wire.Receipt) {
+	s.withUnit(id, func(r *replica.Replica) { r.Weigh(time.Now(), kept) })
 }

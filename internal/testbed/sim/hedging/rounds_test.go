@@ -288,3 +288,37 @@ func TestAGatewayRepeatsAWriteThatTheUnitHasGoneOnWithout(t *testing.T) {
 		}
 	})
 }
+
+// The first read does without the managers, as the guarantees allow. Their late answer must still stop the copies.
+func TestSlowManagersStillStopARevertedPair(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		viewer := forgetAWriteOnBoth(s)
+		for _, manager := range s.Named("m") {
+			s.Net.Delay(manager, 20*time.Millisecond)
+		}
+		s.LinksOf(s.B).Handle(wire.KindHedge, func(r *link.Request) { r.Reply(wire.Busy, nil, buf.Buf{}) })
+		s.BeginRead(viewer, 0, 4096)
+		time.Sleep(200 * time.Millisecond)
+		s.ExpectUnavailable(viewer)
+	})
+}
+
+// A gateway that is cut from the managers leaves the rounds to the server, and learns of a failover only from that.
+func TestADroppedPrimaryNamesItsSuccessorThoughItLacksTheManagersReceipt(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		c, before := s.Connect("w1", "g1"), s.Record()
+		s.Write(c, '1')
+		s.Isolate(true, s.A)
+		s.Write(c, '2')
+		s.CutBetween(false, []string{s.A}, append(s.Named("m"), "g2"))
+		s.LinksOf(s.A).Handle(wire.KindOpen, func(r *link.Request) { r.Reply(wire.Busy, nil, buf.Buf{}) })
+		time.Sleep(5 * time.Second)
+		read := wire.IO{Op: wire.Read, Unit: before.ID, Epoch: before.Epoch, Length: 1, Rounds: wire.ByServer}
+		codes := make(chan wire.Code)
+		s.LinksOf("g2").Peer(s.A, link.Main).Call(wire.KindIO, read.Append(nil), buf.Buf{},
+			func(code wire.Code, _ []byte, _ buf.Buf) { codes <- code })
+		if code := <-codes; code != wire.Stale {
+			s.Errorf("the answer is %v", code)
+		}
+	})
+}
