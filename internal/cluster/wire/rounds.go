@@ -36,4 +36,3 @@ func (r Receipt) Covers(other Receipt) bool {
 func (r Receipt) Supersedes(other Receipt) bool {
 	return r.Since > other.Since || r.Since == other.Since && r.Head.Compare(other.Head) > 0
 }
-
