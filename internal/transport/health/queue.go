@@ -59,6 +59,8 @@ type queueRecord struct {
 	longUntil time.Duration
 	// See sampleResends.
 	seldomLosesUntil, oftenLosesUntil time.Duration
+	// provenUntil is when the last proof of a queue will be forgotten. See lateDuplicates.
+	provenUntil time.Duration
 }
 
 // queueWatch is a Conn's share.
@@ -70,6 +72,7 @@ type queueWatch struct {
 	sampled     resends       // see sampleResends
 	atBriskPong resends
 	expected    bool // see mayBeHealedCut
+	duplicates  lateDuplicates
 }
 
 // LookForQueue does so on a direct connection, which may be nil, that owes a pong. It takes
@@ -83,6 +86,9 @@ func (l *Link) LookForQueue(c *Conn) {
 		return
 	}
 	w.sampledAt, w.arrivals = l.now, c.Socket.Arrivals() // so that a long silence costs few system calls
+	if _, lost := c.Socket.Segments(); w.duplicates.read(lost, l.nodeNow) {
+		q.provenUntil = l.nodeNow + QueueMemory
+	}
 	trip := c.Socket.RoundTrip(waited - timing.Queue/2)
 	if trip < timing.Queue {
 		return
@@ -90,7 +96,7 @@ func (l *Link) LookForQueue(c *Conn) {
 	w.expected = w.expected || waited < suddenQueue
 	if trip >= timing.MaxPatience {
 		q.longUntil = l.nodeNow + timing.Memory
-		if l.deliversLate(c) && !c.mayBeHealedCut() {
+		if proven := l.nodeNow < q.provenUntil; proven || l.deliversLate(c) && !c.mayBeHealedCut() {
 			trip = min(trip, 2*waited) // the kernel's average remembers a cut for many round trips
 			l.host.SawQueue(trip)
 			q.path.explainsUntil.Store(max(q.path.explainsUntil.Load(), int64(l.nodeNow+SlackTrips*trip)))
@@ -119,7 +125,7 @@ func (l *Link) noteQueue(c *Conn) (recheck bool) {
 		w.rechecked = true
 		return recheck
 	}
-	w.atBriskPong = resendsOf(c)
+	w.atBriskPong, w.duplicates, q.provenUntil = resendsOf(c), lateDuplicates{}, 0
 	if w.rechecked {
 		_, lost := c.Socket.Segments()
 		if q.doubted == c && lost > w.lostBefore {

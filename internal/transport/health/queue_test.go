@@ -3,6 +3,8 @@ package health
 import (
 	"testing"
 	"time"
+
+	"causeway/internal/transport/timing"
 )
 
 // A cut can lengthen the kernel's round trips too. Only another ping tells that from a queue, which would slow the next search.
@@ -15,5 +17,78 @@ func TestEachNewSignOfAQueueIsChecked(t *testing.T) {
 	}
 	if !p.link.Queued() || !checked {
 		t.Errorf("a queue is suspected: %v, and checked: %v", p.link.Queued(), checked)
+	}
+}
+
+// waitOverdue looks for a queue at every tick, as a link does while its calls wait.
+func (p *player) waitOverdue(d time.Duration) {
+	for ; d > 0; d -= timing.Tick {
+		p.wait(timing.Tick)
+		p.link.LookForQueue(p.direct)
+	}
+}
+
+// waitInASuddenQueue plays a ping as a lab's gateway saw it when its port narrowed to 128 KiB/s.
+// TCP times out four times before the first acknowledgement, and sends too little else for those to be a small share.
+func (p *player) waitInASuddenQueue() {
+	p.kernel.sent, p.kernel.deaf = 20, true
+	p.ping()
+	for pause := 200 * time.Millisecond; pause < 2*time.Second; pause *= 2 {
+		p.waitOverdue(pause)
+		p.kernel.sent++
+		p.kernel.lost++
+	}
+	p.waitOverdue(time.Second)
+}
+
+// reportDuplicate plays the report that one segment has arrived twice.
+func (p *player) reportDuplicate() {
+	p.kernel.lost--
+	p.kernel.duplicates++
+}
+
+func TestASuddenQueueEarnsItsAllowanceThoughTCPResends(t *testing.T) {
+	p := newPlayer(t)
+	p.waitInASuddenQueue()
+	p.kernel.trip = 1500 * time.Millisecond
+	p.waitOverdue(time.Second)
+	if p.queue > 0 {
+		t.Fatalf("what may be loss counts as a queue of %v", p.queue)
+	}
+	p.reportDuplicate()
+	p.waitOverdue(time.Second)
+	if p.queue != p.kernel.trip {
+		t.Errorf("round trips of %v count as a queue of %v", p.kernel.trip, p.queue)
+	}
+
+	p.pong()
+	p.ping()
+	p.pong() // a brisk one, so the queue has gone
+	p.queue = 0
+	p.silence(8 * time.Second)
+	if p.queue > 0 {
+		t.Errorf("a later cut passes for a queue of %v", p.queue)
+	}
+}
+
+// Where acknowledgements are lost, resends are needless too. But the report of one comes at once, or never.
+func TestAPromptlyReportedDuplicateProvesNoQueue(t *testing.T) {
+	for gap := time.Duration(0); gap < timing.Queue; gap += timing.Tick {
+		p := newPlayer(t)
+		p.waitInASuddenQueue()
+		p.kernel.trip = 1500 * time.Millisecond
+		for range 3 {
+			p.pong()
+			p.ping()
+			p.waitOverdue(100 * time.Millisecond)
+			p.kernel.sent++
+			p.kernel.lost++
+			p.waitOverdue(gap)
+			p.reportDuplicate()
+			p.waitOverdue(time.Second)
+		}
+		if p.queue > 0 {
+			t.Errorf("with reports after %v, lost acknowledgements pass for a queue of %v", gap, p.queue)
+		}
 	}
 }

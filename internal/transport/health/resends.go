@@ -70,6 +70,27 @@ func (c *Conn) mayBeHealedCut() bool {
 	return !c.queue.expected && resendsOf(c).since(c.queue.atBriskPong).again > 0
 }
 
+// lateDuplicates finds proof of a queue where the share of resends cannot, since a sudden queue makes TCP resend too.
+//
+// A kernel reports a segment that arrives twice at once, and only once (D-SACK, RFC 2883). Loss or a cut can drop that
+// report, but only a queue can delay it. Each report lowers the count of lost segments. So a count that has stood
+// for timing.Queue, and then falls, shows a packet that waited in the network for as long.
+type lateDuplicates struct {
+	lost int32
+	// Every reading from since until last gave that count.
+	since, last time.Duration
+}
+
+// read takes a count of lost segments, and reports whether it proves a queue.
+func (d *lateDuplicates) read(lost int32, nodeNow time.Duration) bool {
+	proof := lost < d.lost && d.last-d.since >= timing.Queue
+	if lost != d.lost {
+		d.lost, d.since = lost, nodeNow
+	}
+	d.last = nodeNow
+	return proof
+}
+
 // LosesHeavily reports whether loss, and not a queue, is why the direct link is in trouble. A queue makes TCP resend a few packets too.
 func (l *Link) LosesHeavily() bool {
 	c := l.host.Observed()

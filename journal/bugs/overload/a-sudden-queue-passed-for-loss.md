@@ -1,0 +1,48 @@
+# A sudden queue passed for loss
+
+An independent tester (a model) found it on real processes. It was a regression, from the fix for [loss that passed for a queue](loss-passed-for-a-queue.md).
+
+## How it showed
+
+A gateway's port narrowed to 128 KiB/s while a client streamed reads through it. Nothing was cut.
+Another client's read of one block got `EIO` after 15 s, in 16 of the tester's 17 labs. The release before served it in all 12, once the queue had passed.
+
+## Cause
+
+A long round trip earned [an allowance](../../design/allowing-for-queues.md) only if under one packet in eight had been resent since the last brisk pong.
+But a sudden queue makes TCP time out too, and a gateway that reads sends few packets of its own.
+
+We printed the kernel's counters at every long trip. The gateway's connection to the busy server timed a trip of 10.8 s, with 8 resends among 38 packets.
+Its other connections looked the same. The only trips that counted were of 323 ms, at a server, whose pongs were in the queue.
+
+## Fix
+
+A queue can be proved. A kernel reports a segment that arrives twice at once, and never repeats the report (D-SACK). Loss and cuts can drop such a report, but only a queue can delay it.
+So if a connection's count of lost segments has stood for 70 ms and then falls, a packet has waited in the network (`lateDuplicates` in `health/resends.go`).
+That link's long trips then count whatever it has resent, until its next brisk pong and for 20 s at most.
+
+The two older tests still judge links with no proof, so loss and healed cuts earn no more than before. A queue that causes no resend has no proof, and needs none.
+
+## Options
+
+The first three were judged on the printed counters, and not built.
+
+| option | why not |
+| --- | --- |
+| Take needless resends out of the share | The reports of the latest resends are in the queue themselves. The trip above would have had 4 in 38, and others 4 in 32 or 5 in 34, on both sides of the limit. Lost acknowledgements make resends needless too. |
+| Count only what was resent since the kernel's trip last grew | The first such trip came after 11 s, too near the deadline. |
+| Stop the clock while the gateway's own port is full | That guess was [deleted before](../../design/allowing-for-queues.md#what-went-and-what-stays). It does nothing for a queue at a server or a relay. |
+| Take any fall of the count as proof | A reading can come between a resend and its prompt report. `TestAPromptlyReportedDuplicateProvesNoQueue` fails with this rule. |
+
+In the failing lab, the first late report came 2.7 s after the queue began.
+
+## Results
+
+RESULTS7
+
+**Test:** `TestASuddenQueueEarnsItsAllowanceThoughTCPResends` plays those counters. The simulated network's queues cause no resends, which is why no story had shown the fault.
+
+## Cost, and what remains
+
+One more reading of `TCP_INFO` at each look at an overdue ping. Those looks thin out as the wait grows. It was not timed.
+A machine with `net.ipv4.tcp_dsack` turned off gives its peers no proof. The read still waits for the whole queue.
