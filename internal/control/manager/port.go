@@ -99,7 +99,7 @@ func (l *leader) findSlowPort(id cluster.NodeID) *wire.Slowness {
 	quick, began := wire.Allowance(wire.Work{Steps: 1}, stallAfter), time.Now()
 	go func() {
 		defer acquit()
-		awaitQuickPort(ctx, l.peer(id), quick)
+		l.awaitQuickPort(ctx, id, quick)
 	}()
 	wait.Sleep(ctx, portLooks*quick)
 	for l.ports.comparisons.Wait(ctx) == nil && !l.isOut(id) {
@@ -119,18 +119,6 @@ func (l *leader) findSlowPort(id cluster.NodeID) *wire.Slowness {
 		}
 	}
 	return nil
-}
-
-// awaitQuickPort returns when a machine accepts or refuses a connection in time, or when ctx ends. It looks less often as time passes.
-func awaitQuickPort(ctx context.Context, peer *link.Peer, within time.Duration) (accepted bool) {
-	for began, answered := time.Now(), false; !answered && wait.Sleep(ctx, time.Since(began)/8); {
-		due := time.Now().Add(within)
-		look, cancel := context.WithDeadline(ctx, due)
-		accepted = peer.Listens(look)
-		answered = accepted || time.Now().Before(due)
-		cancel()
-	}
-	return accepted
 }
 
 // speaksFor reports whether the leader has found a server slow, and has yet to hear from it.

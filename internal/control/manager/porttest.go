@@ -163,11 +163,11 @@ func (c *portRecord) note(outcome carried) {
 // A port that is merely full fails too. But it delays every packet, so a failure counts only beside a connection that was quick.
 // A refused one does not count: that process has ended, and its failures must not be held against the next.
 func (l *leader) testPort(ctx context.Context, id, other cluster.NodeID) carried {
-	if l.behindQueue(id) { // the bodies would only lengthen it
-		return carriedUnknown
-	}
 	quick := make(chan bool, 1)
-	go func() { quick <- l.hasQuickPort(ctx, id) }()
+	go func() { quick <- l.hasQuickPort(ctx, id) }() // its dials may show that a supposed queue is loss
+	if l.behindQueue(id) {
+		return carriedUnknown // the bodies would only lengthen it
+	}
 	panel := slices.DeleteFunc(l.chooseWitnesses(id, other), func(w witness) bool { return l.behindQueue(w.id) })
 	panel = panel[:min(len(panel), carryWitnesses)]
 	votes := make(chan int, len(panel))
@@ -203,5 +203,5 @@ func (l *leader) testPort(ctx context.Context, id, other cluster.NodeID) carried
 func (l *leader) hasQuickPort(ctx context.Context, id cluster.NodeID) bool {
 	var stallAfter time.Duration
 	l.View(func(s *placement.State) { stallAfter = s.Settings().StallAfter })
-	return awaitQuickPort(ctx, l.peer(id), wire.Allowance(wire.Work{Steps: 1}, stallAfter))
+	return l.awaitQuickPort(ctx, id, wire.Allowance(wire.Work{Steps: 1}, stallAfter))
 }

@@ -2,13 +2,17 @@ package manager
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
+	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/testbed/simnet"
 	"causeway/internal/transport/link"
+	"causeway/internal/transport/timing"
 )
 
 func TestOnlyAServerWithTimeToSpareOutperformsItsPartner(t *testing.T) {
@@ -62,4 +66,56 @@ func TestOneQuickConnectionShowsThatAPortIsNotFull(t *testing.T) {
 			t.Error("the port does not count as quick")
 		}
 	})
+}
+
+func TestDialsShowLossAndNotAQueueOrOneCut(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(f *fleet)
+		lossy bool
+	}{
+		"loss": {func(f *fleet) { f.net.LoseDials("s1", 0.7) }, true},
+		"a cut that heals": {func(f *fleet) {
+			f.cut("s1", "m1", "m2", "m3")
+			time.AfterFunc(time.Second/2, func() {
+				for _, m := range []string{"m1", "m2", "m3"} {
+					f.net.Heal("s1", m)
+					f.net.Heal(m, "s1")
+				}
+			})
+		}, false},
+		"a queue that comes and goes": {func(f *fleet) { fillByTurns(f, "s1") }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(f *fleet) {
+				l, s1 := f.leader().leader.Load(), f.id("s1")
+				c.fault(f)
+				ctx, cancel := context.WithTimeout(l.ctx, 5*time.Second)
+				defer cancel()
+				var lookers sync.WaitGroup
+				for range 2 { // as a watch and a test do
+					lookers.Go(func() {
+						for wait.Sleep(ctx, timing.Stall) {
+							l.hasQuickPort(ctx, s1)
+						}
+					})
+				}
+				lookers.Wait()
+				l.noteBehindQueue(s1)
+				if lossy := !l.behindQueue(s1); lossy != c.lossy {
+					t.Errorf("the port is taken to lose packets: %v", lossy)
+				}
+			})
+		})
+	}
+}
+
+// fillByTurns narrows a server's port, and gives it half a second's bytes in each of the next five seconds.
+func fillByTurns(f *fleet, server string) {
+	f.net.Choke(server, 1<<20)
+	peer := f.leader().leader.Load().peer(f.id(server)).On(link.Bulk)
+	for i := range time.Duration(5) {
+		time.AfterFunc(i*time.Second, func() {
+			peer.Call(wire.KindEcho, wire.Marshal(false), buf.Buf{B: make([]byte, 512<<10)}, nil)
+		})
+	}
 }

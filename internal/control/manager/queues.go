@@ -21,7 +21,8 @@ import (
 //	A node is behind a queue if nothing gets to it and back promptly, and yet somebody still gets its answers.
 //
 // A dead or deaf node gives no answers. A paused or starved one, or one with a hung disk, has a kernel that accepts connections
-// promptly. One that loses packets does so now and then, and one that is partly cut off answers promptly by a detour.
+// promptly, and one that is partly cut off answers promptly by a detour. One that loses most packets is prompt too
+// seldom for this rule, and is told by its lost dials: see dials.go.
 //
 // Such a node gets no verdict, and a stall that it is part of costs no copy. Only a comparison with other ports
 // can put it out: see examinePort. None of this bears on safety. See journal/design/behind-a-queue.md.
@@ -39,13 +40,30 @@ type queues struct {
 	watches map[cluster.NodeID]*queueWatch   // the latest on each node
 	until   map[cluster.NodeID]time.Duration // for how long each is taken to be behind one
 	asked   map[cluster.NodeID]bool          // those that owe listen a reply
+	lost    map[cluster.NodeID]lostDials
 }
 
 func newQueues() *queues {
 	return &queues{
 		watches: map[cluster.NodeID]*queueWatch{}, until: map[cluster.NodeID]time.Duration{}, asked: map[cluster.NodeID]bool{},
+		lost: map[cluster.NodeID]lostDials{},
 	}
 }
+
+// noteLostDial takes a dial that has just been overtaken. If that shows loss, no finding of a queue stands.
+func (q *queues) noteLostDial(id cluster.NodeID, dialledAt, now time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	lost := q.lost[id]
+	lost.note(dialledAt, now)
+	q.lost[id] = lost
+	if q.lossy(id, now) {
+		delete(q.until, id)
+	}
+}
+
+// lossy reports whether a node's port loses packets. It needs mu.
+func (q *queues) lossy(id cluster.NodeID, now time.Duration) bool { return now < q.lost[id].lossyUntil }
 
 // queueWatch lasts until its node is prompt, or has long been unheard.
 type queueWatch struct {
@@ -156,6 +174,8 @@ func (q *queues) review(now, allowance time.Duration) (found, unsure []cluster.N
 		}
 		switch {
 		case w.ctx.Err() != nil, now-w.began < listenEvery/2, now < w.foundAt:
+		case q.lossy(id, now):
+			w.foundAt = 0
 		case w.foundAt != 0:
 			w.foundAt, q.until[id] = 0, now+queueMemory
 			found = append(found, id)
@@ -208,7 +228,9 @@ func (l *leader) behindQueue(id cluster.NodeID) bool {
 func (l *leader) noteBehindQueue(id cluster.NodeID) {
 	l.queues.mu.Lock()
 	defer l.queues.mu.Unlock()
-	l.queues.until[id] = l.now() + queueMemory
+	if now := l.now(); !l.queues.lossy(id, now) {
+		l.queues.until[id] = now + queueMemory
+	}
 }
 
 // queueAllowance is the silence that the longest queue in the network explains, though a death must still be found among full ports.

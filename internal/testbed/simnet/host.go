@@ -93,6 +93,7 @@ func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	answered := time.Now().Add(n.delay() + n.delay())
 	if l := n.listeners[addr]; l != nil {
 		answered = answered.Add(n.queue(route{h.name, l.host.name}) + n.queue(route{l.host.name, h.name}))
+		answered = answered.Add(n.loseDial(route{h.name, l.host.name}))
 	}
 	for {
 		l := n.listeners[addr]

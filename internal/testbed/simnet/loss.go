@@ -9,11 +9,27 @@ const (
 )
 
 // Lose has a share of the packets to and from a host arrive only when they have been sent again. Zero ends that.
-// Each holds up those behind it on its connection. New connections are made as quickly as ever.
+// Each holds up those behind it on its connection. New connections are made as quickly as ever: see LoseDials.
 func (n *Network) Lose(host string, share float64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.losses[host] = share
+}
+
+// LoseDials has the packets that open connections to and from a host lost too, by a share below one. Zero ends that.
+func (n *Network) LoseDials(host string, share float64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.dialLosses[host] = share
+}
+
+// loseDial returns how much later a dial is answered. It is repeated every second until a packet has crossed each way.
+func (n *Network) loseDial(r route) (delay time.Duration) {
+	share := max(n.dialLosses[r.from], n.dialLosses[r.to])
+	for share > 0 && n.rng.Float64() >= (1-share)*(1-share) {
+		delay += time.Second
+	}
+	return delay
 }
 
 // Damage is what a link that is not cut does to packets.

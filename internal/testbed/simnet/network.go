@@ -53,6 +53,7 @@ type Network struct {
 	ports      map[route]*port // of throttled hosts; each key names one end
 	delays     map[string]time.Duration
 	losses     map[string]float64
+	dialLosses map[string]float64
 	damage     map[route]Damage
 	aborts     bool
 }
@@ -70,6 +71,7 @@ func New(seed uint64) *Network {
 		sent:       map[route]int64{},
 		ports:      map[route]*port{},
 		losses:     map[string]float64{},
+		dialLosses: map[string]float64{},
 		damage:     map[route]Damage{},
 		delays:     map[string]time.Duration{},
 	}

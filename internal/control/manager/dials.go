@@ -1,0 +1,95 @@
+package manager
+
+import (
+	"context"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/transport/timing"
+)
+
+// The leader looks at a machine's port by dialling it, since a kernel answers a dial whatever its processes do.
+//
+// A late answer may be a queue or a lost packet. But a queue keeps packets in order. So if a dial is answered while the
+// one before it is not, that one was lost. The end of a cut does this once, and a port that loses packets does it
+// again and again. See journal/bugs/links/a-lossy-rack-passed-for-a-queue.md.
+
+// lostDials is the leader's record of the dials to one node that a later dial has overtaken.
+type lostDials struct {
+	// overtakenAt is when that last happened. It is zero if it never has.
+	overtakenAt time.Duration
+	// lossyUntil is for how long the node's port is taken to lose packets.
+	lossyUntil time.Duration
+}
+
+// note takes a dial that has just been overtaken. All that were under way at the end of one cut count as one.
+func (d *lostDials) note(dialledAt, now time.Duration) {
+	if d.overtakenAt != 0 && dialledAt > d.overtakenAt && now-d.overtakenAt < timing.Memory {
+		d.lossyUntil = now + timing.Memory
+	}
+	d.overtakenAt = now
+}
+
+// dial is one attempt to connect to a node. It goes on until it is answered or abandoned.
+type dial struct {
+	began    time.Duration
+	abandon  context.CancelFunc
+	answered chan struct{}
+	accepted bool // valid once it is answered
+}
+
+func (l *leader) dial(id cluster.NodeID) *dial {
+	ctx, abandon := context.WithCancel(l.ctx)
+	d := &dial{began: l.now(), abandon: abandon, answered: make(chan struct{})}
+	peer := l.peer(id)
+	go func() {
+		d.accepted = peer.Listens(ctx)
+		close(d.answered)
+	}()
+	return d
+}
+
+func (d *dial) isAnsweredWithin(ctx context.Context, within time.Duration) bool {
+	select {
+	case <-d.answered:
+		return true
+	case <-ctx.Done():
+	case <-time.After(within):
+	}
+	return false
+}
+
+// awaitQuickPort returns when a machine accepts or refuses a connection in time, or when ctx ends.
+// It looks less often as time passes.
+func (l *leader) awaitQuickPort(ctx context.Context, id cluster.NodeID, within time.Duration) (accepted bool) {
+	var late *dial
+	for began := time.Now(); wait.Sleep(ctx, time.Since(began)/8); {
+		d := l.dial(id)
+		if d.isAnsweredWithin(ctx, within) {
+			d.abandon()
+			if late != nil {
+				go l.judgeOvertaken(id, late, within)
+			}
+			return d.accepted
+		}
+		if late != nil {
+			late.abandon()
+		}
+		late = d
+	}
+	if late != nil {
+		late.abandon()
+	}
+	return false
+}
+
+// judgeOvertaken ends a dial whose successor has been answered. It waits a little, since two answers that arrive
+// together may be seen in either order.
+func (l *leader) judgeOvertaken(id cluster.NodeID, d *dial, within time.Duration) {
+	defer d.abandon()
+	overtakenAt := l.now()
+	if !d.isAnsweredWithin(l.ctx, within) {
+		l.queues.noteLostDial(id, d.began, overtakenAt)
+	}
+}
