@@ -6,6 +6,8 @@ import (
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
 
@@ -15,16 +17,18 @@ import (
 // one before it is not, that one was lost. The end of a cut does this once, and a port that loses packets does it
 // again and again. See journal/bugs/links/a-lossy-rack-passed-for-a-queue.md.
 
-// lostDials is the leader's record of the dials to one node that a later dial has overtaken.
-type lostDials struct {
-	// overtakenAt is when that last happened. It is zero if it never has.
+// dialRecord is what dials have shown of one node's port.
+type dialRecord struct {
+	// quickAt is when the last dial began that was accepted quickly, whoever made it.
+	quickAt time.Duration
+	// overtakenAt is when a later dial last overtook an earlier one. It is zero if none has.
 	overtakenAt time.Duration
 	// lossyUntil is for how long the node's port is taken to lose packets.
 	lossyUntil time.Duration
 }
 
-// note takes a dial that has just been overtaken. All that were under way at the end of one cut count as one.
-func (d *lostDials) note(dialledAt, now time.Duration) {
+// noteOvertaken takes a lost dial. All that were under way at the end of one cut count as one.
+func (d *dialRecord) noteOvertaken(dialledAt, now time.Duration) {
 	if d.overtakenAt != 0 && dialledAt > d.overtakenAt && now-d.overtakenAt < timing.Memory {
 		d.lossyUntil = now + timing.Memory
 	}
@@ -71,6 +75,9 @@ func (l *leader) awaitQuickPort(ctx context.Context, id cluster.NodeID, within t
 			if late != nil {
 				go l.judgeOvertaken(id, late, within)
 			}
+			if d.accepted {
+				l.queues.noteQuickDial(id, d.began)
+			}
 			return d.accepted
 		}
 		if late != nil {
@@ -91,5 +98,22 @@ func (l *leader) judgeOvertaken(id cluster.NodeID, d *dial, within time.Duration
 	overtakenAt := l.now()
 	if !d.isAnsweredWithin(l.ctx, within) {
 		l.queues.noteLostDial(id, d.began, overtakenAt)
+	}
+}
+
+// dialFrom has a node dial a watched one whose kernel takes its bytes, and ends the watch if that is quick.
+// A paused process's kernel takes bytes too, and the leader's own link to it may be cut.
+func (l *leader) dialFrom(witness, id cluster.NodeID, w *queueWatch) {
+	if w.dialling.Swap(true) { // one at a time, since the port may indeed be full
+		return
+	}
+	defer w.dialling.Store(false)
+	ctx, cancel := context.WithTimeout(w.ctx, timing.Retry)
+	defer cancel()
+	asked, q := l.now(), wire.Witness{Node: id, For: wire.WitnessProbe}
+	a, err := link.Ask[wire.Witness, wire.Witnessed](ctx, l.peer(witness), wire.KindWitness, q)
+	if err == nil && a.Machine == wire.MachineAccepts {
+		l.queues.noteQuickDial(id, asked)
+		w.end()
 	}
 }

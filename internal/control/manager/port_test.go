@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,6 +78,41 @@ func TestAServerThatStillSendsIsDownOnlyIfItTakesNothing(t *testing.T) {
 			if _, granted := f.degrade(asker, "s1", wire.Unreachable, time.Second); (granted == 0) != takes {
 				t.Errorf("it takes bytes: %v, and %d units were granted", takes, granted)
 			}
+		})
+	}
+}
+
+// As above, but s1 is paused, and most links to it are cut. Its kernel takes g1's bytes, and accepts a few nodes' dials.
+func TestAPausedServerThatFewCanDialIsGivenUp(t *testing.T) {
+	for name, linked := range map[string][]string{"a gateway": {"g1"}, "the managers too": {"g1", "m1", "m2", "m3"}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(f *fleet) {
+				f.create("a", 48)
+				time.Sleep(time.Second)
+				asker, paused := f.partnerOf("s1"), time.Now()
+				link.Answer(f.nodes["g1"].link, wire.KindRecall, func(context.Context, cluster.Identity, wire.Recall) (wire.Recalled, wire.Code) {
+					heard := wire.Heard{Answer: time.Since(paused), Packet: time.Millisecond, Acknowledges: true}
+					return wire.Recalled{Heard: []wire.Heard{heard}}, wire.OK
+				})
+				for name := range f.stops {
+					if name != "s1" && !slices.Contains(linked, name) {
+						f.cut("s1", name)
+					}
+				}
+				f.net.Host("s1").Pause()
+				defer f.net.Host("s1").Resume()
+				time.Sleep(100 * time.Millisecond)
+				granted := 0
+				for granted == 0 && time.Since(paused) < 2*queueSilence { // a request is given up before that, and made again
+					_, granted = f.degrade(asker, "s1", wire.Unreachable, time.Second)
+				}
+				if granted == 0 {
+					t.Error("no unit was granted")
+				}
+				if f.leader().leader.Load().behindQueue(f.id("s1")) {
+					t.Error("it is taken to be behind a queue")
+				}
+			})
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -40,13 +41,13 @@ type queues struct {
 	watches map[cluster.NodeID]*queueWatch   // the latest on each node
 	until   map[cluster.NodeID]time.Duration // for how long each is taken to be behind one
 	asked   map[cluster.NodeID]bool          // those that owe listen a reply
-	lost    map[cluster.NodeID]lostDials
+	dials   map[cluster.NodeID]dialRecord
 }
 
 func newQueues() *queues {
 	return &queues{
 		watches: map[cluster.NodeID]*queueWatch{}, until: map[cluster.NodeID]time.Duration{}, asked: map[cluster.NodeID]bool{},
-		lost: map[cluster.NodeID]lostDials{},
+		dials: map[cluster.NodeID]dialRecord{},
 	}
 }
 
@@ -54,22 +55,42 @@ func newQueues() *queues {
 func (q *queues) noteLostDial(id cluster.NodeID, dialledAt, now time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	lost := q.lost[id]
-	lost.note(dialledAt, now)
-	q.lost[id] = lost
+	record := q.dials[id]
+	record.noteOvertaken(dialledAt, now)
+	q.dials[id] = record
 	if q.lossy(id, now) {
 		delete(q.until, id)
 	}
 }
 
+// noteQuickDial takes a dial that was accepted quickly.
+func (q *queues) noteQuickDial(id cluster.NodeID, dialledAt time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	record := q.dials[id]
+	record.quickAt = max(record.quickAt, dialledAt)
+	q.dials[id] = record
+}
+
+// wasQuickSince reports whether a node's port has been without a queue at some moment since then.
+func (q *queues) wasQuickSince(id cluster.NodeID, since time.Duration) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.dials[id].quickAt > max(since, 0)
+}
+
 // lossy reports whether a node's port loses packets. It needs mu.
-func (q *queues) lossy(id cluster.NodeID, now time.Duration) bool { return now < q.lost[id].lossyUntil }
+func (q *queues) lossy(id cluster.NodeID, now time.Duration) bool {
+	return now < q.dials[id].lossyUntil
+}
 
 // queueWatch lasts until its node is prompt, or has long been unheard.
 type queueWatch struct {
 	began time.Duration
 	ctx   context.Context // ends with it
 	end   context.CancelFunc
+	// dialling is set while another node is asked to dial this one.
+	dialling atomic.Bool
 
 	// The queues' lock guards the rest.
 	// heardAt is the time of the node's last known answer. That becomes a finding at foundAt, unless that is zero.
@@ -213,6 +234,7 @@ func (l *leader) listenAt(id cluster.NodeID, nodes []cluster.NodeID, watches map
 		}
 		if h.Acknowledges {
 			h.Answer = 0
+			go l.dialFrom(id, nodes[i], w)
 		}
 		w.hear(asked-h.Answer, l.now())
 	}

@@ -53,6 +53,8 @@ func (l *leader) silenceLeft(suspect cluster.NodeID, t *testimony, recalled reco
 	case t.shut() && heard.Answer < t.excuse:
 		l.noteBehindQueue(suspect)
 		return recallLimit
+	case l.noise.queued(l.now(), suspect) && l.queues.wasQuickSince(suspect, l.now()-heard.Answer):
+		return queueSilence - heard.Answer // most witnesses are cut from it, and its packets are only its kernel's
 	case l.noise.queued(l.now(), suspect):
 		return queueSilence - min(heard.Answer, heard.Packet)
 	case t.talkedAt > 0:
