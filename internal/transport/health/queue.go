@@ -73,6 +73,7 @@ type queueWatch struct {
 	atBriskPong resends
 	expected    bool // see mayBeHealedCut
 	duplicates  lateDuplicates
+	lastWait    time.Duration // for the last pong
 }
 
 // LookForQueue does so on a direct connection, which may be nil, that owes a pong. It takes
@@ -96,10 +97,9 @@ func (l *Link) LookForQueue(c *Conn) {
 	w.expected = w.expected || waited < suddenQueue
 	if trip >= timing.MaxPatience {
 		q.longUntil = l.nodeNow + timing.Memory
-		if proven := l.nodeNow < q.provenUntil; proven || l.deliversLate(c) && !c.mayBeHealedCut() {
-			trip = min(trip, 2*waited) // the kernel's average remembers a cut for many round trips
-			l.host.SawQueue(trip)
-			q.path.explainsUntil.Store(max(q.path.explainsUntil.Load(), int64(l.nodeNow+SlackTrips*trip)))
+		if length := l.creditedQueue(c, trip, waited); length > 0 {
+			l.host.SawQueue(length)
+			q.path.explainsUntil.Store(max(q.path.explainsUntil.Load(), int64(l.nodeNow+SlackTrips*length)))
 		}
 	}
 	if q.doubted == nil {
@@ -113,13 +113,27 @@ func (l *Link) LookForQueue(c *Conn) {
 	q.doubted = c
 }
 
+// creditedQueue returns the length of queue for which a long round trip earns an allowance, or zero.
+// The kernel's average remembers a cut for many round trips, so the ping's own wait bounds it.
+func (l *Link) creditedQueue(c *Conn, trip, waited time.Duration) time.Duration {
+	switch {
+	case l.nodeNow < l.queue.provenUntil:
+		// A sudden queue may be timed only once before the deadline, and the kernel then shows three eighths of that.
+		// The proof often comes just behind the pong of the ping that met the queue.
+		return min(trip*8/3, max(waited, c.queue.lastWait))
+	case l.deliversLate(c) && !c.mayBeHealedCut():
+		return min(trip, 2*waited)
+	}
+	return 0
+}
+
 // noteQueue learns from a pong on the direct link. Lost acknowledgements also
 // lengthen the kernel's round trips. They show at the next brisk pong, which
 // follows the reports of every segment that was only late and so arrived twice.
 func (l *Link) noteQueue(c *Conn) (recheck bool) {
 	q, w, trip := &l.queue, &c.queue, l.now-c.PingedAt
 	l.LookForQueue(c)
-	w.expected = trip >= timing.MaxPatience
+	w.expected, w.lastWait = trip >= timing.MaxPatience, trip
 	if trip >= timing.Queue {
 		recheck = q.doubted == c && !w.rechecked
 		w.rechecked = true

@@ -57,7 +57,7 @@ func TestASuddenQueueEarnsItsAllowanceThoughTCPResends(t *testing.T) {
 	}
 	p.reportDuplicate()
 	p.waitOverdue(time.Second)
-	if p.queue != p.kernel.trip {
+	if p.queue < p.kernel.trip || p.queue > p.now {
 		t.Errorf("round trips of %v count as a queue of %v", p.kernel.trip, p.queue)
 	}
 
@@ -68,6 +68,23 @@ func TestASuddenQueueEarnsItsAllowanceThoughTCPResends(t *testing.T) {
 	p.silence(8 * time.Second)
 	if p.queue > 0 {
 		t.Errorf("a later cut passes for a queue of %v", p.queue)
+	}
+}
+
+// At 64 KiB/s nothing else may arrive before the deadline, so this one trip must count in full.
+func TestAProofJustBehindALatePongCountsItsWholeWait(t *testing.T) {
+	const wait = 12 * time.Second
+	p := newPlayer(t)
+	p.waitInASuddenQueue()
+	p.waitOverdue(wait - p.now)
+	p.kernel.trip = wait * 3 / 8
+	p.pong()
+	p.ping()
+	p.waitOverdue(200 * time.Millisecond)
+	p.reportDuplicate()
+	p.waitOverdue(200 * time.Millisecond)
+	if p.queue != wait {
+		t.Errorf("a wait of %v counts as a queue of %v", wait, p.queue)
 	}
 }
 
