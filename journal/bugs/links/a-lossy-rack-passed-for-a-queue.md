@@ -36,7 +36,16 @@ Only the tester's experiment and the fix were built.
 
 ## Results
 
-RESULTS6
+The tester's script failed 4 of 11 runs before, and none of 8 with this change alone.
+We then ran twelve clients beside the lossy rack, one lab for each case. None had an error.
+
+| requests | loss | longest wait |
+| --- | --- | --- |
+| Writes of 4 MiB | 10, 20, 30 and 40% | 8.4 to 9.4 s |
+| Writes of 4 KiB to 4 MiB | 50 to 85% | 0.4 to 6.8 s |
+| Writes of 512 KiB | 90 and 95% | 0.2 s |
+| Writes of 512 KiB, with the leader in that rack | 70% | 0.7 and 4.7 s |
+| Reads of 512 KiB and 4 MiB | 20 to 80% | 0.1 to 0.9 s |
 
 **Tests.** `TestARackThatLosesDialsTooCostsNoRequest` writes and reads 512 KiB at five rates of loss. Without the fix it failed at 70% and 80% in both of two runs, and at 60% in one.
 `TestDialsShowLossAndNotAQueueOrOneCut` holds the rule to its limits.

@@ -38,11 +38,24 @@ In the failing lab, the first late report came 2.7 s after the queue began.
 
 ## Results
 
-RESULTS7
+The tester's script plays three labs, and passes if all three serve the read. It passed 1 of 9 runs before, and 10 of 10 with the proof alone. The read then waited 7 to 55 s.
+The script of loss between others still had every error at 15.0 s, 25 times.
 
-**Test:** `TestASuddenQueueEarnsItsAllowanceThoughTCPResends` plays those counters. The simulated network's queues cause no resends, which is why no story had shown the fault.
+**The proof alone was not enough at 64 KiB/s,** where the queue is of 60 to 120 s. The gateway's first long trip took 11 s, and nothing more was timed for 18 s.
+The kernel's average showed that trip as 4 s, and the proof came just behind its pong, when the next ping had hardly waited. So a proven queue now counts by the longer of the two pings' waits, up to 8/3 of the kernel's figure (`creditedQueue`).
+
+| at 64 KiB/s | labs | served | `EIO` within 50 s | otherwise not served |
+| --- | --- | --- | --- | --- |
+| The release before the regression | 16 | 7 | 0 | 6 at the limit of 120 s, and 3 in which the script gave up |
+| The proof alone | 15 | 6 | 9 | 0 |
+| With the kernel's figure scaled, up to this ping's wait | 10 | 5 | 5 | 0 |
+| Up to the last ping's wait too | 16 | 14 | 2 | 0 |
+
+**Tests.** `TestASuddenQueueEarnsItsAllowanceThoughTCPResends` and `TestAProofJustBehindALatePongCountsItsWholeWait` play those counters. The simulated network's queues cause no resends, which is why no story had shown the fault.
 
 ## Cost, and what remains
 
 One more reading of `TCP_INFO` at each look at an overdue ping. Those looks thin out as the wait grows. It was not timed.
 A machine with `net.ipv4.tcp_dsack` turned off gives its peers no proof. The read still waits for the whole queue.
+Behind a proven queue, a request with no route gets its error later than the kernel's figure would have had it, by up to 8/3.
+We did not trace the last two errors at 64 KiB/s. The next thing to try is one proof for all of a node's links: in earlier failures, a trip of over 20 s went uncounted on a link that had no proof yet.
