@@ -23,7 +23,7 @@ The leader can tell, since it can ask everybody. This is `manager/queues.go`:
 | --- | --- |
 | Dead or deaf | Nobody gets its answers. |
 | Paused, starved, or has a hung disk | Its kernel accepts connections promptly. |
-| Losing packets | Some connection is prompt. |
+| Losing packets | Some connection is prompt. That proved too rare, so [its lost dials](../bugs/links/a-lossy-rack-passed-for-a-queue.md) now count. |
 | Partly cut off | Somebody's ping is prompt. |
 
 For 3 s after such a finding the node is left out of the matrix, and a stall in which it has a part drops no copy. The rule needs no limit: it lasts as long as the evidence.

@@ -9,6 +9,7 @@
 
 <!-- generated: titles -->
 - [A higher count replaced the proof that a process was put back](a-higher-count-hid-a-snapshot.md)
+- [A lossy rack passed for one behind a queue](a-lossy-rack-passed-for-a-queue.md)
 - [A paused server was not given up in a sparse network](a-paused-server-in-a-sparse-network.md)
 - [Under heavy loss, each repeat of a read waited for a new quorum](a-resent-read-waited-for-a-new-quorum.md)
 - [A sample within one rack hid a bad row](a-sample-within-one-rack.md)

@@ -30,6 +30,7 @@ The tester's script then gave 15.0 s five times.
 ## Cost
 
 One more reading of `TCP_INFO` at each brisk pong. Not timed. Behind narrow ports in a lab, about a quarter of the long trips no longer count, since TCP resends needlessly there. The longest still did.
+That did not hold at 128 KiB/s, where [a sudden queue passed for loss](a-sudden-queue-passed-for-loss.md).
 A queue that also drops one packet in eight, on every connection through it, earns no allowance.
 
 ## What failed
