@@ -82,7 +82,7 @@ func TestAServerThatStillSendsIsDownOnlyIfItTakesNothing(t *testing.T) {
 	}
 }
 
-// As above, but s1 is paused, and most links to it are cut. Its kernel takes g1's bytes, and accepts a few nodes' dials.
+// s1 is paused, and most links to it are cut. Its kernel takes g1's bytes, and accepts a few nodes' dials.
 func TestAPausedServerThatFewCanDialIsGivenUp(t *testing.T) {
 	for name, linked := range map[string][]string{"a gateway": {"g1"}, "the managers too": {"g1", "m1", "m2", "m3"}} {
 		t.Run(name, func(t *testing.T) {
@@ -90,10 +90,11 @@ func TestAPausedServerThatFewCanDialIsGivenUp(t *testing.T) {
 				f.create("a", 48)
 				time.Sleep(time.Second)
 				asker, paused := f.partnerOf("s1"), time.Now()
-				link.Answer(f.nodes["g1"].link, wire.KindRecall, func(context.Context, cluster.Identity, wire.Recall) (wire.Recalled, wire.Code) {
+				recall := func(context.Context, cluster.Identity, wire.Recall) (wire.Recalled, wire.Code) {
 					heard := wire.Heard{Answer: time.Since(paused), Packet: time.Millisecond, Acknowledges: true}
 					return wire.Recalled{Heard: []wire.Heard{heard}}, wire.OK
-				})
+				}
+				link.Answer(f.nodes["g1"].link, wire.KindRecall, recall)
 				for name := range f.stops {
 					if name != "s1" && !slices.Contains(linked, name) {
 						f.cut("s1", name)
@@ -103,7 +104,7 @@ func TestAPausedServerThatFewCanDialIsGivenUp(t *testing.T) {
 				defer f.net.Host("s1").Resume()
 				time.Sleep(100 * time.Millisecond)
 				granted := 0
-				for granted == 0 && time.Since(paused) < 2*queueSilence { // a request is given up before that, and made again
+				for granted == 0 && time.Since(paused) < 2*queueSilence { // a request ends sooner, and is made again
 					_, granted = f.degrade(asker, "s1", wire.Unreachable, time.Second)
 				}
 				if granted == 0 {
