@@ -65,10 +65,10 @@ func (d *dial) isAnsweredWithin(ctx context.Context, within time.Duration) bool 
 }
 
 // awaitQuickPort returns when a machine accepts or refuses a connection in time, or when ctx ends.
-// It looks less often as time passes.
-func (l *leader) awaitQuickPort(ctx context.Context, id cluster.NodeID, within time.Duration) (accepted bool) {
+// It dials without a pause for as long as eager, and then less and less often.
+func (l *leader) awaitQuickPort(ctx context.Context, id cluster.NodeID, within, eager time.Duration) (accepted bool) {
 	var late *dial
-	for began := time.Now(); wait.Sleep(ctx, time.Since(began)/8); {
+	for easesAt := time.Now().Add(eager); wait.Sleep(ctx, max(time.Since(easesAt)/8, 0)); {
 		d := l.dial(id)
 		if d.isAnsweredWithin(ctx, within) {
 			d.abandon()

@@ -99,7 +99,7 @@ func (l *leader) findSlowPort(id cluster.NodeID) *wire.Slowness {
 	quick, began := wire.Allowance(wire.Work{Steps: 1}, stallAfter), time.Now()
 	go func() {
 		defer acquit()
-		l.awaitQuickPort(ctx, id, quick)
+		l.awaitQuickPort(ctx, id, quick, 0)
 	}()
 	wait.Sleep(ctx, portLooks*quick)
 	for l.ports.comparisons.Wait(ctx) == nil && !l.isOut(id) {
@@ -202,21 +202,27 @@ func (l *leader) tryLinks(ctx context.Context, suspect cluster.NodeID, work wire
 // speakFor gives a finding to a server's partners and to the classifier, until the server has it too and reports it.
 func (l *leader) speakFor(id cluster.NodeID, found *wire.Slowness) {
 	var partners []cluster.NodeID
-	var window time.Duration
 	l.withEvidence(func(s *placement.State) {
-		partners, window = s.Partners(id), s.Settings().Window
+		partners = s.Partners(id)
 		l.matrix.SetSlowness(id, found)
 		l.cfg.Log.Warn("a server's full port is far slower than the others'", "server", s.Name(id))
 	})
 	defer l.withEvidence(func(*placement.State) { l.matrix.SetSlowness(id, nil) })
 	l.endRound(id)
+	l.tellSlow(id, partners)
+	ctx, cancel := context.WithTimeout(l.ctx, longestQueue)
+	defer cancel()
+	_, _ = link.Ask[*wire.Slowness, struct{}](ctx, l.peer(id), wire.KindFoundSlow, found) // one that never answers is left to the other verdicts
+}
+
+// tellSlow has some of a server's partners ask to go on without it, in every unit that they share with it.
+func (l *leader) tellSlow(id cluster.NodeID, partners []cluster.NodeID) {
+	var window time.Duration
+	l.View(func(s *placement.State) { window = s.Settings().Window })
 	word := wire.SlowWord{Server: id, Slow: true}
 	for _, partner := range partners {
 		peer := l.peer(partner)
 		call := peer.Call(wire.KindSlow, wire.Marshal(word), buf.Buf{}, nil)
 		time.AfterFunc(window, func() { peer.Cancel(call) })
 	}
-	ctx, cancel := context.WithTimeout(l.ctx, longestQueue)
-	defer cancel()
-	_, _ = link.Ask[*wire.Slowness, struct{}](ctx, l.peer(id), wire.KindFoundSlow, found) // one that never answers is left to the other verdicts
 }

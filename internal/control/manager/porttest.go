@@ -42,6 +42,8 @@ type portRecord struct {
 	failedAt            time.Time
 	// Its requests have been held back from heldSince to heldAt.
 	heldSince, heldAt time.Time
+	// toldAt is when its partners were last told to go on without it.
+	toldAt time.Time
 }
 
 func (c *portRecord) doubtful() bool { return time.Since(c.failedAt) < forgiveAfter }
@@ -77,12 +79,8 @@ func (c *portTests) outperforms(asker, partner cluster.NodeID) bool {
 // After a restart the lower of two heads cannot ask, so the cause Differs is held back for one deadline at most.
 func (l *leader) holdsBack(asker cluster.NodeID, q wire.Change) bool {
 	var deadline time.Duration
-	var able bool
-	l.withEvidence(func(s *placement.State) {
-		report, _ := l.matrix.Latest(q.Partner)
-		deadline = s.Settings().Deadline
-		able = report != nil && !report.Status.DiskHung && !report.Status.DiskFailed && !s.Node(q.Partner).Down && !s.Node(q.Partner).Failed
-	})
+	l.View(func(s *placement.State) { deadline = s.Settings().Deadline })
+	able := l.isAble(q.Partner)
 	c := &l.portTests
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -95,6 +93,45 @@ func (l *leader) holdsBack(asker cluster.NodeID, q wire.Change) bool {
 	}
 	a.heldAt = time.Now()
 	return q.Cause != wire.Differs || time.Since(a.heldSince) < deadline
+}
+
+// isAble reports whether a server could serve alone, as far as the log and its last report say.
+func (l *leader) isAble(id cluster.NodeID) (able bool) {
+	l.withEvidence(func(s *placement.State) {
+		report, _ := l.matrix.Latest(id)
+		diskWorks := report != nil && !report.Status.DiskHung && !report.Status.DiskFailed
+		able = diskWorks && !s.Node(id).Down && !s.Node(id).Failed
+	})
+	return able
+}
+
+// isLossier reports whether one server's port has shown loss, or fails its tests, and another's has not.
+func (l *leader) isLossier(id, other cluster.NodeID) bool {
+	lossy := func(id cluster.NodeID) bool { return l.losesPackets(id) || l.portTests.fails(id) }
+	return lossy(id) && !lossy(other)
+}
+
+// tellOfLoss has all partners with better ports go on without a server that one has outperformed, if it loses packets.
+// Not all would ask by themselves: a write that cannot cross a lossy primary's port stalls neither copy.
+func (l *leader) tellOfLoss(id cluster.NodeID) {
+	if !l.losesPackets(id) || !l.portTests.mayTellOf(id) {
+		return
+	}
+	var partners []cluster.NodeID
+	l.View(func(s *placement.State) { partners = slices.Clone(s.Partners(id)) })
+	l.tellSlow(id, slices.DeleteFunc(partners, func(partner cluster.NodeID) bool { return !l.isLossier(id, partner) }))
+}
+
+// mayTellOf paces tellOfLoss, since many requests may be granted at once.
+func (c *portTests) mayTellOf(id cluster.NodeID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r := c.of(id)
+	if time.Since(r.toldAt) < carryWait {
+		return false
+	}
+	r.toldAt = time.Now()
+	return true
 }
 
 // reportsUp reports whether a server has lately said that its direct link to another is up. A link that loses most packets is not.
@@ -160,14 +197,16 @@ func (c *portRecord) note(outcome carried) {
 }
 
 // testPort goes by most of the witnesses. One that is itself behind the fault is outvoted, or not heard.
-// A port that is merely full fails too. But it delays every packet, so a failure counts only beside a connection that was quick.
+// A port that is merely full fails too. But it delays every packet, so a failure counts only beside a connection that was quick,
+// or dials that were lost.
 // A refused one does not count: that process has ended, and its failures must not be held against the next.
 func (l *leader) testPort(ctx context.Context, id, other cluster.NodeID) carried {
-	quick := make(chan bool, 1)
-	go func() { quick <- l.hasQuickPort(ctx, id) }() // its dials may show that a supposed queue is loss
-	if l.behindQueue(id) {
-		return carriedUnknown // the bodies would only lengthen it
+	if l.behindQueue(id) { // the bodies would only lengthen it, but dials may show that it is loss
+		go l.hasQuickPort(ctx, id, 0)
+		return carriedUnknown
 	}
+	quick := make(chan bool, 1)
+	go func() { quick <- l.hasQuickPort(ctx, id, carryWait) }() // at 80% loss, one dial in 25 is quick
 	panel := slices.DeleteFunc(l.chooseWitnesses(id, other), func(w witness) bool { return l.behindQueue(w.id) })
 	panel = panel[:min(len(panel), carryWitnesses)]
 	votes := make(chan int, len(panel))
@@ -194,14 +233,14 @@ func (l *leader) testPort(ctx context.Context, id, other cluster.NodeID) carried
 		return carriedBriskly
 	case lead > 0:
 		return carriedInTime
-	case lead < 0 && <-quick && !l.behindQueue(id):
+	case lead < 0 && (<-quick || l.losesPackets(id)) && !l.behindQueue(id):
 		return carriedNothing
 	}
 	return carriedUnknown
 }
 
-func (l *leader) hasQuickPort(ctx context.Context, id cluster.NodeID) bool {
+func (l *leader) hasQuickPort(ctx context.Context, id cluster.NodeID, eager time.Duration) bool {
 	var stallAfter time.Duration
 	l.View(func(s *placement.State) { stallAfter = s.Settings().StallAfter })
-	return l.awaitQuickPort(ctx, id, wire.Allowance(wire.Work{Steps: 1}, stallAfter))
+	return l.awaitQuickPort(ctx, id, wire.Allowance(wire.Work{Steps: 1}, stallAfter), eager)
 }

@@ -62,7 +62,7 @@ func TestOneQuickConnectionShowsThatAPortIsNotFull(t *testing.T) {
 		began := time.Now()
 		l.peer(f.id("s1")).Listens(ctx)
 		time.AfterFunc(time.Since(began)*9/8, func() { f.cut("s1", "m1", "m2", "m3") })
-		if !l.hasQuickPort(ctx, f.id("s1")) {
+		if !l.hasQuickPort(ctx, f.id("s1"), 0) {
 			t.Error("the port does not count as quick")
 		}
 	})
@@ -95,7 +95,7 @@ func TestDialsShowLossAndNotAQueueOrOneCut(t *testing.T) {
 				for range 2 { // as a watch and a test do
 					lookers.Go(func() {
 						for wait.Sleep(ctx, timing.Stall) {
-							l.hasQuickPort(ctx, s1)
+							l.hasQuickPort(ctx, s1, 0)
 						}
 					})
 				}

@@ -130,7 +130,7 @@ func (l *leader) watchQueue(id cluster.NodeID, maxAge time.Duration) *queueWatch
 // awaitPrompt ends a watch at the first prompt echo, or quick connection.
 func (l *leader) awaitPrompt(id cluster.NodeID, w *queueWatch) {
 	go func() {
-		if wait.Sleep(w.ctx, timing.Stall) && l.hasQuickPort(w.ctx, id) { // an echo is cheaper, and mostly enough
+		if wait.Sleep(w.ctx, timing.Stall) && l.hasQuickPort(w.ctx, id, 0) { // an echo is cheaper, and mostly enough
 			w.end()
 		}
 	}()
@@ -245,6 +245,13 @@ func (l *leader) behindQueue(id cluster.NodeID) bool {
 	l.queues.mu.Lock()
 	defer l.queues.mu.Unlock()
 	return l.now() < l.queues.until[id]
+}
+
+// losesPackets reports whether dials have lately shown that of a node's port.
+func (l *leader) losesPackets(id cluster.NodeID) bool {
+	l.queues.mu.Lock()
+	defer l.queues.mu.Unlock()
+	return l.queues.lossy(id, l.now())
 }
 
 func (l *leader) noteBehindQueue(id cluster.NodeID) {
