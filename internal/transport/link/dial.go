@@ -121,7 +121,7 @@ func (p *Peer) redial(to cluster.Address) time.Duration {
 	}
 	// A process that ends breaks its links with the whole fleet at once.
 	ended := o.refused && p.nonce != "" && !o.invited
-	if wait := o.lastDialAt + n.fleet().Spread() - p.clock; ended && !hurried && wait > 0 {
+	if wait := o.lastDialAt + n.spread() - p.clock; ended && !hurried && wait > 0 {
 		return wait
 	}
 	// A dial that will be answered is of no use before its turn for a handshake.
@@ -138,7 +138,7 @@ func (p *Peer) redial(to cluster.Address) time.Duration {
 		gap = max(gap, n.troubleGap())
 	}
 	if p.down && !hurried {
-		gap = max(gap, min(2*n.fleet().Spread(), testFor)) // the whole fleet is dialling it, and the log will tell of its return
+		gap = max(gap, min(2*n.spread(), testFor)) // the whole fleet is dialling it, and the log will tell of its return
 	}
 	o.dials, o.lastDialAt = o.dials+1, p.clock
 	o.dialAt, o.unhurried, o.queued = p.clock+jitter(gap)+p.dialJitter(), !hurried, false
@@ -154,7 +154,7 @@ func (p *Peer) dialJitter() time.Duration {
 	if !p.routine() {
 		return 0
 	}
-	return rand.N(p.node.fleet().Spread())
+	return rand.N(p.node.spread())
 }
 
 // handshakeMayFinish reports whether a handshake is under way, and better left alone than repeated.
@@ -277,7 +277,7 @@ func (p *Peer) mayMeet() bool {
 		return true
 	}
 	if p.meetAt == 0 {
-		wait := 4 * p.node.fleet().Spread()
+		wait := 4 * p.node.spread()
 		p.meetAt = p.clock + wait + rand.N(wait)
 	}
 	return p.clock >= p.meetAt

@@ -63,7 +63,7 @@ func (s *steering) silentWait() time.Duration {
 	unanswered := time.Duration(p.unanswered.Load())
 	wait := min(unanswered/16, longest)
 	if !p.awaited() && unanswered > longest { // a lost rack leaves thousands of such links, and whoever wants fresher evidence probes again
-		wait = max(wait, min(unanswered, p.node.fleet().Spread())/2)
+		wait = max(wait, min(unanswered, p.node.spread())/2)
 	}
 	if wait < 2*tick {
 		return tick

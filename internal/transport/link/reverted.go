@@ -151,7 +151,7 @@ func (n *Node) Fork(network Network) *Node {
 	fork.keyring = n.keyring.Fork(fork.stopAsReverted)
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	fork.directory = maps.Clone(n.directory)
+	fork.Learn(slices.Collect(maps.Values(n.directory))...)
 	for key, p := range n.peers {
 		fork.Peer(key.name, key.lane).lastTurn.Store(p.lastTurn.Load())
 	}

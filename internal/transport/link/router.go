@@ -12,56 +12,76 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// router gives the node's route.Router a lock, and keeps its list of nodes up to date.
+// router gives the node's route.Router and route.Fleet a lock.
 type router struct {
-	mu   sync.Mutex
-	core *route.Router
+	mu    sync.Mutex
+	core  *route.Router
+	fleet *route.Fleet // this node, and the managers, servers and gateways in its directory
+	size  atomic.Int64 // the fleet's, for readers that do not take mu
 
-	pathSearch chan struct{}               // wakes runPathSearch
-	fleet      atomic.Pointer[route.Fleet] // nil once the directory has changed
+	pathSearch chan struct{} // wakes runPathSearch
 }
 
-func (n *Node) newRouter() *route.Router {
-	return route.New(n.self, n.linkState, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+func (n *Node) initRouter() {
+	r := &n.router
+	r.core = route.New(n.self, n.linkState, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	r.fleet, r.pathSearch = route.NewFleet(nil), make(chan struct{}, 1)
+	r.core.SetFleet(r.fleet)
+	n.updateFleet(cluster.Address{Identity: n.self})
 }
 
 // routing calls f under the router's lock.
 func (n *Node) routing(f func(r *route.Router, now time.Duration)) {
-	fleet := n.fleet()
 	n.router.mu.Lock()
 	defer n.router.mu.Unlock()
-	n.router.core.SetFleet(fleet)
 	n.router.core.SetLateness(n.lateness())
 	now := n.now()
 	n.router.core.SetQueue(min(n.allowance.left(now)/health.SlackTrips, timing.MaxKeep))
 	f(n.router.core, now)
 }
 
-// fleet returns the same pointer until a node joins or leaves the directory.
-func (n *Node) fleet() *route.Fleet {
-	if f := n.router.fleet.Load(); f != nil {
-		return f
-	}
-	n.mu.RLock()
-	defer n.mu.RUnlock()
+// updateFleet takes the directory's new entries, with only a name for one that was deleted.
+// It needs router.mu, held since before the directory changed, so that both take changes in one order.
+func (n *Node) updateFleet(entries ...cluster.Address) {
+	r := &n.router
 	var nodes []cluster.Address
-	if isNode(n.self.Role) {
-		self := n.directory[n.self.Name]
-		self.Identity = n.self
-		nodes = append(nodes, self)
-	}
-	for _, a := range n.directory {
-		if isNode(a.Role) && a.Name != n.self.Name {
+	for _, a := range entries {
+		if a.Name == n.self.Name {
+			a.Identity = n.self
+		}
+		if isNode(a.Role) {
 			nodes = append(nodes, a)
+		} else {
+			r.fleet.Remove(a.Name)
 		}
 	}
-	f := route.NewFleet(nodes)
-	n.router.fleet.Store(f)
-	return f
+	r.fleet.Add(nodes...)
+	r.size.Store(int64(r.fleet.Size()))
 }
 
+// readFleet calls f under the router's lock.
+func (n *Node) readFleet(f func(*route.Fleet)) {
+	n.router.mu.Lock()
+	defer n.router.mu.Unlock()
+	f(n.router.fleet)
+}
+
+// size is the number of nodes in the fleet, and at least 1.
+func (n *Node) size() int { return int(n.router.size.Load()) }
+
+// spread is the time over which to spread work that every node may want to start at once.
+func (n *Node) spread() time.Duration { return route.Spread(n.size()) }
+
 // Buddies returns the nodes of this one's own role to which it keeps links.
-func (n *Node) Buddies() []string { return n.fleet().Buddies(n.self.Name) }
+func (n *Node) Buddies() (names []string) {
+	n.readFleet(func(f *route.Fleet) { names = f.Buddies(n.self.Name) })
+	return names
+}
+
+func (n *Node) bay() (bay route.Bay) {
+	n.readFleet(func(f *route.Fleet) { bay = f.Bay(n.self.Name) })
+	return bay
+}
 
 func (n *Node) trips() (t route.Trips) {
 	n.routing(func(r *route.Router, now time.Duration) { t = r.Trips(now) })

@@ -77,7 +77,7 @@ func (s *steering) seekSound() time.Duration {
 		m.preferUntil = p.clock + timing.Memory
 	}
 	switch {
-	case m.recent(p.clock) < manyFailures, m.settled, !s.onFallback(), m.lastAt-m.firstAt < timing.Retry+2*p.node.fleet().Spread():
+	case m.recent(p.clock) < manyFailures, m.settled, !s.onFallback(), m.lastAt-m.firstAt < timing.Retry+2*p.node.spread():
 		s.endSoundPathSearch()
 		return never
 	case p.clock < m.tryUntil:
