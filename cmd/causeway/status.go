@@ -175,7 +175,7 @@ func (a *app) printWaits(s admin.Status) {
 
 func describeDegraded(c admin.UnitCounts) string {
 	if c.TwoOfThree == 0 {
-		return fmt.Sprintf("%d on one copy", c.Degraded)
+		return fmt.Sprintf("%d on one copy", c.OnOneCopy())
 	}
 	return fmt.Sprintf("%d on one copy, %d on two of three", c.OnOneCopy(), c.TwoOfThree)
 }

@@ -17,16 +17,23 @@ func (p *process) runServer(ctx context.Context) error {
 	paceCollector(p.settings.MemoryBytes)
 	closePorts := sync.OnceFunc(p.startPortCloser())
 	defer closePorts()
-	s, err := server.Start(ctx, server.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers,
+	// A stop interrupts the start, but a server that runs has last words for the log.
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	started := context.AfterFunc(ctx, stop)
+	s, err := server.Start(running, server.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers,
 		ReadAhead: p.settings.MemoryBytes / readAheadShare, NeverPutBack: p.settings.NeverPutBack,
 		FS: disk.OS(p.settings.Dir), Kind: kind, Kernel: nameKernel(), System: nameSystem(p.settings), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
 	if err != nil {
 		return err
 	}
+	started()
 	defer s.Close()
 	p.server.Store(s)
 	p.joined(s)
 	<-ctx.Done()
+	s.PrepareToStop()
+	stop()
 	// Closing the store takes a tenth of a second or more. A server that answered pings meanwhile would have its partners wait for it.
 	closePorts()
 	p.link.Close()

@@ -53,6 +53,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Hedged reads](hedged-reads.md)
 - [Checking hot blocks: reduce first, then search](history-checker.md)
 - [Hot blocks](hot-blocks.md)
+- [Idle units do not fail over](idle-units-do-not-fail-over.md)
 - [Idle units take turns](idle-units.md)
 - [Incidents](incidents.md)
 - [The check from outside](independent-checks.md)

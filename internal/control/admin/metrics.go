@@ -61,7 +61,7 @@ func collect(s Status, space Capacity, cells string, out chan<- prometheus.Metri
 	count("incidents_harmful", "Incidents of the last hour that hurt clients, or left units unserved.", s.Incidents.HarmfulLastHour)
 	count("volumes", "Volumes.", s.Volumes)
 	count("units", "Units.", s.Units.Total)
-	count("units_degraded", "Units with one current copy.", s.Units.OnOneCopy())
+	count("units_degraded", "Units with one current copy in reach.", s.Units.OnOneCopy())
 	count("units_two_of_three", "Units with two current copies, of volumes that ask for three.", s.Units.TwoOfThree)
 	count("units_unavailable", "Units that are not known to be served through every gateway.", s.Units.Unavailable)
 	count("units_unknown", "Those of the unavailable units of which nobody can tell whether they are served.", s.Units.Unknown)

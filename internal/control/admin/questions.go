@@ -113,6 +113,7 @@ func describeVolume(state *placement.State, v cluster.Volume, service policy.Ser
 		copies := state.FewestCopies(u)
 		counts.Degraded += one(copies < v.CopyCount())
 		counts.TwoOfThree += one(copies < v.CopyCount() && copies > 1)
+		counts.OneInReach += one(copies > 1 && service.HasOneInReach(u))
 		counts.Moving += one(u.Target != 0 && !u.Paused)
 		counts.Paused += one(u.Paused)
 		unavailable, unknown := service.Of(u)

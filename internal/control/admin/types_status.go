@@ -76,6 +76,8 @@ type UnitCounts struct {
 	// In a Volume that is a clone, a unit also counts if a unit that it inherits from has too few.
 	Degraded   int `json:"degraded"`
 	TwoOfThree int `json:"two_of_three,omitempty"`
+	// OneInReach units are idle, and still count a copy on a server that is down. Only one of their copies is in reach.
+	OneInReach int `json:"one_in_reach,omitempty"`
 	// Moving units have a move that runs, and Paused units one that does not.
 	Moving int `json:"moving"`
 	Paused int `json:"paused"`
@@ -91,8 +93,8 @@ type UnitCounts struct {
 	Incomplete int `json:"incomplete,omitempty"`
 }
 
-// OnOneCopy counts the units with one current copy.
-func (c UnitCounts) OnOneCopy() int { return c.Degraded - c.TwoOfThree }
+// OnOneCopy counts the units with one current copy in reach.
+func (c UnitCounts) OnOneCopy() int { return c.Degraded - c.TwoOfThree + c.OneInReach }
 
 // NodeCounts count the nodes of one role.
 type NodeCounts struct {

@@ -22,6 +22,8 @@ type Service struct {
 	Unavailable, Unknown int
 	// Outages divides them by cause. Those in a Wait are left out, since it explains them.
 	Outages []Outage
+	// OneInReach counts the units that have several current copies, and only one on a server that is not down.
+	OneInReach int
 
 	evidence *serviceEvidence // nil if the same goes for every unit
 	all      cause
@@ -121,6 +123,27 @@ func (s *Service) Full(u *placement.Unit) bool {
 	return s.evidence != nil && slices.ContainsFunc(u.CurrentCopies(), func(id cluster.NodeID) bool { return s.evidence.full[id] })
 }
 
+// HasOneInReach reports whether a unit, or one that it inherits from, counts several current copies of which only one
+// is on a server that is not down. An idle unit does so for a while. Ask it of ServiceByUnit's answer.
+func (s *Service) HasOneInReach(u *placement.Unit) bool {
+	for ; s.evidence != nil && u != nil; u = s.evidence.state.InheritedBy(u) {
+		if s.evidence.hasOneInReach(u) {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *serviceEvidence) hasOneInReach(u *placement.Unit) bool {
+	inReach := 0
+	for _, id := range u.CurrentCopies() {
+		if e.copies[id] != noRoute {
+			inReach++
+		}
+	}
+	return inReach == 1 && !u.Degraded
+}
+
 // Service is that part of Status alone.
 func (b *Planner) Service() Service { return b.service(b.waits()) }
 
@@ -141,8 +164,12 @@ func (b *Planner) service(waits []Wait) Service {
 		return Service{}
 	}
 	var units [causes]int
+	var oneInReach int
 	var copiesOf [causes]map[cluster.NodeID]bool
 	for u := range b.state.Units() {
+		if e.hasOneInReach(u) {
+			oneInReach++
+		}
 		c := e.cause(u)
 		if units[c]++; c != badDisks && c != noRoute && c != silentServers && c != smallPackets {
 			continue
@@ -156,7 +183,7 @@ func (b *Planner) service(waits []Wait) Service {
 			}
 		}
 	}
-	service := Service{evidence: e}
+	service := Service{evidence: e, OneInReach: oneInReach}
 	for c := served + 1; c < causes; c++ {
 		named := slices.AppendSeq(e.gateways[c], maps.Keys(copiesOf[c]))
 		service.add(c, units[c], b.state.Names(named))

@@ -58,6 +58,7 @@ func (h host) Fence(id cluster.VolumeID) *cluster.Fence {
 // answerFence speaks for this server, and for every copy to which it sends a catch-up point from now on. One that
 // has one already must first be counted or dropped, so that the asker knows whether to ask there too.
 func (s *Server) answerFence(_ context.Context, _ cluster.Identity, id cluster.VolumeID) (cluster.Generation, wire.Code) {
+	s.wakeVolumes(id)
 	horizon := host{s}.Fence(id).Horizon
 	for _, u := range s.activeUnits.unitsOf(id) {
 		if look(u, (*replica.Replica).CatchUpPointSent) {

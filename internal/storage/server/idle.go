@@ -1,144 +1,216 @@
 package server
 
 import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"causeway/internal/base/fifo"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
-	"causeway/internal/transport/timing"
 )
 
-// When a partner dies, every unit that it shared asks to go on alone, whether or not a client waits for it. A client's unit
-// must not queue behind all those, at the leader or here. So the idle units ask a few at a time, and one that a client comes to asks at once.
-// A request that waits here is no less safe for that: it may commit at any time within its epoch.
+// When a partner falls silent, every unit that it shares wants to go on without it. A rack at 10 PB has over 30,000, and
+// their entries, records and rejoins would take the cores from the few that clients wait for. But a unit that takes no
+// request while its partner is away keeps all its current copies, and needs none of that work. So the request of an
+// idle unit is held here. It goes to the log once a client or a command (idle_commands.go) waits for the unit, the
+// absence has lasted, or this server stops. If the partner answers first, it is never sent.
+//
+// Holding a request costs no safety, since it may commit at any time within its epoch, or never. It can cost service: if
+// this server crashes meanwhile, it cannot show that its disk is not old, and those units wait for the partner.
+// See journal/design/idle-units-do-not-fail-over.md.
 
 const (
-	// idleTogether bounds the idle units' claims against one partner that are on their way to the log.
+	// idleWait outlasts most cuts and restarts. Each pair waits between once and twice as long, so that a rack's pairs
+	// do not all ask at once.
+	idleWait = 30 * time.Second
+	// idleTogether bounds the idle units that are dealt with at a time, and idlePause is the rest between their requests.
 	idleTogether = 256
-	// idleFirst bounds them until the first answer, for which clients wait too. A fleet's pairs share fewer units.
-	idleFirst = 32
-	// The next wait idleRest times as long as those took, up to timing.Retry. So they leave most of the leader and of this server to clients.
-	idleRest = 9
+	idlePause    = 100 * time.Millisecond
+	// fewCopies is the size of a cluster in which nothing is held: all its units cost the log only milliseconds.
+	fewCopies = 2048
 )
 
-// idleClaims holds back the idle units' requests to drop an unreachable partner.
+// idleClaims holds the idle units' requests to drop an unreachable partner.
 type idleClaims struct {
-	held atomic.Int64 // len(byUnit), for the path of requests
+	count atomic.Int64 // len(byUnit), for the path of requests
 
-	mu        sync.Mutex
-	byUnit    map[cluster.UnitID]replica.Propose
-	byPartner map[cluster.NodeID]*idleLine
+	mu     sync.Mutex
+	byUnit map[cluster.UnitID]replica.Propose
+	// absent has the partners that an outwait attends to, with the signal that has it look at the requests again.
+	absent map[cluster.NodeID]chan struct{}
 }
 
-type idleLine struct {
-	// waiting may still name units that have gone ahead.
-	waiting fifo.Queue[cluster.UnitID]
-	sent    map[cluster.UnitID]bool
-}
-
-func canIdle(t replica.Topic) bool { return t.Kind == wire.Degrade && t.Cause == wire.Unreachable }
-
-// admit reports whether an idle unit may ask now. If not, its request is kept.
-func (c *idleClaims) admit(p replica.Propose) bool {
+// hold keeps a request. It returns a channel if the caller must start the partner's outwait.
+func (c *idleClaims) hold(p replica.Propose) (first <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.byUnit == nil {
-		c.byUnit, c.byPartner = map[cluster.UnitID]replica.Propose{}, map[cluster.NodeID]*idleLine{}
-	}
-	line := c.byPartner[p.Partner]
-	if line == nil {
-		line = &idleLine{sent: map[cluster.UnitID]bool{}}
-		c.byPartner[p.Partner] = line
-	}
-	if len(line.sent) < idleFirst {
-		line.sent[p.Claim.Unit] = true
-		return true
+		c.byUnit, c.absent = map[cluster.UnitID]replica.Propose{}, map[cluster.NodeID]chan struct{}{}
 	}
 	c.byUnit[p.Claim.Unit] = p
-	c.held.Store(int64(len(c.byUnit)))
-	line.waiting.Push(p.Claim.Unit)
-	return false
+	c.count.Store(int64(len(c.byUnit)))
+	look := c.absent[p.Partner]
+	if look == nil {
+		look = make(chan struct{}, 1)
+		c.absent[p.Partner], first = look, look
+	}
+	wait.Signal(look)
+	return first
 }
 
-// take returns a unit's request, if it is kept here.
-func (c *idleClaims) take(id cluster.UnitID) (p replica.Propose, kept bool) {
-	if c.held.Load() == 0 {
+// review has every outwait look at its requests again.
+func (c *idleClaims) review() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, look := range c.absent {
+		wait.Signal(look)
+	}
+}
+
+// take returns a unit's request, if it is held.
+func (c *idleClaims) take(id cluster.UnitID) (p replica.Propose, held bool) {
+	if c.count.Load() == 0 {
 		return p, false
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p, kept = c.byUnit[id]
+	p, held = c.byUnit[id]
 	delete(c.byUnit, id)
-	c.held.Store(int64(len(c.byUnit)))
-	return p, kept
+	c.count.Store(int64(len(c.byUnit)))
+	return p, held
 }
 
-// ended takes claims that have had their answer, and returns the requests that may follow them. With all, it returns every one.
-func (c *idleClaims) ended(partner cluster.NodeID, claims []wire.Claim, all bool) (next []replica.Propose) {
+// against lists the units whose requests name a partner.
+func (c *idleClaims) against(partner cluster.NodeID) []cluster.UnitID {
+	return c.units(func(p replica.Propose) bool { return p.Partner == partner })
+}
+
+// units lists, in order, the units of some requests.
+func (c *idleClaims) units(which func(replica.Propose) bool) (units []cluster.UnitID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	line := c.byPartner[partner]
-	if line == nil {
-		return nil
-	}
-	for _, claim := range claims {
-		delete(line.sent, claim.Unit)
-	}
-	for line.waiting.Len() > 0 && (all || len(line.sent) < idleTogether) {
-		id := line.waiting.Pop()
-		if p, kept := c.byUnit[id]; kept && p.Partner == partner {
-			delete(c.byUnit, id)
-			next = append(next, p)
-			if !all {
-				line.sent[id] = true
-			}
+	for id, p := range c.byUnit {
+		if which(p) {
+			units = append(units, id)
 		}
 	}
-	c.held.Store(int64(len(c.byUnit)))
-	return next
+	slices.Sort(units)
+	return units
+}
+
+// returned ends a partner's absence. A request that is held after this starts another.
+func (c *idleClaims) returned(partner cluster.NodeID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.absent, partner)
+}
+
+func (c *idleClaims) partners() []cluster.NodeID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Keys(c.absent))
+}
+
+func unreachable(partner cluster.NodeID) replica.Topic {
+	return replica.Topic{Kind: wire.Degrade, Cause: wire.Unreachable, Partner: partner}
 }
 
 // propose carries out a replica.Propose. The unit is locked.
 func (u *unit) propose(p replica.Propose) {
-	if !canIdle(p.Topic) || u.replica.Awaited() || u.s.idle.admit(p) {
-		u.s.ask(p)
+	s := u.s
+	if p.Topic != unreachable(p.Partner) || u.replica.Awaited() || s.hasFewCopies() {
+		s.ask(p)
+		return
+	}
+	u.inLine = true
+	if look := s.idle.hold(p); look != nil {
+		s.spawn(func() { s.outwait(p.Partner, look) })
 	}
 }
 
-// hurry sends a unit's request now, if that has been held back.
+// hasFewCopies estimates the cluster's size, as if every node had as many copies as this one.
+func (s *Server) hasFewCopies() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.units)*len(s.member.View().Nodes()) <= fewCopies
+}
+
+// hurry sends a unit's request now, if it is held.
 func (s *Server) hurry(id cluster.UnitID) {
-	if p, kept := s.idle.take(id); kept {
+	if p, held := s.idle.take(id); held {
 		s.ask(p)
 	}
 }
 
-// endIdle follows the end of a request.
-func (s *Server) endIdle(t replica.Topic, claims []wire.Claim, took time.Duration) {
-	if s.idle.held.Load() == 0 {
-		s.askNextIdle(t, claims)
-		return
-	}
+// outwait attends to the requests against one partner until that answers. Those that are left then end unsent.
+func (s *Server) outwait(partner cluster.NodeID, look <-chan struct{}) {
+	absence, end := context.WithCancel(s.ctx)
+	defer end()
+	answered := s.partner(partner).main.NextAnswer()
 	s.spawn(func() {
-		if wait.Sleep(s.ctx, min(idleRest*took, timing.Retry)) {
-			s.askNextIdle(t, claims)
-		}
+		wait.Happens(absence, answered)
+		end()
 	})
+
+	lasts := time.NewTimer(idleWait + rand.N(idleWait))
+	defer lasts.Stop()
+	for lasted := false; absence.Err() == nil; {
+		select {
+		case <-absence.Done():
+		case <-lasts.C:
+			lasted = true
+		case <-look:
+		}
+		wait.Sleep(absence, idlePause) // the units that clients wait for go first
+		s.sendInTurns(absence, s.idle.units(func(p replica.Propose) bool {
+			return p.Partner == partner && (lasted || s.woken.has(p.Claim.Unit.Volume()))
+		}))
+	}
+
+	s.idle.returned(partner)
+	for _, id := range s.idle.against(partner) {
+		if p, held := s.idle.take(id); held {
+			s.proposed(p.Topic, p.Claim)
+		}
+	}
 }
 
-// askNextIdle gives the places of some claims to others. If the partner has returned, those that wait have lost their cause, and are ended unsent.
-func (s *Server) askNextIdle(t replica.Topic, claims []wire.Claim) {
-	partner := s.partner(t.Partner)
-	returned := partner != nil && partner.Back() && !partner.Suspect()
-	for _, p := range s.idle.ended(t.Partner, claims, returned) {
-		if returned {
-			s.proposed(t, p.Claim)
-		} else {
-			s.ask(p)
+func (s *Server) sendInTurns(ctx context.Context, units []cluster.UnitID) {
+	for turn := range slices.Chunk(units, idleTogether) {
+		if ctx.Err() != nil {
+			return
 		}
+		for _, id := range turn {
+			s.hurry(id)
+		}
+		wait.Sleep(ctx, idlePause)
+	}
+}
+
+// PrepareToStop sends every held request, so that a clean restart leaves no unit waiting for an absent partner.
+// Call it before the server's context ends.
+func (s *Server) PrepareToStop() {
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	for _, partner := range s.idle.partners() {
+		sending.Go(func() {
+			for units := range slices.Chunk(s.idle.against(partner), idleTogether) {
+				var claims []wire.Claim
+				for _, id := range units {
+					if p, held := s.idle.take(id); held {
+						claims = append(claims, p.Claim)
+					}
+				}
+				if s.submit(unreachable(partner), claims) != nil {
+					return
+				}
+			}
+		})
 	}
 }

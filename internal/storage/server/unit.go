@@ -29,7 +29,7 @@ type unit struct {
 	streams []*stream     // the sessions that it leads
 	ahead   resync.Buffer // of the session that it follows
 	watched watchLists
-	inLine  bool  // it may be waiting its turn for a tick or an Open, as a unit that no client waits for
+	inLine  bool  // it may be waiting its turn for a tick, an Open or the log, as a unit that no client waits for
 	doubt   int   // the round of an AskGateways that has not begun, or zero
 	entry   entry // in the list of active units
 	merge   merge
@@ -74,6 +74,7 @@ func (u *unit) flush() {
 
 func (u *unit) leaveLines() {
 	u.inLine = false
+	u.s.hurry(u.id)
 	if u.watched.idle {
 		u.watch()
 	}

@@ -291,3 +291,12 @@ func (c *Cluster) SetAddr(name, addr string) {
 	defer c.mu.Unlock()
 	c.nodes[name].Addr = addr
 }
+
+// StopCleanly ends a server's process as a signal would.
+func (c *Cluster) StopCleanly(name string) error {
+	c.mu.Lock()
+	s := c.nodes[name].running.server
+	c.mu.Unlock()
+	s.PrepareToStop()
+	return c.Stop(name, false)
+}

@@ -7,7 +7,7 @@ const tones = { "served": "good", "at-risk": "warn", "slow": "warn", "unknown": 
 // units.unavailable includes those of which nobody can tell.
 export const unserved = s => s.units.unavailable - (s.units.unknown ?? 0);
 
-export const onOneCopy = s => s.units.degraded - (s.units.two_of_three ?? 0);
+export const onOneCopy = s => s.units.degraded - (s.units.two_of_three ?? 0) + (s.units.one_in_reach ?? 0);
 
 function troubles(s) {
   return [

@@ -1,0 +1,40 @@
+# Idle units do not fail over
+
+**The problem.** When a server fell silent, every unit that it shared asked the log to go on alone, and rejoined on its
+return. At 10 PB a rack has over 30,000 units, of which clients use a few hundred at any moment. A prototype's lab of
+400 servers and 120 gateways stalled requests for 5,280 and 3,985 ms at a rack's loss, and over 2 s at its return. With
+idle units left alone it took 164 and 113 ms, and 380 and 355. The old throttle held nothing back below 32 units a pair,
+and a fleet's pairs share fewer.
+
+**The rule.** A unit that takes no request while its partner is away keeps all its current copies. So its request is held
+(`server/idle.go`), and is never sent if the partner answers first. It is sent when:
+
+| event | why |
+| --- | --- |
+| A client comes to the unit | At once, ahead of all the others |
+| A command changes its volume, or revokes a credential | Such commands wait for every server that a unit counts |
+| The absence has lasted 30 to 60 s, drawn for each pair | It bounds the price below, and spreads a rack's requests |
+| The survivor is stopped cleanly | So only a crash pays that price |
+
+All but a client's go 256 at a time for each pair, 100 ms apart.
+
+**The price.** A survivor that crashes within that minute cannot show that its disk is not old, so its idle units wait for
+the absent server, or for `disk-lost`. [That was once fixed](../bugs/copies/idle-units-went-alone-late.md), when the
+window was 2 s. Small clusters keep that fix: up to about 500 units, failing all over costs the log milliseconds, so
+nothing is held. One approval for each survivor would remove the price, but hedged reads rest on what it would change.
+
+**What failed.**
+
+- *Only clients wake a unit,* as in the prototype. We ran the simulations with the size limit at zero, so that every story
+  held its idle units. Releases, renames, limits and revocations then failed or stayed pending for up to a minute after a
+  server's death, and snapshots waited for dead primaries. With commands waking units, the stories of operators, owners,
+  restores, initiators and hedges pass in that mode, as do the random and aimed seeds. Those that time an idle unit's
+  failover cannot.
+- *A command sends its volume's requests at once.* A first write changes the volume's owner, so a write beside 8,000
+  idle units then took 2 s (`TestAWriteDoesNotWaitForTheTakeoverOfOtherUnits`). They now take turns, behind the clients.
+- *Waking only the requests that are held at that moment* missed a partner that was found silent just afterwards.
+- *Delaying idle requests by half a second,* in the prototype, only moved the burst.
+- *Counting held units as `degraded`* would have hidden how many have really failed over. They have a field of their own,
+  and count as on one copy wherever people read it.
+
+**Tests.** `sim/copies/idle_away_test.go`.
