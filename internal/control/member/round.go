@@ -25,8 +25,9 @@ type round struct {
 	question []byte
 	outcomes []outcome // of the entries
 	began    time.Time
-	// waited leaves out the pauses of this process.
-	waited time.Duration
+	// waited leaves out the pauses of this process. It was counted at tickedAt, and will be again a tick later.
+	waited, tick time.Duration
+	tickedAt     time.Time
 	// answers is how many managers have answered, of the majority that it needs.
 	answers, majority int
 	// logLag is the least that any of them has found.

@@ -202,7 +202,7 @@ func (r *Rounds) begin(now time.Time) {
 			r.call(manager.Name)
 		}
 	}
-	r.watch.Reset(r.tickLength())
+	r.planTick(now)
 }
 
 func (r *Rounds) call(manager string) {
@@ -274,11 +274,19 @@ func (r *Rounds) patience() time.Duration {
 	return serverPatience
 }
 
-func (r *Rounds) tickLength() time.Duration {
-	if r.late {
-		return timing.QuorumRead
+// planTick has the last tick come as the patience ends, however late the others were.
+func (r *Rounds) planTick(now time.Time) {
+	p := r.present
+	switch left := r.patience() - p.waited; {
+	case r.late:
+		p.tick = timing.QuorumRead
+	case left > 0:
+		p.tick = min(left, timing.Tick)
+	default:
+		p.tick = timing.Tick
 	}
-	return timing.Tick
+	p.tickedAt = now
+	r.watch.Reset(p.tick)
 }
 
 // tick counts the present round's wait, so that a pause of this process, as for a snapshot, is not held against the managers.
@@ -291,10 +299,10 @@ func (r *Rounds) tick() {
 
 func (r *Rounds) review(now time.Time) (over endings) {
 	p := r.present
-	if p == nil || now.Sub(p.began) < p.waited+timing.Tick { // the tick was for an earlier round
+	if p == nil || now.Sub(p.tickedAt) < p.tick { // the tick was for an earlier round
 		return nil
 	}
-	p.waited = min(p.waited+r.tickLength(), now.Sub(p.began))
+	p.waited += min(now.Sub(p.tickedAt), p.tick+timing.Tick/2)
 	switch {
 	case !r.late && p.waited >= r.patience() && !r.isDeaf(p.waited):
 		over = r.giveUp()
@@ -304,7 +312,7 @@ func (r *Rounds) review(now time.Time) (over endings) {
 	if r.late && p.waited >= timing.Retry { // the managers may have been replaced, or have refused it
 		r.begin(now)
 	} else {
-		r.watch.Reset(r.tickLength())
+		r.planTick(now)
 	}
 	return over
 }
