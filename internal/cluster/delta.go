@@ -35,6 +35,8 @@ type Delta struct {
 	Trashed []VolumeID `cbor:",omitempty"`
 	// Ended goes only to gateways. For each of Volumes that is shared, it has the fence's horizon as of the last release, restore or the like.
 	Ended map[VolumeID]Generation `cbor:",omitempty"`
+	// Tenures goes only to gateways, from level 8. It has those that have begun.
+	Tenures map[VolumeID]Tenure `cbor:",omitempty" json:",omitempty"`
 	// Described goes only to servers: the volumes of the units that they hold, to keep on disk.
 	Described []Description `cbor:",omitempty"`
 	// Entrusted lists those of them whose own servers are all down. The catalog keeps these even if nothing of them is held.

@@ -36,6 +36,10 @@ func (g *Gateway) handleForward(call *link.Request, source source) {
 		if (code == wire.Busy || code == wire.NoRoute) && (p.awaitsCopy || p.yielded) {
 			header = []byte(wire.AwaitsCopy)
 		}
+		var shown [wire.ReceiptSize]byte
+		if code == wire.OK && p.answersUntold() {
+			header = p.io.Seen.Append(shown[:0])
+		}
 		if code == wire.OK && call.From.Role == cluster.Client && p.io.Op.HasReceipt() {
 			header = g.member.View().ReceiptKey.Sign(p.io.Unit, wire.ParseReceipt(header)).Append(nil)
 		}
@@ -97,6 +101,7 @@ func (g *Gateway) admitForward(from cluster.Caller, origin wire.Origin, io *wire
 		return wire.NoRoute // it may be this gateway that is behind
 	case !write:
 		io.Fence, io.Seen = 0, wire.Receipt{} // a reader has no part in stopping a unit
+		io.Writer.Generation = 0
 	}
 	io.Seen = g.member.View().ReceiptKey.Open(io.Unit, io.Seen)
 	bearer := wire.Bearer{Name: from.Credential.Name, Volume: v.ID}

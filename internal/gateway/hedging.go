@@ -50,6 +50,7 @@ type hedgeCall struct {
 	confirms bool
 	attempt  int
 	timed    wire.Timed // of its answer
+	note     wire.Note
 }
 
 func (state *hedging) confirming() bool { return state.call != nil && state.call.confirms }
@@ -213,7 +214,7 @@ func (h *hedger) send(p *piece, unit *route, to *cluster.Node, against cluster.N
 	form := formOf(&io)
 	done := func(code wire.Code, header []byte, body buf.Buf) {
 		front, header := form.cut(code, header)
-		call.timed = front.timed
+		call.timed, call.note = front.timed, front.note
 		h.replied(p, call, code, header, body)
 	}
 	if call.confirms {
@@ -257,6 +258,7 @@ func (h *hedger) replied(p *piece, call *hedgeCall, code wire.Code, header []byt
 		d.deadlines.answered(p)
 		d.receipts.keep(&p.io, header)
 		d.remove(p)
+		p.insight.hedged(call.note)
 		finished = !d.rounds.tellsFirst(p, wire.ParseReceipt(header), body, false)
 	} else {
 		if code == wire.Stale {

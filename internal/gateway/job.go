@@ -166,6 +166,9 @@ func (j *job) cut(x cluster.Extent, at int64) *piece {
 	switch j.req.Op {
 	case frontend.OpRead:
 		p.io.Op = wire.Read
+		if w := j.e.writer; w != nil && !w.volume.Shared {
+			p.insight.writer = &w.numbers
+		}
 	case frontend.OpStatus:
 		p.io.Op, p.io.Length, p.body = wire.Map, inUnit, j.since(x.Unit)
 	case frontend.OpWrite:

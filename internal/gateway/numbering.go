@@ -52,7 +52,9 @@ type sequence struct {
 	open []opened // in order
 	// No write is numbered while one up to barrier is open.
 	barrier uint64
-	held    []*piece // in order
+	// succeeded is the highest number that has.
+	succeeded uint64
+	held      []*piece // in order
 	// yielded are the writes that await an absent copy, and behind are the later ones that they hold up, in order. See yieldNumber.
 	yielded, behind []*piece
 }
@@ -198,6 +200,8 @@ func (n *numbering) finish(s *sequence, p *piece, done outcome, code wire.Code, 
 	n.mu.Lock()
 	if code != wire.OK {
 		s.barrier = s.last
+	} else {
+		s.succeeded = max(s.succeeded, p.io.Writer.Seq)
 	}
 	s.close(p)
 	var expired []*piece

@@ -249,6 +249,7 @@ func (h heir) toParent(op wire.IOOp, offset, length int64) *piece {
 func (h heir) repeat() *piece {
 	p := h.piece(h.p.io)
 	p.body, p.opened, p.client, p.yieldsNumber = h.p.body, h.p.opened, h.p.client, h.p.yieldsNumber
+	p.insight.writer = h.p.insight.writer
 	return p
 }
 

@@ -43,6 +43,7 @@ type piece struct {
 	attempt       int
 	setbacks
 	round    roundWait
+	insight  insight
 	parallel parallel
 	hedging  hedging
 	watch    watch

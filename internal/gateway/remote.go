@@ -91,7 +91,7 @@ func (r *Remote) Learn(found *wire.Attached) (had cluster.VolumeID) {
 	r.limiter.set(found.Volume.ID, found.Volume.Limits)
 	r.dispatcher.mu.Lock()
 	r.dispatcher.deadlines.stallAfter = found.StallAfter
-	r.dispatcher.origin.Cluster = found.Cluster
+	r.dispatcher.origin.Cluster, r.dispatcher.readsNameWriters = found.Cluster, found.ReadsNameWriters
 	if found.Volume.Size > 0 && !found.ReadOnly || r.dispatcher.origin.Granted == 0 {
 		r.dispatcher.origin.Granted = found.Epoch
 	}

@@ -19,21 +19,17 @@ const contendedFor = 5 * timing.Retry
 
 // rounds holds pieces back for that. The dispatcher's lock guards it. An attachment's is nil, and does nothing.
 type rounds struct {
-	d      *dispatcher
-	routes *routes
+	d       *dispatcher
+	routes  *routes
+	tenures tenures
 }
-
-// needsAsk reports whether a piece must bear the managers' receipt.
-func (*rounds) needsAsk(*piece) bool { return true }
-
-// needsTell reports whether the managers must have the receipt of a piece's good reply, before that goes on.
-func (*rounds) needsTell(*piece) bool { return true }
 
 // unitRounds is what a gateway's rounds have found out about one record of a unit.
 type unitRounds struct {
 	// told is the last receipt that this gateway has had from a copy, and that most managers have had too. A server that forgot
 	// a reply to this process would be stopped by its counts. So the term's other replies here are of the same history.
-	told wire.Receipt
+	told     wire.Receipt
+	coverage coverage
 	// contendedUntil is on the admission's clock.
 	contendedUntil time.Duration
 	// neverReverted is from the primary's last wire.Note.
@@ -113,19 +109,24 @@ func (r *rounds) note(p *piece, note wire.Note) {
 	if r == nil || p.io.Rounds == wire.AtLevel7 {
 		return
 	}
+	p.insight.note = note
 	if unit := r.routes.units[p.io.Unit]; unit != nil {
 		unit.rounds.neverReverted = note&wire.NeverReverted != 0
+		if p.io.Rounds == wire.ByServer && p.io.Op.Writes() { // the managers' receipt is no longer this gateway's
+			unit.rounds.coverage = coverage{}
+		}
 	}
 }
 
 // tellsFirst takes a piece that has succeeded and been removed. If it returns true, it finishes the piece itself, or sends it again.
 func (r *rounds) tellsFirst(p *piece, receipt wire.Receipt, body buf.Buf, unused bool) (waits bool) {
+	defer r.inform(p, receipt)
 	if p.round.endedTerm != 0 && receipt.Since <= p.round.endedTerm {
 		p.retryAt = time.Now().Add(maxBackoff)
 		go r.await(p, telling).RoundEnded(member.Outcome{Verdict: member.PastLimit})
 		return true
 	}
-	if p.io.Rounds != wire.ByGateway || receipt.Head == (cluster.Head{}) || !r.needsTell(p) {
+	if p.io.Rounds != wire.ByGateway || receipt.Head == (cluster.Head{}) || !r.needsTell(p, receipt) {
 		return false
 	}
 	unit := r.routes.units[p.io.Unit]
@@ -171,8 +172,10 @@ func (w *roundWait) RoundEnded(o member.Outcome) {
 	case unit == nil:
 	case o.Verdict == member.Heard:
 		unit.rounds.noteTold(w.receipt)
+		w.rounds.inform(p, w.receipt)
 	case o.Verdict == member.Refused:
 		unit.rounds.told, unit.rounds.contendedUntil = wire.Receipt{}, now+contendedFor
+		unit.rounds.coverage = coverage{}
 	}
 	if o.Verdict != member.Heard {
 		w.repeat(o)

@@ -17,7 +17,7 @@ func TestNoAnswerCountsFromATermThatTheUnitHasLeftBehind(t *testing.T) {
 		var answers []wire.Code
 		p := newPiece(wire.IO{Op: wire.Write}, terms{})
 		p.done = func(code wire.Code, _ []byte, _ buf.Buf) { answers = append(answers, code) }
-		d.rounds = &rounds{d, new(routes)}
+		d.rounds = &rounds{d: d, routes: new(routes)}
 		dropped, survivor := wire.Receipt{Head: cluster.Head{Epoch: 3, Seq: 9}, Since: 3}, wire.Receipt{Since: 4}
 
 		w := d.rounds.await(p, telling)

@@ -57,6 +57,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Idle units take turns](idle-units.md)
 - [Incidents](incidents.md)
 - [The check from outside](independent-checks.md)
+- [A client that has seen every write asks no manager](informed-clients.md)
 - [An iSCSI target, and who an initiator is](iscsi.md)
 - [Judging fences, releases and given-up writes exactly](judging-barriers-exactly.md)
 - [A killed or stopped server](killed-servers.md)

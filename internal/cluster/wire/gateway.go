@@ -109,6 +109,8 @@ type Attached struct {
 	Strangers []string `cbor:",omitempty"`
 	// HearsLeader is false at a gateway that may have missed revocations, such as its own.
 	HearsLeader bool `cbor:",omitempty"`
+	// ReadsNameWriters lets an owner's reads name its generation. It is set from level 8.
+	ReadsNameWriters bool `cbor:",omitempty"`
 	// Slow is set while the gateway has that verdict, and some other is in good standing.
 	Slow bool `cbor:",omitempty"`
 	// Lossy is set while most of its links to the servers lose packets. Sound is set while few do, and it is in good standing.

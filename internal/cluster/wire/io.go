@@ -66,7 +66,8 @@ type IO struct {
 	Swapped cluster.Epoch
 	// Fence is Registered.Fence, or zero for a client that may only read. Once
 	// the unit has answered, no write that this fence shuts out lands there.
-	Fence  cluster.Generation
+	Fence cluster.Generation
+	// Writer numbers a write. From level 8 a read may name a Generation, for the Note: see gateway/informed.go.
 	Writer writers.Stamp
 	// Trims marks a Write that is the edge of a trim. Only such a one may leave a hole, if its block is then all zeros.
 	Trims bool

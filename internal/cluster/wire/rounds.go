@@ -15,8 +15,14 @@ const (
 // Note is the byte that follows the Timed, if there is one, in a good reply to a request that is not AtLevel7.
 type Note uint8
 
-// NeverReverted says that the server of each current copy has never_put_back, so that a request ByServer makes no round.
-const NeverReverted Note = 1 << 0
+const (
+	// NeverReverted says that the server of each current copy has never_put_back, so that a request ByServer makes no round.
+	NeverReverted Note = 1 << iota
+	// WroteLast says that the unit's last write is of the generation that a read names.
+	WroteLast
+	// Settled says that the copy refuses the generations up to that one, and that the receipt covers all their writes.
+	Settled
+)
 
 // CutNote decodes a Note from the start of b, and returns the rest.
 func CutNote(b []byte) (_ Note, rest []byte) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"sync"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -44,7 +45,12 @@ func (l *leader) own(ctx context.Context, from cluster.Identity, q []wire.Own) (
 			owned = append(owned, q[i].Volume)
 		}
 	}
+	var hearing sync.WaitGroup
+	if len(owned) > 0 {
+		hearing.Go(func() { l.awaitTenuresHeard(ctx, result.Epoch) })
+	}
 	l.awaitOwnersSaved(ctx, owned, result.Epoch)
+	hearing.Wait()
 	return result.Ownings, err
 }
 

@@ -79,6 +79,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	} else {
 		key := wire.NewReceiptKey(s.p.Key)
 		d.ReceiptKey, d.Restored = key[:], s.p.Restored
+		d.Tenures, c.owners = s.tenures(&c, d.GapEnd > since), nil
 	}
 	if server && (d.Full || d.GapEnd > since) {
 		d.Gaps = slices.Clone(s.p.Gaps)
@@ -161,7 +162,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	for _, id := range distinct(described) {
 		d.Described = append(d.Described, s.description(s.volumes[id]))
 	}
-	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || d.Groups != nil || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences)+len(d.Vacated)+len(d.Done) > 0
+	records := len(d.Nodes) + len(d.Volumes) + len(d.Described) + len(d.DeletedVolumes) + len(d.Units) +
+		len(d.Fences) + len(d.Vacated) + len(d.Done) + len(d.Tenures)
+	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || d.Groups != nil || records > 0
 }
 
 func (s *State) description(v *volume) cluster.Description {
@@ -207,8 +210,9 @@ func (h *history) since(e cluster.Epoch, id cluster.NodeID, server bool) changed
 		all.revoked = all.revoked || c.revoked
 		all.nodes = append(all.nodes, c.nodes...)
 		all.volumes = append(all.volumes, c.volumes...)
+		all.owners = append(all.owners, c.owners...)
 		if server {
-			all.fences, all.owners = append(all.fences, c.fences...), append(all.owners, c.owners...)
+			all.fences = append(all.fences, c.fences...)
 			all.snapshots = append(all.snapshots, c.snapshots...)
 			all.units, all.vacated = append(all.units, c.byServer[id]...), append(all.vacated, c.vacated...)
 		} else {

@@ -301,6 +301,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 	if a.Refusal == 0 && !v.Shared {
 		if !o.ownedBy(w) || o.Owner.Generation != w.Generation {
 			t.noteChange(v)
+			t.beginTenure(v)
 		}
 		if !o.ownedBy(w) {
 			t.decideOwner(v, ActionOwn, fact.Fact{Kind: fact.Owned, Other: w.Identity, Value: t.Name(w.Gateway)})

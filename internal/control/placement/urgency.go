@@ -111,7 +111,8 @@ func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) 
 			return Urgent
 		case n.Role == cluster.Server && (len(c.owners) > 0 || c.holders[n.ID]):
 			highest = max(highest, ForCatalogs)
-		case n.Role == cluster.Server && len(c.volumes)+len(c.snapshots) > 0:
+		case n.Role == cluster.Server && len(c.volumes)+len(c.snapshots) > 0,
+			n.Role != cluster.Server && len(c.owners) > 0 && s.Level() >= 8: // a claim that waits for it says so
 			highest = max(highest, Elsewhere)
 		}
 	}

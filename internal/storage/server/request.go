@@ -84,7 +84,7 @@ func (s *Server) answer(u *unit, q *request) {
 		header = timed.Append(header)
 	}
 	if q.Code == wire.OK && q.IO.Rounds != wire.AtLevel7 {
-		header = append(header, byte(u.note()))
+		header = append(header, byte(u.note()|u.replica.NoteWriters(&q.Request)))
 	}
 	news, missed := s.access.missedBy(&q.IO)
 	switch {

@@ -1,0 +1,43 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// tenures returns those that have begun for a gateway. A change of settings may be the one that raises the level.
+func (s *State) tenures(c *changed, afterGap bool) (begun map[cluster.VolumeID]cluster.Tenure) {
+	if s.Level() < 8 {
+		return nil
+	}
+	ids := slices.Concat(c.volumes, c.owners)
+	if c.settings || afterGap {
+		for _, v := range s.p.Volumes {
+			ids = append(ids, v.ID)
+		}
+	}
+	for _, id := range ids {
+		v := s.volumes[id]
+		if v == nil || v.Trash != nil {
+			continue
+		}
+		tenure := cluster.Tenure{Shared: v.Shared, Fence: v.Ownership.Required}
+		if owner := v.Ownership.Owner; owner != nil {
+			tenure.Owner = owner.Generation
+		}
+		if begun == nil {
+			begun = map[cluster.VolumeID]cluster.Tenure{}
+		}
+		begun[id] = tenure
+	}
+	return begun
+}
+
+// beginTenure has the gateways hear that another generation is about to write, even if it is the same client's.
+func (t *txn) beginTenure(v *volume) {
+	if !t.before(8) {
+		c := t.epoch()
+		c.owners = append(c.owners, v.ID)
+	}
+}

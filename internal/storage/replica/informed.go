@@ -1,0 +1,19 @@
+package replica
+
+import "causeway/internal/cluster/wire"
+
+// NoteWriters returns what the good answer to a read says of the generation that the read names. See gateway/informed.go.
+func (r *Replica) NoteWriters(q *Request) (note wire.Note) {
+	named, table := q.IO.Writer.Generation, &r.local.writers
+	if named == 0 || q.IO.Op.Writes() {
+		return 0
+	}
+	if table.Written == named {
+		note |= wire.WroteLast
+	}
+	refused := table.Horizon >= named || r.env.fence().Horizon >= named
+	if refused && !q.Hedged && r.clients.writes.Len() == 0 {
+		note |= wire.Settled
+	}
+	return note
+}

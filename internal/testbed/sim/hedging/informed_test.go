@@ -1,0 +1,376 @@
+package hedging
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/load"
+	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/sim"
+	"causeway/internal/transport/link"
+)
+
+func roundsDuring(s *sim.Story, do func()) int64 {
+	before := s.Total(gatewaysRounds) + s.Total(serversRounds)
+	do()
+	return s.Total(gatewaysRounds) + s.Total(serversRounds) - before
+}
+
+// expectInformed allows the first read its rounds, and no other read any.
+func expectInformed(s *sim.Story, c *nbdclient.Client, b byte) {
+	s.Helper()
+	s.Expect(c, b)
+	made := roundsDuring(s, func() {
+		for range 20 {
+			s.Expect(c, b)
+			s.Must(c.Read(make([]byte, 512<<10), 0))
+		}
+	})
+	if made != 0 {
+		s.Errorf("40 reads made %d rounds", made)
+	}
+}
+
+func expectToAsk(s *sim.Story, c *nbdclient.Client, b byte) {
+	s.Helper()
+	if roundsDuring(s, func() { s.Expect(c, b) }) == 0 {
+		s.Error("a read asked no manager")
+	}
+}
+
+func openExport(s *sim.Story, dial load.Dialer, export string) *nbdclient.Client {
+	s.Helper()
+	c, err := s.OpenExport(dial, export)
+	s.Must(err)
+	return c
+}
+
+func takeSnapshot(s *sim.Story, name string) {
+	s.Helper()
+	_, err := s.Admin().CreateSnapshot(s.Context(), admin.NewSnapshot{Volume: "v", Name: name})
+	s.Must(err)
+}
+
+func TestAnOwnerCallsTheManagersOnlyToTellOfItsWrites(t *testing.T) {
+	sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+		c := s.Open(dial)
+		s.Write(c, '1')
+		expectInformed(s, c, '1')
+		if made := roundsDuring(s, func() { edit(s, c, 20, 20*time.Millisecond) }); made != 20 {
+			s.Errorf("20 writes and 20 reads made %d rounds", made)
+		}
+		s.FailOver(s.A)
+		s.Write(c, '2')
+		time.Sleep(3 * time.Second)
+		expectInformed(s, c, '2')
+	})
+}
+
+// Their receipts are ahead of the managers' all the time.
+func TestAnOwnersReadsDoNotWaitForTheRoundsOfItsWrites(t *testing.T) {
+	sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+		const trip = 7 * time.Millisecond
+		c := s.Open(dial)
+		s.Write(c, '1')
+		for _, manager := range s.Named("m") {
+			s.Net.Delay(manager, trip/2)
+		}
+		s.Expect(c, '1')
+		for i := range int64(100) {
+			written := s.BeginWrite(c, (1+i)<<12, 4096, '2')
+			defer func() { s.Must(written()) }()
+			s.Within(trip, "a read", func() { s.Expect(c, '1') })
+		}
+	})
+}
+
+func TestReadersAskOnlyWhileAVolumeHasAnOwner(t *testing.T) {
+	for name, end := range map[string]func(*sim.Story, *nbdclient.Client){
+		"it disconnects": func(s *sim.Story, owner *nbdclient.Client) { owner.Disconnect(s.Context()) },
+		"it is released": func(s *sim.Story, _ *nbdclient.Client) { s.Release(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+				owner := s.Connect("w2", "g2")
+				s.Write(owner, '1')
+				reader := s.Open(dial)
+				s.Expect(reader, '1')
+				expectToAsk(s, reader, '1')
+				end(s, owner)
+				time.Sleep(time.Second)
+				expectInformed(s, reader, '1')
+				s.Write(s.Connect("w3", "g3"), '2')
+				s.Expect(reader, '2')
+				expectToAsk(s, reader, '2')
+			})
+		})
+	}
+}
+
+func TestReadersOfSharedVolumesAlwaysAsk(t *testing.T) {
+	sim.EitherWay(t, sharedUnit, func(s *sim.Story, dial load.Dialer) {
+		c := s.Open(dial)
+		s.Write(c, '1')
+		s.Expect(c, '1')
+		expectToAsk(s, c, '1')
+	})
+}
+
+func TestReadersOfSnapshotsAndClonesAskOnceForEachSnapshot(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		writer := s.Connect("w2", "g2")
+		s.Write(writer, '1')
+		takeSnapshot(s, "first")
+		s.Write(writer, '2')
+		takeSnapshot(s, "second")
+		_, err := s.Admin().CloneVolume(s.Context(), admin.NewClone{Volume: "v", Snapshot: "first", Name: "clone"})
+		s.Must(err)
+		first := openExport(s, s.Dial("w1", "g1"), "v@first/a")
+		expectInformed(s, first, '1')
+		s.Write(writer, '3')
+		if made := roundsDuring(s, func() { s.Expect(first, '1') }); made != 0 {
+			s.Errorf("a read made %d rounds because of a later write", made)
+		}
+		expectToAsk(s, openExport(s, s.Dial("w1", "g1"), "v@second/b"), '2')
+		expectInformed(s, openExport(s, s.Dial("w3", "g3"), "clone/c"), '1')
+	})
+}
+
+// forgetOnBoth has forks of both copies take a write, and then reverts both. Only the writer's gateway has heard from the forks.
+func forgetOnBoth(s *sim.Story, gateway string, write func()) {
+	idle := s.Besides("", gateway)
+	primary, revertPrimary := s.SnapshotMemory(s.A, idle...)
+	_, revertSecondary := s.SnapshotMemory(s.B, idle...)
+	primary.Handle(wire.KindIO, func(r *link.Request) { r.Reply(wire.OK, sim.AcknowledgeWrite(r.Header), buf.Buf{}) })
+	write()
+	s.Must(s.Stop(gateway, true))
+	revertPrimary()
+	revertSecondary()
+	s.LinksOf(s.B).Handle(wire.KindHedge, func(r *link.Request) { r.Reply(wire.Busy, nil, buf.Buf{}) })
+}
+
+// informedClients each leave a client at g1 informed, on a volume that has '1' and that another may take.
+var informedClients = map[string]func(s *sim.Story, dial load.Dialer) *nbdclient.Client{
+	"a reader": func(s *sim.Story, dial load.Dialer) *nbdclient.Client {
+		s.TakeTurn('1')
+		time.Sleep(time.Second)
+		c := s.Open(dial)
+		expectInformed(s, c, '1')
+		return c
+	},
+	"a released owner": func(s *sim.Story, dial load.Dialer) *nbdclient.Client {
+		c := s.Open(dial)
+		s.Write(c, '1')
+		expectInformed(s, c, '1')
+		s.Release(true)
+		return c
+	},
+}
+
+// takeVolume returns a new owner at g3, which has written '1' again.
+func takeVolume(s *sim.Story) *nbdclient.Client {
+	next := s.Connect("w3", "g3")
+	s.Write(next, '1')
+	return next
+}
+
+func TestANewOwnerEndsAClientsBeingInformed(t *testing.T) {
+	t.Parallel()
+	for name, inform := range informedClients {
+		t.Run(name, func(t *testing.T) {
+			sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+				c := inform(s, dial)
+				next := takeVolume(s)
+				s.Expect(c, '1')
+				forgetOnBoth(s, "g3", func() { s.Write(next, '2') })
+				s.ExpectUnavailable(c)
+			})
+		})
+	}
+}
+
+// The volume has no owner again, and the reader has seen nothing of the one between.
+func TestAnOwnerThatComesAndGoesEndsAReadersBeingInformed(t *testing.T) {
+	sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+		c := informedClients["a reader"](s, dial)
+		next := s.OpenToOwn(s.Dial("w3", "g3"))
+		forgetOnBoth(s, "g3", func() {
+			s.Write(next, '2')
+			go next.Disconnect(s.Context())
+			time.Sleep(15 * time.Millisecond)
+		})
+		s.ExpectUnavailable(c)
+	})
+}
+
+// A client of the same attach, with the same token, is as much a new owner as any.
+func TestAnOwnerIsInformedAgainAfterALostConnection(t *testing.T) {
+	sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+		c := s.Open(dial)
+		for _, b := range []byte("123") {
+			s.Write(c, b)
+			expectInformed(s, c, b)
+			c.Close()
+			time.Sleep(time.Second)
+			c = s.Reopen(c)
+		}
+	})
+}
+
+func TestAFirstWriteWaitsForADistantGatewayToHear(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		c := s.Connect("w3", "g3")
+		s.Net.Delay("g1", 8*time.Millisecond)
+		time.Sleep(3 * time.Second)
+		s.Write(c, '1')
+		var owned cluster.Epoch
+		s.View(func(state *placement.State) { owned = state.Epoch() })
+		if !slices.ContainsFunc(s.RunningManagers(), func(p sim.Process) bool { return p.Manager.GatewaysHave(owned) }) {
+			s.Error("the write was acknowledged before g1 had heard of its owner")
+		}
+	})
+}
+
+// The reader's gateway is paused, and wakes to a read before it hears from a manager. The copies forget all the owner's writes.
+func TestAPairIsPutBackBehindAGatewayThatHasJustMissedANewOwner(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		c := informedClients["a reader"](s, s.Dial("w1", "g1"))
+		s.Must(s.Pause("g1", true))
+		s.CutBetween(true, []string{"g1"}, s.Named("m"))
+		next := s.OpenToOwn(s.Dial("w3", "g3"))
+		forgetOnBoth(s, "g3", func() { s.Write(next, '2') })
+		s.Must(s.Pause("g1", false))
+		known.Bug(s, known.Always, !s.GaveEIO(c.Read(make([]byte, 4096), 0)), "the reader got old data")
+	})
+}
+
+func TestAGatewayThatHasLostTheLeaderInformsNobody(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		c := informedClients["a reader"](s, s.Dial("w1", "g1"))
+		s.Isolate(true, "g1")
+		time.Sleep(2300 * time.Millisecond)
+		before := s.Total(serversRounds)
+		read := s.BeginRead(c, 0, 4096)
+		time.Sleep(50 * time.Millisecond)
+		s.Isolate(false, "g1")
+		s.Must(read())
+		if s.Total(serversRounds) == before {
+			s.Error("no server asked the managers")
+		}
+	})
+}
+
+// The next owner's gateway is paused before the reply to its write comes, so only the released owner can tell of that.
+func TestAReleasedOwnerTellsOfALaterWriteThoughItsGatewayHasNotHeard(t *testing.T) {
+	sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+		c := s.Open(dial)
+		s.Write(c, '1')
+		s.SlowDisks(5 * time.Millisecond)
+		time.Sleep(3 * time.Second)
+		expectInformed(s, c, '1')
+		s.CutBetween(true, []string{"g1"}, s.Besides("", "g1", s.A, s.B))
+		s.CutBetween(true, []string{"w1"}, s.Besides("g", "g1"))
+		s.Must(s.Pause("g1", true))
+		s.Command(placement.Command{Release: &placement.Release{Name: "v"}})
+		next := takeVolume(s)
+		loseTheLastWrite(s, func() {
+			s.BeginWrite(next, 0, 4096, '2')
+			time.Sleep(3 * time.Millisecond)
+			s.Must(s.Pause("g3", true))
+			time.Sleep(20 * time.Millisecond)
+			s.Must(s.Pause("g1", false))
+			s.Expect(c, '2')
+		})
+	})
+}
+
+// The gateway has the write's reply, and cannot tell of it.
+func TestAnOwnerTellsOfItsUnansweredWriteBeforeItReadsThat(t *testing.T) {
+	sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+		c := s.Open(dial)
+		s.Write(c, '1')
+		time.Sleep(3 * time.Second)
+		expectInformed(s, c, '1')
+		loseTheLastWrite(s, func() {
+			s.CutBetween(true, s.Named("g"), s.Named("m"))
+			s.BeginWrite(c, 0, 4096, '2')
+			time.Sleep(3 * time.Millisecond)
+			s.Expect(c, '2')
+		})
+	})
+}
+
+func TestAnAttachStaysItsOwnWitnessAcrossAChangeOfGateway(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*sim.Story, func()){
+		"memory": func(s *sim.Story, write func()) { forgetOnBoth(s, "g1", write) },
+		"disks": func(s *sim.Story, write func()) {
+			revert := s.CopyDisks(s.A, s.B)
+			write()
+			s.Must(s.Stop("g1", true))
+			revert()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, oneUnit, func(s *sim.Story) {
+				c, detach := s.ConnectByAttach("w1")
+				defer detach()
+				s.Write(c, '1')
+				for _, only := range []string{"g2", "g3", "g1"} {
+					s.CutBetween(true, []string{"w1"}, s.Besides("g", only))
+					s.CutBetween(false, []string{"w1"}, []string{only})
+					time.Sleep(3 * time.Second)
+					expectInformed(s, c, '1')
+				}
+				s.CutBetween(false, []string{"w1"}, s.Named("g"))
+				lose(s, func() { s.Write(c, '2') })
+				s.ExpectUnavailable(c)
+			})
+		})
+	}
+}
+
+func TestNoClientStaysInformedAcrossARollbackOrARestore(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		event func(*sim.Story)
+		want  byte
+	}{
+		"rollback": {want: '1', event: func(s *sim.Story) {
+			_, err := s.Admin().RollBackVolume(s.Context(), admin.Rollback{SnapshotRef: admin.SnapshotRef{Volume: "v", Name: "first"}})
+			s.Must(err)
+		}},
+		"restore": {want: '2', event: func(s *sim.Story) { s.CrashAndRestore(s.BackUpManagers()) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, oneUnit, func(s *sim.Story) {
+				c := s.Connect("w2", "g2")
+				s.Write(c, '1')
+				takeSnapshot(s, "first")
+				s.Write(c, '2')
+				c.Disconnect(s.Context())
+				time.Sleep(time.Second)
+				reader := openExport(s, s.Dial("w1", "g1"), "v/before")
+				expectInformed(s, reader, '2')
+				reader.Disconnect(s.Context())
+				time.Sleep(time.Second)
+				test.event(s)
+				reader = openExport(s, s.Dial("w1", "g1"), "v/after")
+				expectToAsk(s, reader, test.want)
+				expectInformed(s, reader, test.want)
+				s.Release(true)
+				writer := openExport(s, s.Dial("w1", "g1"), "v/writer")
+				s.Write(writer, '3')
+				expectInformed(s, writer, '3')
+				loseTheLastWrite(s, func() { s.Write(writer, '4') })
+			})
+		})
+	}
+}

@@ -1,0 +1,55 @@
+# A client that has seen every write asks no manager
+
+## The problem
+
+With [the rounds at the gateways](gateways-make-the-rounds.md), every request still waited for most managers before it was sent. That ask only fetches a receipt that covers every write which anybody has seen.
+Most of the load is owners and readers of finished masters, who can have such a receipt without asking.
+
+## The rule
+
+The managers send gateways each volume's *tenure*: its owner's generation or none, and the fence behind its earlier writers. Once one request to a unit has made both rounds in a tenure, behind that fence, the gateway's receipt covers all earlier tenures.
+The owner's own receipts cover the rest. `gateway/informed.go` has the argument.
+
+| question | what was chosen, and why |
+| --- | --- |
+| Who keeps the state | The gateway keeps what earlier tenures wrote, which never changes, so it is as true in a reverted gateway. The client's side only names its generation in a read, and shows its receipt as before. The first design kept marks for each connection and unit, and carried tenures to `attach`. This way an `attach` of an earlier release, or one that may only read, gains too while there is no owner. |
+| A change of gateway | The new gateway asks once for each unit. It also asks if the `attach` has a receipt beyond the one that it has told. That receipt has no salt, so it could not expose reverted copies that a racing write has carried to the same head. |
+| A read beside the client's own write | A viewer can see a write before its writer has the answer. So a read of blocks with an open write makes both rounds, and so does every read of a unit after a failed write, until a later write shuts that out. If a write overtakes a read, the gateway tells, or `attach` repeats the read. |
+| A later writer | The copy says whether the reader's generation wrote last. If not, the read tells. So old disks never depend on what a gateway has heard of tenures. |
+| The fence, for a reader | The first design had the gateway add the fence to a reader's first read. That makes a read write on every copy, and it could not be hedged. Instead the primary says whether it already refuses those writers, and has no write in flight. |
+| Snapshots and clones' parents | One read of a snapshot covers it and the earlier ones, for every client, on shared volumes too. |
+| Restores, gaps, rollbacks and accepted losses | Each sends a new tenure, and a unit's new record ends what was known of it. A reply from another term is told, and the next request asks. |
+| A first write | The leader gives the gateways 20 ms to hear of the tenure, while it waits for a server to save the owner. The design had 100 ms, which one silent gateway would have added to every first write. |
+
+## What it gains
+
+These are thousands of 4 KiB requests a second for each core, in three alternate runs of `causeway bench io --scratch /dev/shm --size 48MiB --duration 2s`.
+The lab and its clients had 3 AMD EPYC cores of a busy machine. The host stole 0.1 to 0.3 s of all 32 in each run of 15 s.
+
+| | ca46262b | rounds at gateways | no asks | and no tells for an owner's reads |
+| --- | --- | --- | --- | --- |
+| Reads | 8.4, 9.6, 9.3 | 12.8, 14.8, 14.1 | 16.4, 16.4, 13.8 | 18.0, 18.4, 18.6 |
+| 70% reads, uneven | 5.9, 5.8, 7.1 | 8.0, 7.6, 8.7 | 7.0, 9.8, 7.8 | 8.6, 9.4, 8.3 |
+| Writes | 3.9, 5.8, 5.4 | 6.3, 5.6, 6.9 | 6.9, 6.8, 7.6 | 7.0, 7.4, 7.4 |
+
+The last two columns run the same code for pure reads and pure writes, so their difference there is noise.
+
+## What it gives up
+
+A gateway that misses a new owner goes on sparing its readers the ask. If every copy that answers is then reverted with its memory to before the owner's first write, such a reader gets old data (`TestAPairIsPutBackBehindAGatewayThatHasJustMissedANewOwner`).
+Three things narrow that. The first write waits for the gateways. A gateway that has not heard the leader for 2.25 s informs nobody. And a copy that remembers any of the new owner's writes gives a receipt that must be told, which the managers refuse.
+
+| way to close it | why not |
+| --- | --- |
+| The first write waits until every gateway has heard | One dead gateway would stop all first writes until an operator gave it up. A reverted gateway or `attach` would still be open. |
+| The first write waits out the 2.25 s | The same stall for every first write after a gateway dies, and safety would rest on a clock that a paused machine need not advance. |
+| A round for each read | This is what was removed. |
+
+Each change of owner now sends every gateway a delta. Among 520 nodes a gateway takes about 35 deltas a second from the leader, so ownership that changes faster than that can delay other news by up to 30 ms. That was calculated, not measured.
+
+## Wrong guesses
+
+- The primary first called a unit settled if the read's receipt was its head. A receipt names only the last client's write, so after a snapshot or a fence no reader was ever informed again. The story of a restore showed it.
+- A tenure was to change only in entries that already took an epoch. A client behind `attach` that reconnects keeps its token and takes none, so it was never informed again. From level 8 that claim takes an epoch.
+- A read that skips its tell has a receipt ahead of the managers'. Passed on to `attach`, that made its next read ask. It is given the receipt that was shown instead.
+- Two stories passed with their rules taken out. One isolated the gateway, whose healed links were then so slow that a failover consulted the managers. The other let the new owner's first write survive, so the reader told of it and was refused. They now pause the gateway, and lose every write.
