@@ -92,7 +92,12 @@ func TestDialsShowLossAndNotAQueueOrOneCut(t *testing.T) {
 				ctx, cancel := context.WithTimeout(l.ctx, 5*time.Second)
 				defer cancel()
 				var lookers sync.WaitGroup
-				for range 2 { // as a watch and a test do
+				lookers.Go(func() { // as a partner's refused requests do, which have the port tested
+					for wait.Sleep(ctx, wire.ChangeWait) {
+						l.doubt(f.id("s2"), s1)
+					}
+				})
+				for range 2 { // as watches do
 					lookers.Go(func() {
 						for wait.Sleep(ctx, timing.Stall) {
 							l.hasQuickPort(ctx, s1, 0)

@@ -61,6 +61,7 @@ We also ran twelve clients beside the lossy rack, one lab for each case. None ha
 
 **Tests.** `TestARackThatLosesDialsTooCostsNoRequest` writes and reads 512 KiB at five rates of loss. Without the fix it failed at 70% and 80% in both of two runs, and at 60% in one.
 `TestDialsShowLossAndNotAQueueOrOneCut` holds the rule to its limits, and `manager/lossy_test.go` has a test for each of the three later causes.
+At first the test of the rule dialled only as watches do, ever less often, and then missed 70% loss within its 5 s in 19 runs of 600. It now has the port tested too, as a partner's request would.
 
 ## Cost, and what remains
 
