@@ -1,6 +1,7 @@
 package member
 
 import (
+	"maps"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -26,7 +27,7 @@ type View struct {
 	key    []byte
 	nodes  []*cluster.Node // in order of ID
 	byID   []*cluster.Node
-	byName map[string]*cluster.Node
+	byName map[string]cluster.NodeID // views share it until a name changes hands
 }
 
 // Node returns a node's record, even a removed one, or nil if it is unknown.
@@ -38,7 +39,7 @@ func (v *View) Node(id cluster.NodeID) *cluster.Node {
 }
 
 // Named returns the newest node of that name, or nil if there is none.
-func (v *View) Named(name string) *cluster.Node { return v.byName[name] }
+func (v *View) Named(name string) *cluster.Node { return v.Node(v.byName[name]) }
 
 // Nodes returns the servers and gateways that have not been removed, in order of ID.
 func (v *View) Nodes() []*cluster.Node { return v.nodes }
@@ -61,30 +62,35 @@ func (v *View) after(d *cluster.Delta) *View {
 	if len(d.Managers) > 0 {
 		next.Managers = d.Managers
 	}
-	if len(d.Nodes) == 0 && !d.Full {
-		return &next
+	if d.Full {
+		next.nodes, next.byID, next.byName = nil, nil, nil
 	}
-	next.byID = nil
-	if !d.Full {
-		next.byID = slices.Clone(v.byID)
-	}
-	for _, n := range d.Nodes {
-		if short := int(n.ID) + 1 - len(next.byID); short > 0 {
-			next.byID = append(next.byID, make([]*cluster.Node, short)...)
-		}
-		next.byID[n.ID] = &n
-	}
-	next.nodes, next.byName = nil, make(map[string]*cluster.Node, len(next.byID))
-	for _, n := range next.byID {
-		if n == nil {
-			continue
-		}
-		next.byName[n.Name] = n
-		if !n.Removed {
-			next.nodes = append(next.nodes, n)
-		}
+	if len(d.Nodes) > 0 {
+		next.putNodes(d.Nodes)
 	}
 	return &next
+}
+
+// putNodes takes new records into a view that is being made. It changes nothing that the last view shares.
+func (v *View) putNodes(records []cluster.Node) {
+	v.byID = slices.Clone(v.byID)
+	newNames := map[string]cluster.NodeID{}
+	for _, n := range records {
+		if short := int(n.ID) + 1 - len(v.byID); short > 0 {
+			v.byID = append(v.byID, make([]*cluster.Node, short)...)
+		}
+		v.byID[n.ID] = &n
+		if n.ID > max(v.byName[n.Name], newNames[n.Name]) {
+			newNames[n.Name] = n.ID
+		}
+	}
+	if v.byName == nil {
+		v.byName = newNames
+	} else if len(newNames) > 0 {
+		v.byName = maps.Clone(v.byName)
+		maps.Copy(v.byName, newNames)
+	}
+	v.nodes = slices.DeleteFunc(slices.Clone(v.byID), func(n *cluster.Node) bool { return n == nil || n.Removed })
 }
 
 // Neighbours returns the servers on a server's machine, with itself.
