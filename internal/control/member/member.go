@@ -60,6 +60,8 @@ type Member struct {
 	leader atomic.Pointer[string] // a guess
 	// newLeader fires when another manager has acted as the leader.
 	newLeader wait.Broadcast
+	// strangerCalled fires when a caller is missing from the view.
+	strangerCalled wait.Broadcast
 
 	secondOpinions Share
 	rounds         *Rounds

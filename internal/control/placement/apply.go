@@ -277,6 +277,7 @@ func (t *txn) decide(d Decision) {
 	d.Volumes = slices.Clone(d.Volumes[:min(len(d.Volumes), namedVolumes)])
 	t.record(&d)
 	t.open.joined = d.Action == ActionJoin
+	t.open.nameReused = t.open.joined && t.reusesName(t.open)
 	t.open.canWait = d.canWait() || t.open.joined && t.onlyDownServers(t.open)
 	t.result.Decisions = append(t.result.Decisions, &d)
 	t.close()

@@ -25,6 +25,7 @@ type changed struct {
 	request                     cluster.Nonce // the operator's, if any
 	settings, managers, revoked bool
 	groups, canWait, joined     bool
+	nameReused                  bool // by the node that joined
 	nodes                       []cluster.NodeID
 	volumes, fences, owners     []cluster.VolumeID
 	units                       []cluster.UnitID

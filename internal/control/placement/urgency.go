@@ -13,7 +13,7 @@ type Urgency int
 // The urgencies, in rising order.
 const (
 	NoNews Urgency = iota
-	// Elsewhere is for a change to a volume of which a server has no part, or the start of one with which it shares nothing.
+	// Elsewhere is for a change to a volume of which a server has no part, or the start of a node with which it shares no unit.
 	Elsewhere
 	// ForCatalogs is for a change of owner or snapshots. Servers only note it on disk, and the new owner's first write is on its way to them.
 	ForCatalogs
@@ -39,15 +39,26 @@ func (s *State) onlyDownServers(c *changed) bool {
 	return len(c.units) == 0 && !slices.ContainsFunc(c.nodes, serves)
 }
 
-// isStrangersStart reports whether, to a server, an epoch is only the start of another that is not its partner.
-// When a fleet starts, each would otherwise be told of each.
+// isStrangersStart reports whether, to a server, an epoch is only the start of a gateway, or of another server that
+// is not its partner. When a fleet starts, each would otherwise be told of each.
+// From level 8, a server that gets a request from an unknown gateway fetches the news itself.
+// But it would take a gateway for the removed one that had its name, and tell it that it is fenced.
 func (s *State) isStrangersStart(c *changed, to *cluster.Node) bool {
 	if !c.joined || len(c.nodes) != 1 || len(c.units) > 0 || to.Role != cluster.Server {
 		return false
 	}
 	started := s.Node(c.nodes[0])
-	stranger := started.ID != to.ID && s.index.server(to.ID).partners[started.ID] == 0
-	return stranger && started.Role == cluster.Server
+	if started.Role == cluster.Gateway {
+		return s.Level() >= 8 && started.Fenced == 0 && !c.nameReused
+	}
+	return started.ID != to.ID && s.index.server(to.ID).partners[started.ID] == 0
+}
+
+// reusesName reports whether one of an epoch's nodes has the name of a removed node.
+func (s *State) reusesName(c *changed) bool {
+	return slices.ContainsFunc(s.p.Nodes, func(former *Node) bool {
+		return former.Removed && slices.ContainsFunc(c.nodes, func(id cluster.NodeID) bool { return s.Name(id) == former.Name })
+	})
 }
 
 // noteHolders adds a volume's servers to the holders.

@@ -48,3 +48,23 @@ func TestADropIsUrgentOnlyToTheCopyThatGoes(t *testing.T) {
 		t.Error("a restart can wait")
 	}
 }
+
+func TestAGatewaysStartIsUrgentOnlyToGateways(t *testing.T) {
+	f := newFixture(t, 3, 6, 2)
+	f.must(f.start("g3", ""))
+	for _, n := range f.Nodes() {
+		want := Elsewhere
+		if n.Role == cluster.Gateway {
+			want = Urgent
+		}
+		if got := f.Urgency(&n.Node, f.Epoch()-1); got != want {
+			t.Errorf("to %s it has urgency %d, want %d", n.Name, got, want)
+		}
+	}
+
+	f.must(Command{Remove: "g3"})
+	f.must(f.start("g3", ""))
+	if got := f.Urgency(&f.Named("s1").Node, f.Epoch()-1); got != Urgent {
+		t.Errorf("under a removed gateway's name it has urgency %d", got)
+	}
+}

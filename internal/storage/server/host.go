@@ -18,7 +18,7 @@ type host struct{ s *Server }
 
 func (h host) Settings() *cluster.Settings          { return h.s.settings() }
 func (h host) Node(id cluster.NodeID) *cluster.Node { return h.s.member.View().Node(id) }
-func (h host) Named(name string) *cluster.Node      { return h.s.member.View().Named(name) }
+func (h host) Named(name string) *cluster.Node      { return h.s.member.Caller(name) }
 func (h host) Level() cluster.Level                 { return h.s.member.View().Level }
 func (h host) End(id cluster.UnitID) int64          { return h.s.catalog.ends.of(id) }
 func (h host) LacksPendingReplicas() bool           { return h.s.catalog.predatesPendingReplicas() }
