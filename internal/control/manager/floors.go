@@ -49,7 +49,7 @@ func (b *floorBatch) take(s *placement.State, from cluster.NodeID, f wire.Floor)
 	case s.Restoring():
 	case f.Epoch > s.Epoch():
 		b.addEarly(earlyFloor{from, f})
-	case raises(s, f) && mayGiveFloor(s, from, f.Unit):
+	case raises(s, f) && s.Unit(f.Unit).HasCopy(from):
 		b.add(f)
 		unlogged = true
 	}
@@ -59,10 +59,15 @@ func (b *floorBatch) take(s *placement.State, from cluster.NodeID, f wire.Floor)
 	return unlogged
 }
 
-// mayGiveFloor reports whether a node is believed about a unit that exists. A gateway passes on its copies' receipts.
-func mayGiveFloor(s *placement.State, from cluster.NodeID, id cluster.UnitID) bool {
-	node := s.Node(from)
-	return s.Unit(id).HasCopy(from) || node != nil && node.Role == cluster.Gateway
+// addBelieved takes the floors of receipts, whose senders need no judging.
+func (b *floorBatch) addBelieved(s *placement.State, floors []wire.Floor) {
+	for _, f := range floors {
+		if f.Epoch > s.Epoch() {
+			b.addEarly(earlyFloor{believed, f})
+		} else {
+			b.add(f)
+		}
+	}
 }
 
 func (b *floorBatch) add(f wire.Floor) {
@@ -117,7 +122,7 @@ func (b *floorBatch) prune(s *placement.State) []wire.Floor {
 	}
 	maps.DeleteFunc(b.floors, func(_ cluster.UnitID, f wire.Floor) bool { return !raises(s, f) })
 	b.left = len(b.floors)
-	return slices.Collect(maps.Values(b.floors))
+	return slices.AppendSeq(make([]wire.Floor, 0, b.left), maps.Values(b.floors))
 }
 
 // raises reports whether a floor is of this state's history, and above its unit's.
@@ -139,8 +144,13 @@ func (b *floorBatch) remove(committed []wire.Floor) {
 
 // unloggedFloors returns those that the log lacks, but for the early ones.
 func (m *Manager) unloggedFloors() (all []wire.Floor) {
-	m.View(func(s *placement.State) { all = m.floors.prune(s) })
+	m.View(func(s *placement.State) { all = m.collectFloors(s) })
 	return all
+}
+
+func (m *Manager) collectFloors(s *placement.State) []wire.Floor {
+	m.receipts.handOverFloors(s, &m.floors)
+	return m.floors.prune(s)
 }
 
 // logFloors runs for the whole term. It adds no entry while nothing is written.

@@ -16,6 +16,9 @@ import (
 // maxEarlyFloors, for each server, is more than the units that one can hold.
 const maxEarlyFloors = 1 << 16
 
+// believed stands for the server of a floor that a gateway has brought, or that has been judged.
+const believed cluster.NodeID = 0
+
 // earlyFloor is of an epoch that the manager had yet to apply.
 type earlyFloor struct {
 	Server cluster.NodeID
@@ -31,7 +34,7 @@ func (es earlyFloors) add(e earlyFloor) {
 	}
 	floors := es[e.Server]
 	kept, replaces := floors[e.Floor.Unit]
-	hasRoom := replaces || len(floors) < maxEarlyFloors
+	hasRoom := replaces || len(floors) < maxEarlyFloors || e.Server == believed && len(floors) < placement.MaxUnits
 	if hasRoom && e.Floor.Head().Compare(kept.Head()) > 0 {
 		floors[e.Floor.Unit] = e.Floor
 	}
@@ -56,7 +59,7 @@ func judgeEarly(s *placement.State, all []earlyFloor) (taken []wire.Floor, still
 		switch {
 		case e.Floor.Epoch > s.Epoch():
 			stillEarly = append(stillEarly, e)
-		case raises(s, e.Floor) && mayGiveFloor(s, e.Server, e.Floor.Unit):
+		case raises(s, e.Floor) && (e.Server == believed || s.Unit(e.Floor.Unit).HasCopy(e.Server)):
 			taken = append(taken, e.Floor)
 		}
 	}

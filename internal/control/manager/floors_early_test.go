@@ -2,6 +2,7 @@ package manager
 
 import (
 	"testing"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -9,11 +10,19 @@ import (
 )
 
 func TestAFloorFromAheadOfTheLogCountsOnlyFromACopy(t *testing.T) {
-	simulateRounds(t, func(rt *roundTable) {
-		u, behind := rt.unit, placement.New()
-		rt.manager.takeFloors(behind, u.Primary, []wire.Floor{{Unit: u.ID, Epoch: u.Epoch, Seq: 7}})
-		rt.manager.takeFloors(behind, rt.id(rt.another), []wire.Floor{{Unit: u.ID, Epoch: u.Epoch, Seq: 9}})
-		rt.expectFloor(cluster.Head{Epoch: u.Epoch, Seq: 7})
+	simulate(t, func(f *fleet) {
+		id, m := cluster.UnitOf(f.create("v", 1).Volume.ID, 0), f.leader()
+		var u cluster.Unit
+		m.View(func(s *placement.State) { u = s.Unit(id).Unit })
+		behind := placement.New()
+		m.takeFloors(behind, u.Primary, []wire.Floor{{Unit: id, Epoch: u.Epoch, Seq: 7}})
+		m.takeFloors(behind, f.id("g1"), []wire.Floor{{Unit: id, Epoch: u.Epoch, Seq: 9}})
+		time.Sleep(time.Second)
+		m.View(func(s *placement.State) {
+			if got := s.Unit(id).Floor.Seq; got != 7 {
+				t.Errorf("the floor is %d, want 7", got)
+			}
+		})
 	})
 }
 

@@ -90,7 +90,7 @@ func (m *Manager) knownFloors() (known savedFloors) {
 		for _, e := range saved.Early {
 			m.floors.addEarly(e)
 		}
-		known = savedFloors{floorsVersion, s.Cluster(), append(m.floors.prune(s), saved.Floors...), m.floors.listEarly()}
+		known = savedFloors{floorsVersion, s.Cluster(), append(m.collectFloors(s), saved.Floors...), m.floors.listEarly()}
 	})
 	if saved := m.floorFile.saved.Load(); known.Cluster == 0 && saved != nil {
 		known.Cluster = saved.Cluster

@@ -1,8 +1,6 @@
 package manager
 
 import (
-	"maps"
-
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
@@ -24,35 +22,36 @@ import (
 //
 // A refusal only has a request repeated. No clock takes part, and model/rounds.pml checks the rules.
 
-// maxUnjudged bounds the units of which a manager that is behind the log keeps the word of a server that it cannot yet judge.
-const maxUnjudged = 1 << 16
-
 // teller is the process that brings a receipt.
 type teller struct {
-	node   cluster.NodeID
-	joined cluster.Epoch
+	// name is a hash, so that the table has no pointers for the collector to follow.
+	name      uint64
+	joined    cluster.Epoch
+	isGateway bool
 }
 
 // keptReceipt is what a manager knows of one unit.
 type keptReceipt struct {
 	highest wire.Receipt
 	toldBy  teller
+	// unlogged is set until its head is taken as a floor, and listed while it is in its shard's list for that.
+	unlogged, listed bool
 	// The unit has gone on in limitEpoch with what its primary inherited.
 	limitEpoch cluster.Epoch
 	inherited  cluster.Head
 }
 
 // take answers one receipt. At an equal head, that of the later term is the higher.
-func (k *keptReceipt) take(from teller, isGateway bool, r *wire.UnitReceipt) wire.KeptReceipt {
+func (k *keptReceipt) take(from teller, r *wire.UnitReceipt) wire.KeptReceipt {
 	answer, order := wire.KeptReceipt{Receipt: k.highest}, r.Receipt.Head.Compare(k.highest.Head)
 	sameWrite := r.Receipt == k.highest || order == 0 && r.Receipt.Tag == k.highest.Tag && r.Receipt.Tag != 0
 	follows := from == k.toldBy || order >= 0 && k.highest.Head.Compare(r.Follows) <= 0
 	answer.PastLimit = !sameWrite && k.isPastLimit(r.Receipt)
 	overtaken := k.highest.Since > r.Receipt.Since && k.highest.Head.Epoch > r.Receipt.Head.Epoch
-	answer.Refused = answer.PastLimit || overtaken || isGateway && !sameWrite && !follows
+	answer.Refused = answer.PastLimit || overtaken || from.isGateway && !sameWrite && !follows
 	isHigher := order > 0 || order == 0 && r.Receipt.Since > k.highest.Since
 	if isHigher && !answer.Refused {
-		k.highest, k.toldBy = r.Receipt, from
+		k.highest, k.toldBy, k.unlogged = r.Receipt, from, true
 	}
 	return answer
 }
@@ -70,80 +69,18 @@ func (k *keptReceipt) limit(l wire.Limit) {
 	}
 }
 
-// forgetUncounted drops what is of another history than the state's, or from before an accepted loss.
-// It keeps what is of epochs that the manager has yet to apply.
+// forgetUncounted takes the unit's record, or nil.
 func (k *keptReceipt) forgetUncounted(s *placement.State, u *placement.Unit) {
-	counts := func(e cluster.Epoch) bool {
-		return e > s.Epoch() || u != nil && u.Counts(cluster.Head{Epoch: e}) && s.Knows(e)
+	if !mayCount(s, u, k.highest.Head.Epoch) {
+		k.highest, k.toldBy, k.unlogged, k.listed = wire.Receipt{}, teller{}, false, false
 	}
-	if !counts(k.highest.Head.Epoch) {
-		k.highest, k.toldBy = wire.Receipt{}, teller{}
-	}
-	if !counts(k.limitEpoch) {
+	if !mayCount(s, u, k.limitEpoch) {
 		k.limitEpoch, k.inherited = 0, cluster.Head{}
 	}
 }
 
-// keptReceipts is in memory only. The floors that they raise are in the log.
-type keptReceipts struct {
-	of map[cluster.UnitID]*keptReceipt
-	// unjudged has the word of servers that hold no copy in this manager's state, but may in a later one.
-	// A made-up receipt would stop its unit, so it counts only once the state agrees.
-	unjudged map[cluster.UnitID]*unjudgedWord
-	// left is how many units there were after the last prune.
-	left int
-}
-
-func newKeptReceipts() keptReceipts {
-	return keptReceipts{of: map[cluster.UnitID]*keptReceipt{}, unjudged: map[cluster.UnitID]*unjudgedWord{}}
-}
-
-type unjudgedWord struct {
-	keptReceipt
-	server cluster.NodeID
-}
-
-// unit returns what counts of a unit, whose record may be nil.
-func (ks *keptReceipts) unit(s *placement.State, id cluster.UnitID, u *placement.Unit) *keptReceipt {
-	k := ks.of[id]
-	if k == nil {
-		k = new(keptReceipt)
-		ks.of[id] = k
-	}
-	if word := ks.unjudged[id]; word != nil && u != nil && u.HasCopy(word.server) {
-		k.take(word.toldBy, false, &wire.UnitReceipt{Receipt: word.highest})
-		k.limit(wire.Limit{Epoch: word.limitEpoch, Inherited: word.inherited})
-		delete(ks.unjudged, id)
-	}
-	k.forgetUncounted(s, u)
-	return k
-}
-
-// wordOf returns the place for a server's word on a unit that it may hold in a later epoch, or nil if there is no room.
-func (ks *keptReceipts) wordOf(server cluster.NodeID, id cluster.UnitID) *keptReceipt {
-	word := ks.unjudged[id]
-	if word == nil && len(ks.unjudged) < maxUnjudged {
-		word = &unjudgedWord{server: server}
-		ks.unjudged[id] = word
-	}
-	if word == nil || word.server != server {
-		return nil
-	}
-	return &word.keptReceipt
-}
-
-// pruneIfDoubled forgets the units of which nothing counts.
-func (ks *keptReceipts) pruneIfDoubled(s *placement.State) {
-	if len(ks.of)+len(ks.unjudged) <= max(2*ks.left, floorsPerEntry) {
-		return
-	}
-	maps.DeleteFunc(ks.unjudged, func(id cluster.UnitID, word *unjudgedWord) bool {
-		ks.unit(s, id, s.Unit(id))
-		return max(word.highest.Head.Epoch, word.limitEpoch) <= s.Epoch()
-	})
-	maps.DeleteFunc(ks.of, func(id cluster.UnitID, k *keptReceipt) bool {
-		k.forgetUncounted(s, s.Unit(id))
-		return *k == keptReceipt{}
-	})
-	ks.left = len(ks.of) + len(ks.unjudged)
+// mayCount is false for an epoch of another history than the state's, or from before an accepted loss.
+// It is true for one that the manager has yet to apply.
+func mayCount(s *placement.State, u *placement.Unit, e cluster.Epoch) bool {
+	return e > s.Epoch() || u != nil && u.Counts(cluster.Head{Epoch: e}) && s.Knows(e)
 }

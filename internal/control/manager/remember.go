@@ -2,6 +2,7 @@ package manager
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -39,14 +40,25 @@ func (m *Manager) remember(r *link.Request) {
 // measureLogLag takes a floor that has just come and that the log lacks, or the zero Floor. With no leader it returns zero.
 func (m *Manager) measureLogLag(s *placement.State, unlogged wire.Floor) time.Duration {
 	now := m.now()
-	if unlogged != (wire.Floor{}) {
-		m.logLag.note(now, unlogged)
-	}
+	m.logLag.note(now, unlogged)
 	lag := m.logLag.measure(now, func(f wire.Floor) bool { return raises(s, f) })
 	if m.log.Status().Leader == "" {
-		return 0
+		lag = 0
 	}
+	m.logLag.last.Store(int64(lag))
+	m.logLag.measuredAt.Store(int64(now))
 	return lag
+}
+
+// noteLogLag is measureLogLag for a caller that must not wait for the state. It mostly returns the last measurement.
+func (m *Manager) noteLogLag(unlogged wire.Floor) time.Duration {
+	now := m.now()
+	if now-time.Duration(m.logLag.measuredAt.Load()) >= lagGrain/10 && m.stateMu.TryRLock() {
+		defer m.stateMu.RUnlock()
+		return m.measureLogLag(m.state, unlogged)
+	}
+	m.logLag.note(now, unlogged)
+	return time.Duration(m.logLag.last.Load())
 }
 
 const (
@@ -59,6 +71,9 @@ const (
 // logLag measures how far the log is behind the floors that this manager has been given.
 // They are committed in the order of their coming, so the last of each lagGrain stands for the others.
 type logLag struct {
+	// last is the lag as of measuredAt.
+	last, measuredAt atomic.Int64
+
 	mu      sync.Mutex
 	samples []lagSample // oldest first
 }
@@ -69,6 +84,9 @@ type lagSample struct {
 }
 
 func (l *logLag) note(now time.Duration, f wire.Floor) {
+	if f == (wire.Floor{}) {
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n := len(l.samples)

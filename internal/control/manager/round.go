@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"hash/maphash"
 	"sync"
 
 	"causeway/internal/base/buf"
@@ -10,11 +11,7 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// rounds is the manager's side of the exchange of receipts. receipts.go has its rules.
-type rounds struct {
-	mu   sync.Mutex
-	kept keptReceipts
-}
+// This is the manager's side of a round. receipts.go has the rules. Requests wait for the answer, so it touches no disk.
 
 // roundSpace is reused, since a busy fleet makes many rounds.
 type roundSpace struct {
@@ -23,9 +20,11 @@ type roundSpace struct {
 	header   []byte
 }
 
-var roundSpaces = sync.Pool{New: func() any { return new(roundSpace) }}
+var (
+	roundSpaces = sync.Pool{New: func() any { return new(roundSpace) }}
+	tellersSeed = maphash.MakeSeed()
+)
 
-// answerRound touches no disk, since requests wait for it.
 func (m *Manager) answerRound(r *link.Request) {
 	space := roundSpaces.Get().(*roundSpace)
 	defer roundSpaces.Put(space)
@@ -42,73 +41,65 @@ func (m *Manager) answerRound(r *link.Request) {
 }
 
 func (m *Manager) exchange(from cluster.Identity, q *wire.Round, a *wire.RoundReply) wire.Code {
-	m.stateMu.RLock()
-	defer m.stateMu.RUnlock()
-	s := m.state
-	node, code := caller(s, from)
-	switch {
-	case code != wire.OK || s.Restoring():
-		return wire.Busy // never Denied, by which a caller knows level 7
-	case node.Role == cluster.Gateway && len(q.Limits) > 0:
-		return wire.Invalid
+	by := teller{maphash.String(tellersSeed, from.Name), q.Joined, from.Role == cluster.Gateway}
+	if code := m.takeLimits(from, q.Limits); code != wire.OK {
+		return code
 	}
-	m.rounds.mu.Lock()
-	defer m.rounds.mu.Unlock()
-	kept := &m.rounds.kept
-	kept.pruneIfDoubled(s)
-	for _, limit := range q.Limits {
-		if !kept.takeLimit(s, node, limit) {
-			return wire.Busy
-		}
-	}
-	*a = wire.RoundReply{Kept: a.Kept[:0]}
-	var last wire.Floor
+	a.Kept = a.Kept[:0]
+	var lastRaised wire.Floor
 	for i := range q.Receipts {
 		r := &q.Receipts[i]
-		before, taken := kept.takeReceipt(s, node, q.Joined, r)
-		a.Kept = append(a.Kept, before)
-		floor := wire.Floor{Unit: r.Unit, Epoch: r.Receipt.Head.Epoch, Seq: r.Receipt.Head.Seq}
-		if taken && m.floors.take(s, node.ID, floor) {
-			last = floor
+		kept, isPlain := m.receipts.takePlain(by, r)
+		if !isPlain {
+			var code wire.Code
+			if kept, code = m.judgeReceipt(from, by, r); code != wire.OK {
+				return code
+			}
 		}
+		if !kept.Refused && r.Receipt.Head.Compare(kept.Receipt.Head) > 0 {
+			lastRaised = floorOf(r.Unit, r.Receipt.Head)
+		}
+		a.Kept = append(a.Kept, kept)
 	}
-	a.LogLag = m.measureLogLag(s, last)
+	a.LogLag = m.noteLogLag(lastRaised)
 	return wire.OK
 }
 
-// takeLimit reports false if the manager can neither judge the limit nor keep it.
-func (ks *keptReceipts) takeLimit(s *placement.State, from *placement.Node, l wire.Limit) bool {
-	switch u := s.Unit(l.Unit); {
-	case u != nil && u.HasCopy(from.ID):
-		ks.unit(s, l.Unit, u).limit(l)
-	case l.Epoch > s.Epoch():
-		word := ks.wordOf(from.ID, l.Unit)
-		if word == nil {
-			return false
+// judging runs f with the state and the caller's ID, if the state can judge its word.
+func (m *Manager) judging(from cluster.Identity, f func(*placement.State, cluster.NodeID) wire.Code) (code wire.Code) {
+	code = wire.Busy // never Denied, by which a caller knows level 7
+	m.View(func(s *placement.State) {
+		if node, known := caller(s, from); known == wire.OK && !s.Restoring() {
+			code = f(s, node.ID)
 		}
-		word.limit(l)
-	}
-	return true
+	})
+	return code
 }
 
-// takeReceipt believes a server only about the units that it holds. A gateway can write them all anyway.
-func (ks *keptReceipts) takeReceipt(s *placement.State, from *placement.Node, joined cluster.Epoch, r *wire.UnitReceipt) (_ wire.KeptReceipt, taken bool) {
-	u, head := s.Unit(r.Unit), r.Receipt.Head
-	k := ks.unit(s, r.Unit, u)
-	before := wire.KeptReceipt{Receipt: k.highest}
-	isGateway, isEarly := from.Role == cluster.Gateway, head.Epoch > s.Epoch()
-	if head == (cluster.Head{}) || !isEarly && (u == nil || !u.Counts(head) || !s.Knows(head.Epoch)) {
-		return before, false
-	}
-	if !isGateway && (u == nil || !u.HasCopy(from.ID)) {
-		if k = nil; isEarly {
-			k = ks.wordOf(from.ID, r.Unit)
+func (m *Manager) judgeReceipt(from cluster.Identity, by teller, r *wire.UnitReceipt) (kept wire.KeptReceipt, _ wire.Code) {
+	code := m.judging(from, func(s *placement.State, node cluster.NodeID) wire.Code {
+		kept = m.receipts.takeJudged(s, by, node, r)
+		if isEarly := r.Receipt.Head.Epoch > s.Epoch(); isEarly && !kept.Refused { // the leader may judge it before this manager can
+			m.floors.take(s, node, floorOf(r.Unit, r.Receipt.Head))
 		}
+		return wire.OK
+	})
+	return kept, code
+}
+
+func (m *Manager) takeLimits(from cluster.Identity, limits []wire.Limit) wire.Code {
+	switch {
+	case len(limits) == 0:
+		return wire.OK
+	case from.Role != cluster.Server:
+		return wire.Invalid
 	}
-	before.Refused = k == nil
-	if k != nil {
-		answer := k.take(teller{from.ID, joined}, isGateway, r)
-		before.Refused, before.PastLimit = answer.Refused, answer.PastLimit
-	}
-	return before, !before.Refused
+	return m.judging(from, func(s *placement.State, server cluster.NodeID) wire.Code {
+		for _, limit := range limits {
+			if !m.receipts.takeLimit(s, server, limit) {
+				return wire.Busy
+			}
+		}
+		return wire.OK
+	})
 }

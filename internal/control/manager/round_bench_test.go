@@ -25,6 +25,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/consensus"
 	"causeway/internal/control/placement"
 	"causeway/internal/storage/disk"
 	"causeway/internal/transport/link"
@@ -88,7 +89,7 @@ func loadLink(tb testing.TB, ca *pki.CA, id cluster.Identity, network link.Netwo
 	return l
 }
 
-// startManager starts one whose two peers never come, so that the benchmark alone changes its state.
+// startManager starts one that only answers rounds. Its peers never come, so the benchmark alone changes its state.
 func (load *roundLoad) startManager(b *testing.B) *Manager {
 	ca, err := pki.NewCA()
 	check(b, err)
@@ -101,9 +102,12 @@ func (load *roundLoad) startManager(b *testing.B) *Manager {
 	load.Manager = managers[0]
 	l := loadLink(b, ca, load.Manager.Identity, noNetwork{})
 	l.Serve(port)
-	m, err := Start(b.Context(), Config{Link: l, Self: load.Manager, Managers: managers, FS: disk.NewMem(1), Log: slog.New(slog.DiscardHandler)})
+	m := newManager(Config{Link: l})
+	m.log, err = consensus.Start(consensus.Config{Link: l, Self: load.Manager, Managers: managers, FS: disk.NewMem(1),
+		Log: slog.New(slog.DiscardHandler), Machine: machine{m}, Lead: m.lead})
 	check(b, err)
-	b.Cleanup(m.Close)
+	b.Cleanup(m.log.Close)
+	l.Handle(wire.KindRound, m.answerRound)
 
 	m.stateMu.Lock()
 	defer m.stateMu.Unlock()

@@ -199,8 +199,38 @@ func TestAReceiptThatTheRecordDoesNotCountIsForgotten(t *testing.T) {
 		rt.expect("g1", ofAnotherHistory, cluster.Head{}, wire.KeptReceipt{})
 		rt.expectKept(ofAnotherHistory)
 		rt.create("w", 1)
-		rt.expectKept(wire.Receipt{})
-		rt.expect("g1", ofAnotherHistory, cluster.Head{}, wire.KeptReceipt{})
-		rt.expectKept(wire.Receipt{})
+		counted := rt.receipt(1, 'a')
+		rt.expect("g2", counted, cluster.Head{}, wire.KeptReceipt{})
+		rt.expectKept(counted)
+		rt.expectFloor(counted.Head)
 	})
+}
+
+func TestAPlainRoundDoesNotWaitForTheState(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		m := f.leader()
+		m.stateMu.Lock()
+		defer m.stateMu.Unlock()
+		told := wire.UnitReceipt{Unit: 1, Receipt: wire.Receipt{Head: cluster.Head{Epoch: 1, Seq: 1}}}
+		var a wire.RoundReply
+		code := m.exchange(cluster.Identity{Name: "g1", Role: cluster.Gateway}, &wire.Round{Receipts: []wire.UnitReceipt{told, {Unit: 1}}}, &a)
+		if code != wire.OK || a.Kept[1].Receipt != told.Receipt {
+			t.Errorf("got %v, %+v", code, a)
+		}
+	})
+}
+
+func TestTheReceiptsOfUnitsThatAreGoneAreSwept(t *testing.T) {
+	var table receiptTable
+	s := placement.New()
+	s.Apply(&placement.Command{Init: &placement.Init{Cluster: 1}})
+	for i := range 2 * leastSwept * receiptShards {
+		table.takePlain(teller{isGateway: true}, &wire.UnitReceipt{Unit: cluster.UnitOf(1, i), Receipt: wire.Receipt{Head: cluster.Head{Epoch: s.Epoch(), Seq: 1}}})
+	}
+	table.handOverFloors(s, new(floorBatch))
+	for i := range table {
+		if kept := len(table[i].of); kept > 0 {
+			t.Fatalf("a shard keeps %d", kept)
+		}
+	}
 }
