@@ -70,6 +70,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Upgrades that stop nobody: a level in the log](levels.md)
 - [One limit, many gateways](limits.md)
 - [Link health as a pure core](link-health.md)
+- [Three managers carry ten times the fleet's receipts](loading-the-managers.md)
 - [Finding a lone link](lone-links.md)
 - [Machines with many disks](machines.md)
 - [Managers that forget](manager-amnesia.md)
@@ -98,6 +99,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [What reading found that random faults had not](reading-for-faults.md)
 - [Reads beside stalled writes](reads-beside-stalled-writes.md)
 - [How fast a unit gets its second copy back](rebuild-pace.md)
+- [The managers keep each unit's highest receipt](receipts-at-the-managers.md)
 - [Releasing a volume, and changing its access](releasing-a-volume.md)
 - [Renaming a volume](rename.md)
 - [The replica protocol as a pure core](replica-core.md)

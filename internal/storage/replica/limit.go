@@ -69,10 +69,10 @@ func (r *Replica) Weigh(now time.Time, receipt wire.Receipt) (has bool) {
 		r.Step(now)
 		return !wasTrusted // one that was in doubt serves nothing, and is judged by all the evidence
 	}
-	return r.primary.leading || !r.local.lacks(receipt)
+	return r.primary.leading || !r.lacks(receipt)
 }
 
 // lacks reports whether a copy that does not lead may be without a receipt's write.
-func (l *local) lacks(receipt wire.Receipt) bool {
-	return l.terms.MayLack(l.head, receipt.Head, receipt.Since) || l.salts.contradict(receipt)
+func (r *Replica) lacks(receipt wire.Receipt) bool {
+	return r.MayLack(receipt.Head, receipt.Since) || r.env.rec.Counts(receipt.Head) && r.local.salts.contradict(receipt)
 }

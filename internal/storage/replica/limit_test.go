@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
 )
 
@@ -77,5 +78,16 @@ func TestTwoOfThreeCopiesServeAtOnceAndFillOnceTheirLimitIsNamed(t *testing.T) {
 	s.servers[serverA].process.do(func(r *replica.Replica) { r.LimitNamed(s.now, limit) })
 	if out := s.run("wait 5s"); len(s.log.record.Stale) != 0 {
 		t.Error(out)
+	}
+}
+
+func TestASecondaryWithARacingWriteAnswersNoHedge(t *testing.T) {
+	s, later := revertWithMemory(t)
+	s.versions += 100
+	s.run("write A 1 7")
+	var code wire.Code
+	s.hedge(serverA+1, wire.IO{Epoch: s.log.record.Epoch, Seen: later.receipt}, func(q *request) { code = q.Code })
+	if s.run("wait 100ms"); code != wire.Busy {
+		t.Errorf("the hedge got %v", code)
 	}
 }

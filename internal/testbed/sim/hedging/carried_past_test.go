@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/transport/link"
@@ -73,6 +74,39 @@ func TestAWriteCarriesNoRevertedCopyPastItsFloor(t *testing.T) {
 		}
 		s.AcceptLoss(s.Unit().Copies[0])
 		s.Expect(s.Connect("w5", "g1"), '1')
+	})
+}
+
+// carryPast has the reverted copies take some writes in turn, while nobody who remembers is in reach.
+func carryPast(s *sim.Story, writes int) (other *nbdclient.Client) {
+	copies := []string{s.A, s.B}
+	other = forgetAWitnessedWrite(s, copies)
+	s.CutBetween(true, []string{s.A, s.B, "g2"}, s.Besides("", s.A, s.B, "g2"))
+	for range writes {
+		s.Must(other.Write(sim.BlockOf('y'), 1<<20))
+	}
+	return other
+}
+
+// The disks no longer have the salt of the write that took the forgotten one's head.
+func TestRevertedCopiesThatAreFoundOutLateGiveUpTheirHeads(t *testing.T) {
+	atEachLevel(t, func(s *sim.Story) {
+		other := carryPast(s, 5)
+		s.CutBetween(false, s.Besides(""), s.Besides(""))
+		s.Must(s.Start("g1"))
+		time.Sleep(10 * time.Second)
+		s.ExpectUnavailable(other)
+	})
+}
+
+func TestRevertedCopiesTakeSeveralWritesAndAreKilledBeforeTheyAreFoundOut(t *testing.T) {
+	atEachLevel(t, func(s *sim.Story) {
+		other := carryPast(s, 5)
+		s.Restart(s.A, s.B)
+		s.CutBetween(false, s.Besides(""), s.Besides(""))
+		s.Must(s.Start("g1"))
+		time.Sleep(10 * time.Second)
+		known.Bug(s, known.Always, s.ByteAt(other, 0) == '1', "the writes hide that both copies were reverted")
 	})
 }
 
