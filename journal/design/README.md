@@ -70,7 +70,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Upgrades that stop nobody: a level in the log](levels.md)
 - [One limit, many gateways](limits.md)
 - [Link health as a pure core](link-health.md)
-- [Three managers carry ten times the fleet's receipts](loading-the-managers.md)
+- [Managers with eight cores carry ten times the fleet's writes](loading-the-managers.md)
 - [Finding a lone link](lone-links.md)
 - [Machines with many disks](machines.md)
 - [Managers that forget](manager-amnesia.md)

@@ -1,4 +1,4 @@
-# Three managers carry ten times the fleet's receipts
+# Managers with eight cores carry ten times the fleet's writes
 
 ## The question
 
@@ -28,7 +28,18 @@ The builds took turns, three times each, on a virtual machine with AMD EPYC core
 | Ten times the owners | 2,274, 5,229, 3,122 | 944, 209, 1,971 | 2.4, 2.3, 2.6 |
 | Owners, in 12,500 rounds | 60, 76, 111 | 10, 14, 14 | 1.1, 1.2, 1.2 |
 
-WIDE
+Three cores cannot carry the tenfold load and its source too. These runs had 12 threads on any core, at idle priority, so other work could delay them. The host stole at most 0.2 s.
+
+| 12 threads | before | after |
+| --- | --- | --- |
+| Owners: p99, ms | 169, 39, 122 | 15, 77, 8 |
+| Ten times the owners: millions of receipts a second, of 2.7 | 2.3, 2.4, 2.1 | 2.7, 2.7, 2.7 |
+| Its median, ms | 2,580, 1,559, 2,036 | 0.7, 0.7, 0.9 |
+| Its p99, ms | 4,734, 2,556, 4,394 | 15, 24, 26 |
+| Its cores | 2.2, 1.9, 1.9 | 4.4, 4.1, 3.7 |
+
+One more run of the new build took 5.9 cores for that load, with a p99 of 3.6 ms and 1.6 s stolen. So a manager needs two or three cores for this fleet, and eight for ten times its writes.
+No run was on a quiet machine, so the tail is not known to be under the gateways' 15 ms. Ten times the load in which every request asks was not run.
 
 ## Where the time goes
 

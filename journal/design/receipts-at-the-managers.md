@@ -45,7 +45,7 @@ The price is that two gateways which tell of one unit at once are refused. They 
 
 ## What was searched
 
-`go test ./model -run Rounds` takes 47 s of CPU. These wider searches ran once, and were sound.
+`go test ./model -run Rounds` takes about a minute of CPU. These wider searches ran once, and were sound.
 
 | variant | states |
 | --- | --- |

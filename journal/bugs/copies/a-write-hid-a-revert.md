@@ -25,3 +25,6 @@
 **Tests.** `TestAWriteCarriesNoRevertedCopyPastItsFloor` read old data with one, two and three copies, in 3 runs of 3. `TestARevertedPrimaryDoesNotOutbidItsSecondary` did with an equal head and a higher one. Its first form passed without the fix, since the writes had not reached the primary in 10 ms. Forks of the links play the forgotten write: no real machine was reverted.
 
 **What remained.** A process that is killed after such a write, and before it is found out, left no trace, until [receipts had salts and every request met the managers'](../../design/gateways-make-the-rounds.md) (`TestRevertedCopiesTakeAWriteAndAreKilledBeforeTheyAreFoundOut`).
+
+**What remains.** The disk has the salts of the last one or two changes, and of those that were in flight. More changes in turn, and then a kill, still hide the revert (`TestRevertedCopiesTakeSeveralWritesAndAreKilledBeforeTheyAreFoundOut`). At level 7 the managers have no salts.
+The store could keep every change since the last answered round, with no new format. That was not built: it takes 56 bytes of index, and space in each checkpoint, for each change on every busy unit, and needs a bound that only moves the limit.
