@@ -24,11 +24,14 @@ If the managers are late there, the request goes, or goes again, to a copy that 
 
 ## What it gives up
 
-Requests go on without the managers after 30 ms, where it was 100 ms or 1 s. Their receipts are still sent.
+Requests go on without the managers after 30 ms, where it was 100 ms or 1 s. Their receipts are still sent, so a pause loses none that it did not lose before.
+A cut or a restart of most managers is different: nothing reaches them until it ends. One that lasts from 30 to 100 ms, or to 1 s for an only copy, used to be outwaited, and now counts as a longer one does.
+If the servers and gateways lose power before it ends, and every current copy returns on an old disk, its writes are lost unnoticed.
 To keep the long waits for a cut, and shorten only those for a pause, a node would have to see the managers' kernels acknowledge. TCP may hold that back for 40 ms, so it was not built.
 
 ## Wrong guesses
 
+- "Their receipts are still sent" was at first false for a pause. A manager has one call in flight, so a write's receipt waited behind the unanswered ask, while the write was acknowledged. A pause of 90 ms, a power cut of the other nodes within it and two old disks then gave old data, where level 7 outwaits the pause (`TestAWriteDuringABriefPauseOfTheManagersOutlastsOldDisks`). It was found by rereading the rule against that history. For 200 ms a server now [posts](../../internal/control/member/posts.go) each receipt before it answers.
 - The bound on the log's lag held a write for 200 ms as managers resumed from a pause of 2 s, since they counted the pause as lag. A node that has found them silent now gives them 1 s to catch up.
 - A write that is cut off from the managers now reaches the disks 30 ms later. Four stories gave it 20 ms, and so no longer met their fault. Two showed that by a known bug that went missing, and one of those seemed to be fixed for the wrong reason. A search for the pattern found the others.
 - The first test of a read that must tell paused the writer's gateway, and passed with the rule taken out. It now cuts that gateway off, and fails without the rule.

@@ -128,6 +128,15 @@ func (r *round) count(a *wire.RoundReply) (enough bool) {
 	return r.answers == r.majority
 }
 
+// giveUp returns all who wait.
+func (r *round) giveUp() (over endings) {
+	for _, w := range r.waiting {
+		over = append(over, ended{w.waiter, Outcome{Verdict: Late}})
+	}
+	r.waiting, r.unawaited = nil, true
+	return over
+}
+
 // eachKept lists the receipts of a round that has ended.
 func (r *round) eachKept(f func(cluster.UnitID, wire.Receipt)) {
 	for i, o := range r.outcomes {

@@ -99,6 +99,7 @@ type Rounds struct {
 	// recheckAfter is the pause before a round that only finds out whether the managers are still late.
 	recheckAfter time.Duration
 	hold         logHold
+	posts        posts
 	pace         pace
 	// watch ticks while a round is in flight, and starter begins one that could not begin at once.
 	watch, starter *time.Timer
@@ -107,6 +108,7 @@ type Rounds struct {
 func newRounds(m *Member) *Rounds {
 	r := &Rounds{member: m, next: new(round), calls: map[string]func(){}}
 	r.watch, r.starter = stoppedTimer(r.tick), stoppedTimer(r.start)
+	r.posts.timer = stoppedTimer(r.postWhenDue)
 	return r
 }
 
@@ -133,6 +135,8 @@ func (r *Rounds) Tell(told wire.UnitReceipt, s Sharing, w Waiter) (waits bool) {
 	switch {
 	case !r.late:
 		r.next.waiting, waits = append(r.next.waiting, waiting{waiter: w, entry: entry, write: s.Write}), true
+	case r.post(told, w):
+		waits = true
 	case s.Write:
 		waits = r.hold.takes(ended{w, Outcome{Verdict: Late}})
 	}
@@ -332,18 +336,19 @@ func (r *Rounds) isDeaf(waited time.Duration) bool {
 
 // giveUp lets all go who wait for a round. Their receipts are still told.
 func (r *Rounds) giveUp() (over endings) {
-	if !r.late {
-		r.FoundLate.Add(1)
+	unanswered := []*round{r.next}
+	if r.present != nil {
+		unanswered = []*round{r.present, r.next}
 	}
-	r.late = true
-	for _, of := range []*round{r.present, r.next} {
-		if of == nil {
-			continue
+	if !r.late {
+		r.late = true
+		r.FoundLate.Add(1)
+		if r.member.cfg.Self.Role == cluster.Server { // a gateway has its requests repeated
+			r.beginPosts(time.Now(), unanswered...)
 		}
-		for _, w := range of.waiting {
-			over = append(over, ended{w.waiter, Outcome{Verdict: Late}})
-		}
-		of.waiting, of.unawaited = nil, true
+	}
+	for _, of := range unanswered {
+		over = append(over, of.giveUp()...)
 	}
 	return over
 }

@@ -322,3 +322,25 @@ func TestADroppedPrimaryNamesItsSuccessorThoughItLacksTheManagersReceipt(t *test
 		}
 	})
 }
+
+// At level 7 the write outwaits the pause. Now it does not, so its receipt must be with the managers' machines by then.
+func TestAWriteDuringABriefPauseOfTheManagersOutlastsOldDisks(t *testing.T) {
+	t.Parallel()
+	for _, alone := range []bool{false, true} {
+		for _, after := range []time.Duration{0, 40 * time.Millisecond} {
+			t.Run(fmt.Sprint("only copy ", alone, "/", after), func(t *testing.T) {
+				atEachLevel(t, func(s *sim.Story) {
+					c := s.Connect("w1", "g1")
+					s.Write(c, '1')
+					s.CurrentCopies(c, alone)
+					time.Sleep(3 * time.Second)
+					s.EachManager(func(name string) error { return s.Pause(name, true) })
+					time.AfterFunc(90*time.Millisecond, func() { s.EachManager(func(name string) error { return s.Pause(name, false) }) })
+					s.BeginRead(c, 1<<20, 4096)
+					time.Sleep(after)
+					loseTheLastWrite(s, func() { s.Write(c, '2') })
+				})
+			})
+		}
+	}
+}
