@@ -74,27 +74,29 @@ func TestAManagerThatIsBehindTheLogPassesOnAFloor(t *testing.T) {
 func TestManagersThatAreSteadilySlowAreSoonNotWaitedFor(t *testing.T) {
 	t.Parallel()
 	for _, trip := range []time.Duration{40 * time.Millisecond, 95 * time.Millisecond} {
-		t.Run(trip.String(), func(t *testing.T) {
-			sim.PairOrAlone(t, func(s *sim.Story, alone bool) {
-				c := s.Connect("w1", "g1")
-				s.Write(c, '1')
-				s.CurrentCopies(c, alone)
-				time.Sleep(3 * time.Second)
-				for _, manager := range s.Named("m") {
-					s.Net.Delay(manager, trip/2)
-				}
-				waitsOfWrites(s, c, time.Millisecond)
-				waits := slices.Concat(waitsOfWrites(s, c, 10*time.Millisecond), waitsOfWrites(s, c, 300*time.Millisecond))
-				if len(waits) > 0 {
-					s.Errorf("writes took %v", waits)
-				}
-				s.Within(20*time.Millisecond, "a read", func() { s.Expect(c, '2') })
-				for _, manager := range s.Named("m") {
-					s.Net.Delay(manager, 0)
-				}
-				expectAWriteToBeTold(s)
+		for name, alone := range map[string]bool{"a pair": false, "an only copy": true} {
+			t.Run(trip.String()+", "+name, func(t *testing.T) {
+				atEachLevel(t, func(s *sim.Story) {
+					c := s.Connect("w1", "g1")
+					s.Write(c, '1')
+					s.CurrentCopies(c, alone)
+					time.Sleep(3 * time.Second)
+					for _, manager := range s.Named("m") {
+						s.Net.Delay(manager, trip/2)
+					}
+					waitsOfWrites(s, c, time.Millisecond)
+					waits := slices.Concat(waitsOfWrites(s, c, 10*time.Millisecond), waitsOfWrites(s, c, 300*time.Millisecond))
+					if len(waits) > 0 {
+						s.Errorf("writes took %v", waits)
+					}
+					s.Within(20*time.Millisecond, "a read", func() { s.Expect(c, '2') })
+					for _, manager := range s.Named("m") {
+						s.Net.Delay(manager, 0)
+					}
+					expectAWriteToBeTold(s)
+				})
 			})
-		})
+		}
 	}
 }
 

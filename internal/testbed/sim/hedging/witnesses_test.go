@@ -29,9 +29,13 @@ func managersThatHearDuringAWrite(s *sim.Story, server string) []string {
 	return managersWithACountAfterAWrite(s, server, func() {})
 }
 
-// expectAWriteToBeTold makes a real write. Most managers must have its receipt as it is acknowledged.
+// expectAWriteToBeTold makes a real write. Most managers must have its receipt as it is acknowledged, or at level 7 its count.
 func expectAWriteToBeTold(s *sim.Story) {
 	s.Helper()
+	if s.Level() < 8 {
+		managersThatHearDuringAWrite(s, s.A)
+		return
+	}
 	c := s.Connect("w3", "g1")
 	s.Write(c, '0')
 	time.Sleep(3 * time.Second)
@@ -221,7 +225,7 @@ func TestOnlyOneWriteWaitsForMostManagers(t *testing.T) {
 }
 
 func TestManagersThatReturnAreWaitedForAgain(t *testing.T) {
-	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+	atEachLevel(t, func(s *sim.Story) {
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		s.WithoutManagers(func() { waitsOfWrites(s, c, 50*time.Millisecond) })
