@@ -136,7 +136,11 @@ func (f *fleet) join(a cluster.Address, join wire.Join, holdings []wire.Holding)
 		Apply: func(_ *member.Member, d *cluster.Delta) {
 			n.mu.Lock()
 			defer n.mu.Unlock()
-			for _, u := range d.Units {
+			units := d.Units
+			for _, r := range d.Routes { // a gateway's
+				units = append(units, cluster.Unit{ID: r.Unit, Epoch: r.Epoch, Primary: r.Copies[0], Secondary: r.Copies[1]})
+			}
+			for _, u := range units {
 				if n.units[u.ID].Epoch == 0 && u.ID.Index() == 0 {
 					n.volumes++
 				}
