@@ -23,6 +23,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A fault must not start other work](calm-faults.md)
 - [Would a rack's loss fit?](capacity.md)
 - [Cascading moves](cascading-moves.md)
+- [A dropped copy catches up from the tail](catch-up-from-the-tail.md)
 - [When a request goes through another gateway](changing-gateways.md)
 - [Checking owners: a model, rivals and a contest](checking-owners.md)
 - [Checkpoints without bursts](checkpoint-pace.md)

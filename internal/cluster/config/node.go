@@ -56,6 +56,7 @@ type NodeFile struct {
 	// Capacity is the most that a server stores; at least `"512MiB"`. The default is the whole disk.
 	Capacity string `toml:"capacity,omitempty"`
 	// Memory is about the most that a server's requests take; at least `"64MiB"`. The default is `"512MiB"`.
+	// Up to an eighth of it, and at most 64 MiB, holds recent writes for copies that are briefly away.
 	Memory string `toml:"memory,omitempty"`
 	// NeverPutBack promises that a server's machine is never reverted to a snapshot. Requests wait for no manager if all of their unit's servers have it. Off by default.
 	//

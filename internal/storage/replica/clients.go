@@ -20,6 +20,7 @@ type clients struct {
 	ranges ranges
 	layering
 	conforming
+	waking
 	// parked requests wait for the primary to serve, and have done so for parkedFor. Writes that it had already taken count too.
 	parked    []*Request
 	parkedFor time.Duration
@@ -41,6 +42,9 @@ func (r *Replica) Request(q *Request) {
 		return
 	}
 	q.IO.Writer.Shared = c.rec.Shared
+	if q.IO.Op.Writes() {
+		c.noteWakes(q)
+	}
 	c.start(q)
 }
 
@@ -157,6 +161,7 @@ func (c *clients) finish() {
 	}
 	if committed >= p.lastOrdered && p.serving() {
 		c.local.agreed.reach(c.local.head)
+		c.local.tail.allAgreed()
 	}
 	for c.writes.Len() > 0 && c.writes.Peek().op <= committed && !p.writeAwaitsStandIn(c.writes.Peek()) {
 		c.settle(c.writes.Pop())

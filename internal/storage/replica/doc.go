@@ -47,6 +47,9 @@
 // disk, and then the higher is the right one to keep. See failover.go. In a unit with
 // more than two copies, it first tries to send the lower those writes. See tail.go.
 //
+// A stale copy that has kept running, and is a prefix of the primary's, gets only the
+// changes that it missed. See catchup.go.
+//
 // # Why a copy is never counted too early
 //
 // A learner becomes a required follower before the primary asks the log to count

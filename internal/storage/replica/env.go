@@ -41,6 +41,10 @@ type Host interface {
 	HoldBack(bytes int) (tooMany bool)
 	// HoldTail is the same for the bytes in their tails.
 	HoldTail(bytes int) (tooMany bool)
+	// TailsAreLarge comes well before that. No changes are then kept for a copy that has been dropped.
+	TailsAreLarge() bool
+	// NoteReplay tells of the bytes that such a copy is sent from a tail.
+	NoteReplay(bytes int)
 	// DiskStalled reports whether this server's disk has work and has stopped finishing it.
 	DiskStalled() bool
 	// ProbeHangs reports whether it has no other work, and has not finished its probe for seconds.

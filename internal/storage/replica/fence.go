@@ -89,7 +89,7 @@ func (p *primary) fateOfFenced(io *wire.IO) writers.Fate {
 	return p.local.writers.Fate(io.Writer, io.Numbers())
 }
 
-// orderState gives a change of no data the next place in the unit's order, here and on the required followers.
+// orderState gives a change of no data the next place in the unit's order, here and on the followers that have a head.
 func (p *primary) orderState(op store.Op, kind wire.ApplyOp, detail any) wire.Code {
 	before := p.local.head
 	op.Kind, op.Head, op.Unagreed = store.SetState, p.nextHead(), p.unagreed()
@@ -100,7 +100,8 @@ func (p *primary) orderState(op store.Op, kind wire.ApplyOp, detail any) wire.Co
 	msg := wire.Apply{Op: kind, Head: op.Head, Unagreed: op.Unagreed, Detail: wire.Marshal(detail)}
 	p.local.remember(before, &msg, buf.Buf{})
 	for _, f := range p.followers {
-		if f.required && f.state == streaming { // any other gets the table with its catch-up point, and the pending replicas after it
+		// A learner that is being filled gets the table with its catch-up point, and the pending replicas after it.
+		if f.state == streaming && (f.required || f.learner.replays) {
 			f.send(&msg, buf.Buf{}, p.lastOrdered, nil)
 		}
 	}

@@ -109,7 +109,7 @@ func (p *primary) open(f *follower) Open {
 	f.state, f.sent, f.vouched = opening, 0, p.trust.trusted
 	f.session = wire.Session{Unit: p.rec.ID, Joined: p.Joined, Count: p.Host.NewSession()}
 	return Open{f.id, wire.Open{Session: f.session, Epoch: p.rec.Epoch, Record: p.rec.Signed, Head: p.local.head, Term: p.since,
-		Trusted: p.trust.trusted, HasTail: p.local.tail.changes.Len() > 0}}
+		Trusted: p.trust.trusted, HasTail: p.rec.levelsCopies() && p.local.tail.changes.Len() > 0}}
 }
 
 // keepOpen opens a session with a secondary that has none. Nothing is ordered
@@ -126,12 +126,14 @@ func (p *primary) keepOpen(f *follower) {
 	}
 }
 
-// Opened takes a secondary's answer to Open, and the record in it if that is the log's.
+// Opened takes the answer to an Open, and the record in it if that is the log's.
 func (r *Replica) Opened(now time.Time, session wire.Session, code wire.Code, reply *wire.Opened, rec *Record) {
 	p := &r.primary
 	switch f := p.in(session); {
 	case f == nil:
 		return
+	case f.learner != nil:
+		f.learner.beginCatchUp(code, reply, rec != nil && rec.Epoch > r.env.rec.Epoch)
 	case code != wire.OK:
 		f.close()
 		f.openAt = now.Add(reopenSoon)
@@ -151,6 +153,7 @@ func (r *Replica) meet(now time.Time, f *follower, reply *wire.Opened) {
 			f.confirm(r.primary.lastRead)
 		}
 	case missed != nil:
+		f.state = replaying
 		f.replay(missed)
 	default:
 		f.close()

@@ -16,6 +16,8 @@ import (
 // forwards reports whether an op should go to the learner. If not, its chunks will be copied instead.
 func (l *Learner) forwards(op *store.Op) bool {
 	switch {
+	case l.replays:
+		return l.forwardsAfterReplay(len(op.Data.B))
 	case op.Layers != nil:
 		return l.forwardsTable(op.Layers)
 	case l.Realigning(): // the next comparison finds it
@@ -38,6 +40,9 @@ func (l *Learner) forwards(op *store.Op) bool {
 // changeFor returns an op's change as the learner gets it. An unfinished copy has no head. A chunk that only reads alike must not
 // take the primary's version: if the session ended before it was copied, the next comparison would call it equal.
 func (l *Learner) changeFor(op *store.Op, msg wire.Apply) wire.Apply {
+	if l.replays {
+		return msg
+	}
 	msg.Head, msg.Writer = cluster.Head{}, writers.Stamp{}
 	switch {
 	case op.Layers != nil:

@@ -227,7 +227,9 @@ func (c *clients) reviewHold() {
 
 func (c *clients) settled() bool { return c.local.durable >= c.settledAt }
 
-func (c *clients) parksWrites() bool { return !c.heldUntil.IsZero() || !c.settled() }
+func (c *clients) parksWrites() bool {
+	return !c.heldUntil.IsZero() || !c.settled() || c.mayBeDeposed()
+}
 
 // hasSnapshot reports whether the unit has what a request reads. If not, it has been refused.
 // A snapshot that is newer than the table may have been cut by a later primary.

@@ -26,6 +26,8 @@ type local struct {
 	agreed             agreement
 	salts              salts
 	hedges             hedges
+	// previous is the copy's mark before the last change.
+	previous wire.Receipt
 	// logsChanges is whether the store has a ChangeLog, once it has finished those ops.
 	logsChanges bool
 	// writingTerm is the term whose writes the copy takes, as primary or follower.
@@ -86,6 +88,7 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 		l.noteChange(op, replacesTerms)
 	}
 	if advances {
+		l.previous = l.mark()
 		l.salts.add(op)
 	} else if setsHead && op.Head != l.head {
 		l.salts = salts{}

@@ -34,8 +34,9 @@ func (r *Record) Alone() bool { return len(r.InSync) == 1 }
 // hasSpare reports whether two copies would still be current if one were dropped.
 func (r *Record) hasSpare() bool { return len(r.InSync) > cluster.MinCopies }
 
-// keepsTails counts stale copies too, and one that is being added, since a secondary hears late that the log has counted it.
-func (r *Record) keepsTails() bool {
+// levelsCopies reports whether current copies bring each other level from their tails. It counts stale copies too,
+// and one that is being added, since a secondary hears late that the log has counted it.
+func (r *Record) levelsCopies() bool {
 	return len(r.InSync)+len(r.Stale) > cluster.MinCopies || r.Target != 0 && r.Leaving == 0
 }
 

@@ -71,7 +71,9 @@ func (r *Replica) Next() Output {
 func (r *Replica) Adopt(now time.Time, rec *Record) {
 	if rec != nil && rec.Epoch > r.env.rec.Epoch {
 		// The suspicions and pauses were all about the old record.
+		old := r.env.rec
 		r.env.rec = rec
+		r.local.awaitDropped(old)
 		r.trust.behind, r.failover.hints = nil, hints{}
 		r.compared.forget()
 		r.log.pauses = pauses{}

@@ -49,6 +49,16 @@ func (s *salts) at(head cluster.Head) uint64 {
 	return uint64(s.list[len(s.list)-1-int(s.last-head.Seq)])
 }
 
+// newest returns the salt of the last change that has one, or zero if that is not known.
+func (s *salts) newest() uint64 {
+	for _, salt := range slices.Backward(s.list) {
+		if salt != 0 {
+			return uint64(salt)
+		}
+	}
+	return 0
+}
+
 // contradict reports whether a receipt is for another change than the copy has in that place.
 func (s *salts) contradict(r wire.Receipt) bool {
 	own := s.at(r.Head)

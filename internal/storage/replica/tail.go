@@ -17,21 +17,42 @@ import (
 // one, and stays so as it gets the very changes that it missed, in order, each with its stamp and its term.
 // A replay gives no consent. The session is opened again afterwards, and goes on only if the heads are then equal.
 //
+// A tail also serves a copy that has been dropped: see catchup.go. For that the primary of two copies keeps one too, and
+// for a while after a drop no change leaves it.
+//
 // Tails are in memory, and may be forgotten at any time. That costs a resync, and never data.
 
-// tailOverhead is about what a change takes beside its data.
-const tailOverhead = 256
+const (
+	// tailOverhead is about what a change takes beside its data.
+	tailOverhead = 256
+	// A dropped copy is awaited for awaitedSweeps, or until the tail has maxAwaitedBytes. A replay is not paced, and
+	// sends a block as often as it was written. So a refill is the better way for a copy that has missed more.
+	awaitedSweeps   = 10
+	maxAwaitedBytes = 8 << 20
+)
 
 // tail ends at the copy's head, unless it is empty.
 type tail struct {
 	*env
 	changes fifo.Queue[tailChange]
+	bytes   int // the weight of those
+	// awaited lists the stale copies for which changes are kept, in the order of their drops.
+	awaited []awaitedCopy
 	// idle is set from a Sweep until the next change.
 	idle bool
 }
 
+type awaitedCopy struct {
+	id cluster.NodeID
+	// dropped is the epoch of the first record here that had it stale.
+	dropped cluster.Epoch
+	// from is the Seq up to which it is known to have the changes.
+	from   uint64
+	sweeps int
+}
+
 type tailChange struct {
-	before cluster.Head
+	before wire.Receipt // the copy's mark
 	term   cluster.Epoch
 	msg    wire.Apply
 	data   buf.Buf
@@ -42,19 +63,66 @@ func (c *tailChange) weight() int { return cap(c.data.B) + tailOverhead }
 // remember takes the change that has just moved the head on from before.
 func (l *local) remember(before cluster.Head, msg *wire.Apply, data buf.Buf) {
 	t := &l.tail
-	if !l.rec.keepsTails() {
+	if !t.wanted() {
 		t.keep(0)
 		return
 	}
-	c := tailChange{before, l.writingTerm, *msg, data.Retain()}
+	c := tailChange{l.previous, l.writingTerm, *msg, data.Retain()}
 	c.msg.Detail = slices.Clone(msg.Detail)
 	t.mustEndAt(before)
-	t.keep(int(msg.Unagreed))
 	t.changes.Push(c)
-	t.idle = false
-	if tooMany := t.Host.HoldTail(c.weight()); tooMany {
+	t.bytes, t.idle = t.bytes+c.weight(), false
+	t.trim(msg)
+	tooMany := t.Host.HoldTail(c.weight())
+	for len(t.awaited) > 0 && (tooMany || t.bytes > maxAwaitedBytes || t.Host.TailsAreLarge()) {
+		t.awaited = t.awaited[1:]
+		t.trim(msg)
+	}
+	if tooMany {
 		t.keep(0)
 	}
+}
+
+// wanted reports whether another copy may come to need this one's changes.
+func (t *tail) wanted() bool {
+	mayDropPartner := t.isPrimary() && !t.rec.Alone() && t.Host.Level() >= catchUpLevel
+	return t.rec.levelsCopies() || mayDropPartner || len(t.awaited) > 0
+}
+
+// trim forgets the changes that every current or awaited copy has. It takes the newest.
+func (t *tail) trim(last *wire.Apply) {
+	needed := int(last.Unagreed) + 1
+	if len(t.awaited) > 0 {
+		needed = max(needed, int(last.Head.Seq-t.awaited[0].from))
+	}
+	t.keep(needed)
+}
+
+// allAgreed frees the tail of a primary of two copies at once, so that those take no more memory than their writes in flight.
+func (t *tail) allAgreed() {
+	if len(t.awaited) == 0 && !t.rec.levelsCopies() {
+		t.keep(0)
+	}
+}
+
+// awaitDropped takes the record that a new one has just replaced.
+func (l *local) awaitDropped(old *Record) {
+	t, rec := &l.tail, l.rec
+	if !rec.Current(l.Self) || l.Host.Level() < catchUpLevel {
+		t.awaited = nil
+		return
+	}
+	t.awaited = slices.DeleteFunc(t.awaited, func(a awaitedCopy) bool { return !rec.stale(a.id) })
+	for _, id := range rec.Stale {
+		if old.Current(id) {
+			t.awaited = append(t.awaited, awaitedCopy{id: id, dropped: rec.Epoch, from: l.head.Seq - uint64(t.changes.Len())})
+		}
+	}
+}
+
+// giveUp stops keeping changes for a stale copy.
+func (t *tail) giveUp(id cluster.NodeID) {
+	t.awaited = slices.DeleteFunc(t.awaited, func(a awaitedCopy) bool { return a.id == id })
 }
 
 // mustEndAt stops the process if a change has moved the head and was not remembered. A replay would pass over it.
@@ -68,6 +136,7 @@ func (t *tail) mustEndAt(head cluster.Head) {
 func (t *tail) keep(n int) {
 	for t.changes.Len() > n {
 		c := t.changes.Pop()
+		t.bytes -= c.weight()
 		t.Host.HoldTail(-c.weight())
 		t.out.release(c.data)
 	}
@@ -77,33 +146,16 @@ func (t *tail) keep(n int) {
 // A copy with no head may be half filled, unless it is trusted.
 func (t *tail) after(head cluster.Head, trusted bool) []tailChange {
 	all := t.changes.All()
-	first := slices.IndexFunc(all, func(c tailChange) bool { return c.before == head })
+	first := slices.IndexFunc(all, func(c tailChange) bool { return c.before.Head == head })
 	if first < 0 || head == (cluster.Head{}) && !trusted {
 		return nil
 	}
 	return all[first:]
 }
 
-// replay sends a secondary the changes that it lacks.
-func (f *follower) replay(changes []tailChange) {
-	f.state = replaying
-	for i, c := range changes {
-		if i == 0 || c.term != changes[i-1].term {
-			f.send(&wire.Apply{Op: wire.ApplyTerm, Head: cluster.Head{Epoch: c.term}}, buf.Buf{}, 0, nil)
-		}
-		f.send(&c.msg, c.data, 0, nil)
-	}
-}
-
 // isLarge reports whether the tail's memory is worth a probe. A small one waits for the link's
 // routine probes, or at a light load each write would cost more pings than it has messages.
-func (t *tail) isLarge() bool {
-	bytes := 0
-	for _, c := range t.changes.All() {
-		bytes += c.weight()
-	}
-	return bytes > 32<<10
-}
+func (t *tail) isLarge() bool { return t.bytes > 32<<10 }
 
 // Sweep frees the tail of a unit that has been idle since the last Sweep. Each change says how
 // many before it are still needed, but nothing follows the last. The caller sweeps about once a second.
@@ -112,8 +164,13 @@ func (r *Replica) Sweep() {
 	if t.changes.Len() == 0 {
 		return
 	}
+	for i := range t.awaited {
+		t.awaited[i].sweeps++
+	}
+	t.awaited = slices.DeleteFunc(t.awaited, func(a awaitedCopy) bool { return a.sweeps >= awaitedSweeps })
 	var settled bool
 	switch {
+	case len(t.awaited) > 0:
 	case !t.rec.Current(t.Self) && following == nil || t.rec.Alone():
 		settled = true
 	case p.leading:

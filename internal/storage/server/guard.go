@@ -49,6 +49,7 @@ func (u *unit) begin(q *request) {
 	}
 	if q.IO.Op.Writes() {
 		q.Access, u.need = &u.s.access, q.IO.Demand.Need
+		q.Wakes = u.s.countWakes()
 	}
 	u.replica.Request(&q.Request)
 	u.s.hurry(u.id)

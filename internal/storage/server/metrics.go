@@ -12,7 +12,8 @@ type counters struct {
 	reads, readBytes, writes, writtenBytes atomic.Uint64
 	degradedWrites, duplicates             atomic.Uint64
 	stale, fenced                          atomic.Uint64
-	copiedBytes, scrubbedBytes             atomic.Uint64
+	copiedBytes, replayedBytes             atomic.Uint64
+	scrubbedBytes                          atomic.Uint64
 	repaired, unreadable, hedged           atomic.Uint64
 	quorumReads, managerConfirmed          atomic.Uint64
 }
@@ -66,6 +67,7 @@ func (s *Server) Collector() prometheus.Collector {
 	counter("stale_refusals", "Requests refused for an old epoch.", &c.stale)
 	counter("fenced_refusals", "Requests refused from fenced gateways.", &c.fenced)
 	counter("copied_bytes", "Bytes sent for moves and resyncs.", &c.copiedBytes)
+	counter("replayed_bytes", "Of those, recent writes sent from memory to a copy that was briefly away.", &c.replayedBytes)
 	counter("scrubbed_bytes", "Bytes checked by the scrub.", &c.scrubbedBytes)
 	counter("repaired_blocks", "Bad blocks here that were rewritten from the other copy.", &c.repaired)
 	counter("unreadable_blocks", "Bad blocks found for which no current copy had good data.", &c.unreadable)
@@ -76,5 +78,6 @@ func (s *Server) Collector() prometheus.Collector {
 	counter("late_managers", "Times that requests began to go on without the managers.", &s.member.Rounds().FoundLate)
 	gauge("used_bytes", "Bytes stored.", func() int64 { return s.store.Usage().Used })
 	gauge("capacity_bytes", "Bytes that may be stored.", func() int64 { return s.store.Usage().Capacity })
+	gauge("tail_bytes", "Memory for recent writes that another copy may lack.", s.tails.bytes.Load)
 	return registry
 }

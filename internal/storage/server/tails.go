@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// maxTails bounds the bytes in all of a server's tails (replica/tail.go). Most are of writes in flight.
-	maxTails   = 256 << 20
-	sweepEvery = time.Second
+	// These bound the bytes in all of a server's tails (replica/tail.go), in multiples of link.MayHoldBack. That makes an eighth
+	// and a half of its memory setting, up to 64 and 256 MiB. Beyond the first, most are of writes in flight.
+	largeTails, maxTails = 2, 8
+	sweepEvery           = time.Second
 )
 
 // tails knows which units have a tail, so that a sweep visits no others.
@@ -40,7 +41,14 @@ type unitHost struct {
 func (h unitHost) HoldTail(bytes int) bool {
 	h.u.tail.bytes += bytes
 	h.s.tails.list(h.u)
-	return h.s.tails.bytes.Add(int64(bytes)) > maxTails
+	return h.s.tails.bytes.Add(int64(bytes)) > maxTails*h.s.link.MayHoldBack()
+}
+
+func (h host) TailsAreLarge() bool { return h.s.tails.bytes.Load() > largeTails*h.s.link.MayHoldBack() }
+
+func (h host) NoteReplay(bytes int) {
+	h.s.counts.copiedBytes.Add(uint64(bytes))
+	h.s.counts.replayedBytes.Add(uint64(bytes))
 }
 
 // list has a unit swept once, if it has a tail. The caller holds the unit's lock.
@@ -55,7 +63,7 @@ func (t *tails) list(u *unit) {
 	wait.Signal(t.wake)
 }
 
-// listed returns the units of three copies that have been written in the last second or two.
+// listed returns the units that have been written in the last second or two.
 func (t *tails) listed() []*unit {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -25,6 +25,7 @@
 - [A quorum's outage passed for one slow answer](a-quorums-outage-passed-for-a-slow-answer.md)
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
 - [A rebuild waited for a cooldown after its target died](a-rebuild-waited-after-its-target-died.md)
+- [A replay landed on an older disk than the one that had shown its head](a-replay-landed-on-an-older-disk.md)
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [A volume's short last block, once lost, could never be written](a-short-last-block-could-never-be-written.md)

@@ -1,0 +1,195 @@
+package snapshots
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/sim"
+)
+
+// absence is a family whose volumes have one unit each, and a server that is briefly cut off.
+type absence struct {
+	*family
+	away string
+	// replayed and refilled are the bytes that its last return cost.
+	replayed, refilled int64
+}
+
+// tellOfAbsences runs a story with two copies and with three. "v" has a snapshot, and has been written since.
+func tellOfAbsences(t *testing.T, shape sim.Shape, script func(a *absence, snapshot string)) {
+	t.Parallel()
+	for copies := 2; copies <= 3; copies++ {
+		t.Run(fmt.Sprint(copies, " copies"), func(t *testing.T) {
+			volume := admin.NewVolume{Size: 2 * sim.MiB, UnitSize: 2 * sim.MiB, Copies: copies}
+			sim.TellOn(t, shape, volume, func(s *sim.Story) {
+				a := &absence{family: newFamily(s)}
+				a.edit("v", change{0, 64 << 10, 'a'}, change{sim.MiB, 64 << 10, 'a'})
+				snapshot := a.snapshot("v")
+				a.edit("v", change{4096, 8192, 'b'})
+				script(a, snapshot)
+			})
+		})
+	}
+}
+
+// leave cuts off a volume's last copy, and has it dropped.
+func (a *absence) leave(volume string) {
+	units, err := a.Admin().Placement(a.Context(), volume)
+	a.Must(err)
+	a.away = units[0].Copies[len(units[0].Copies)-1]
+	a.use(volume, func(c *nbdclient.Client) {
+		a.Isolate(true, a.away)
+		(&editor{a.Story, c, a.images[volume]}).edit(change{8192, 8192, 'c'})
+	})
+}
+
+// rejoin heals the cut, and compares the disks.
+func (a *absence) rejoin() {
+	a.Helper()
+	copied, replayed := a.Total(copiedBytes), a.Total(replayedBytes)
+	a.Isolate(false, a.away)
+	a.Whole()
+	a.replayed = a.Total(replayedBytes) - replayed
+	a.refilled = a.Total(copiedBytes) - copied - a.replayed
+}
+
+const copiedBytes, replayedBytes = "causeway_server_copied_bytes_total", "causeway_server_replayed_bytes_total"
+
+func (a *absence) expectCatchUp() {
+	a.Helper()
+	if a.rejoin(); a.replayed == 0 || a.refilled != 0 {
+		a.Errorf("%d bytes were replayed and %d refilled, want only a replay", a.replayed, a.refilled)
+	}
+	a.checkOnReturnedCopy()
+}
+
+func (a *absence) expectRefill() {
+	a.Helper()
+	if a.rejoin(); a.replayed != 0 || a.refilled == 0 {
+		a.Errorf("%d bytes were replayed and %d refilled, want only a refill", a.replayed, a.refilled)
+	}
+	a.checkOnReturnedCopy()
+}
+
+// checkOnReturnedCopy reads every export once the primary of "v" has gone.
+func (a *absence) checkOnReturnedCopy() {
+	a.Helper()
+	if primary := a.Unit().Copies[0]; primary != a.away {
+		a.Must(a.Stop(primary, true))
+		time.Sleep(2 * time.Second)
+	}
+	a.checkAll()
+}
+
+func TestACatchUpCarriesSnapshotsAndFences(t *testing.T) {
+	tellOfAbsences(t, sim.FourRacks, func(a *absence, _ string) {
+		a.leave("v")
+		a.snapshot("v")
+		a.edit("v", change{100, 9000, 'd'}, change{sim.MiB, sim.MiB, 0}) // each is a new writer, and fences the last
+		a.snapshot("v")
+		a.edit("v", change{sim.MiB, 4096, 'e'})
+		a.expectCatchUp()
+	})
+}
+
+// The copy leaves at each of several moments of the merge.
+func TestACatchUpCarriesAMerge(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 400*time.Millisecond; delay = 2*delay + 10*time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			tellOfAbsences(t, sim.FourRacks, func(a *absence, snapshot string) {
+				a.edit("v", change{sim.MiB + 4096, 8192, 'd'})
+				a.SlowDisks(5 * time.Millisecond)
+				a.Must(a.tryDelete(snapshot))
+				time.Sleep(delay)
+				a.leave("v")
+				a.expectCatchUp()
+			})
+		})
+	}
+}
+
+func TestNoCatchUpCrossesARollback(t *testing.T) {
+	tellOfAbsences(t, sim.FourRacks, func(a *absence, snapshot string) {
+		a.leave("v")
+		a.rollBackInLog(snapshot)
+		a.edit("v", change{0, 4096, 'd'})
+		a.expectRefill()
+	})
+}
+
+func TestACatchUpFollowsARollback(t *testing.T) {
+	tellOfAbsences(t, sim.FourRacks, func(a *absence, snapshot string) {
+		a.Must(a.tryRollBack(snapshot))
+		a.edit("v", change{0, 4096, 'd'})
+		a.leave("v")
+		a.expectCatchUp()
+	})
+}
+
+func TestACatchUpCarriesTheFillsOfAClone(t *testing.T) {
+	tellOfAbsences(t, sim.FourRacks, func(a *absence, snapshot string) {
+		clone := a.clone(snapshot)
+		a.leave(clone)
+		a.edit(clone, change{sim.MiB + 100, 200, 'd'})
+		a.expectCatchUp()
+	})
+}
+
+func TestACatchUpGoesOnBesideAMove(t *testing.T) {
+	tellOfAbsences(t, sim.FourRacks, func(a *absence, _ string) {
+		a.edit("v", change{0, 2 * sim.MiB, 'd'})
+		leaving := a.A
+		a.MoveSlowly(leaving)
+		a.leave("v")
+		a.edit("v", change{sim.MiB, 4096, 'e'})
+		if a.rejoin(); a.replayed == 0 {
+			a.Error("nothing was replayed")
+		}
+		a.DrainAway(leaving)
+		a.Whole()
+		a.checkOnReturnedCopy()
+	})
+}
+
+func TestACopyOnAnOldDiskIsNotCaughtUp(t *testing.T) {
+	tellOfAbsences(t, sim.FourRacks, func(a *absence, _ string) {
+		copies := a.Unit().Copies
+		revert := a.Snapshot(copies[len(copies)-1])
+		a.leave("v")
+		revert()
+		a.expectRefill()
+	})
+}
+
+// The replay reaches the copy, and the log never counts it. The managers are then restored to before its drop.
+func TestRestoredManagersLoseNothingToACatchUp(t *testing.T) {
+	tellOfAbsences(t, sim.FourRacks, func(a *absence, _ string) {
+		backup := a.BackUpManagers()
+		a.leave("v")
+		a.edit("v", change{sim.MiB, 4096, 'd'})
+		a.HangLog(true)
+		a.Isolate(false, a.away)
+		a.AwaitWithin(5*time.Second, "the replay", func() bool { return a.Total(replayedBytes) > 0 })
+		a.CrashAndRestore(backup)
+		a.Whole()
+		a.checkOnReturnedCopy()
+	})
+}
+
+// The last release would take a catch-up for a refill, and forget its head.
+func TestNoCopyIsCaughtUpAtTheLastLevel(t *testing.T) {
+	tellOfAbsences(t, sim.FourRacks.AtLevel(cluster.Level(7)), func(a *absence, _ string) {
+		a.leave("v")
+		if a.rejoin(); a.replayed != 0 {
+			a.Errorf("%d bytes were replayed", a.replayed)
+		}
+		a.Upgrade()
+		a.leave("v")
+		a.expectCatchUp()
+	})
+}
