@@ -23,6 +23,21 @@ the absent server, or for `disk-lost`. [That was once fixed](../bugs/copies/idle
 window was 2 s. Small clusters keep that fix: up to about 500 units, failing all over costs the log milliseconds, so
 nothing is held. One approval for each survivor would remove the price, but hedged reads rest on what it would change.
 
+**Measured.** 400 servers in 20 racks and 120 gateways ran as processes on 32 AMD EPYC cores, in a tmpfs, with 324,000
+units of 32 GiB. 120 clients sent 2,400 requests of 4 KiB a second to 4,320 of those, 30% of them writes. One rack was
+isolated for 4 s. The builds took turns. The new one, 1352f6d9, also has the gateways' rounds and the incremental ring.
+
+| | ca46262b | 1352f6d9 |
+| --- | --- | --- |
+| Units that failed over | 32,183; 32,425; 32,003 | 357; 348; 345 |
+| Longest stall at the loss, ms | 4,977; 1,951; 5,182 | 131; 107; 111 |
+| At the return, ms | 2,685; 567; 2,344 | 918; 840; 1,686 |
+| CPU beyond the load's, s | 272; 186; 258 | 84; 86; 100 |
+| Stolen, s | 41; 1; 5 | 2; 2; 3 |
+
+The loss misses its 100 ms narrowly. **The return misses its 150 ms by far,** and is worse than the release's best run. With
+so few rejoins left it is not the units' work. It was not profiled.
+
 **What failed.**
 
 - *Only clients wake a unit,* as in the prototype. We ran the simulations with the size limit at zero, so that every story
