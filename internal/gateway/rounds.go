@@ -143,7 +143,7 @@ func (r *rounds) tellsFirst(p *piece, receipt wire.Receipt, body buf.Buf, unused
 	}
 	w := r.await(p, telling)
 	w.receipt, w.body, w.unused = receipt, body.Retain(), unused
-	if !r.routes.member.Rounds().Tell(told, member.Sharing{Write: p.io.Op.Writes(), Company: r.company(p)}, w) {
+	if !r.routes.member.Rounds().Tell(told, member.Terms{Write: p.io.Op.Writes(), Company: r.company(p)}, w) {
 		go w.RoundEnded(member.Outcome{Verdict: member.Late})
 	}
 	return true

@@ -22,16 +22,27 @@ If the managers are late there, the request goes, or goes again, to a copy that 
 | Block status | Its reply has no receipt, so the server makes its rounds. |
 | The upgrade | Level 7 keeps the servers' counted rounds, as `CountRounds`. A server leaves one last count as it learns of level 8. Its watches nearly always do that too, so no test fails without that round. |
 
-## What it gives up
+## Going on without the managers
 
-Requests go on without the managers after 30 ms, where it was 100 ms or 1 s. Their receipts are still sent, so a pause loses none that it did not lose before.
-A cut or a restart of most managers is different: nothing reaches them until it ends. One that lasts from 30 to 100 ms, or to 1 s for an only copy, used to be outwaited, and now counts as a longer one does.
-If the servers and gateways lose power before it ends, and every current copy returns on an old disk, its writes are lost unnoticed.
-To keep the long waits for a cut, and shorten only those for a pause, a node would have to see the managers' kernels acknowledge. TCP may hold that back for 40 ms, so it was not built.
+A pause of the managers may cost only a frame. But no history without reverted memory may newly give old data, and level 7 outwaits outages of up to 200 ms, or 1 s for an only copy.
+The history in question is such an outage, a power cut of the servers and gateways before it ends, and old disks under every current copy.
+
+| option | longest write as all managers pause, are killed | that history |
+| --- | --- | --- |
+| Level 7, in a lab at 2,000 requests a second | 105 ms, 106 ms | Closed |
+| Go on after 10 and 20 ms | 34 ms, 34 to 36 ms | Open: 21 of 30 simulated cuts and kills, of 50 to 800 ms, newly gave old data. So did a pause of 90 ms. |
+| Also send each receipt before answering (`posts.go`) | The same | Closed for a pause, since a paused process's kernel keeps what it is sent |
+| Also keep the long waits for tells, unless most managers' machines accept a connection (`outage.go`) | About 35 ms, and 210 | Closed. This was chosen. |
+| Tell a pause from a cut by TCP's acknowledgements | Not built | TCP may hold one back for 40 ms. |
+
+So the price is a longer stall of writes when most managers are dead, or out of every route's reach. Level 7 takes 200 ms for that only on a server that has no other work.
+A wait of 100 ms would match its busy servers, but newly lost a lone write in a cut of 170 ms. A paused virtual machine accepts no connection, and counts as cut off.
+Asks never wait long, since only reverted memory makes them matter. That does open a history: every copy's memory is reverted, and the reader's gateway and the primary both wait over 20 ms for the managers. Reads then get old data until the managers' answer comes.
+A server that is cut from the managers along with its gateway now seeks a detour at once. That took 122 ms in the simulation, where level 7 gave up and told nobody.
 
 ## Wrong guesses
 
-- "Their receipts are still sent" was at first false for a pause. A manager has one call in flight, so a write's receipt waited behind the unanswered ask, while the write was acknowledged. A pause of 90 ms, a power cut of the other nodes within it and two old disks then gave old data, where level 7 outwaits the pause (`TestAWriteDuringABriefPauseOfTheManagersOutlastsOldDisks`). It was found by rereading the rule against that history. For 200 ms a server now [posts](../../internal/control/member/posts.go) each receipt before it answers.
+- The first version to land took it that late managers are told anyway. That was false even for a pause. A manager has one call in flight, so a write's receipt waited behind the unanswered ask, while the write was acknowledged. A pause of 90 ms, a power cut of the other nodes within it and two old disks then gave old data, where level 7 outwaits the pause (`TestAWriteDuringABriefPauseOfTheManagersOutlastsOldDisks`). It was found by rereading the rule against that history.
 - The bound on the log's lag held a write for 200 ms as managers resumed from a pause of 2 s, since they counted the pause as lag. A node that has found them silent now gives them 1 s to catch up.
 - A write that is cut off from the managers now reaches the disks 30 ms later. Four stories gave it 20 ms, and so no longer met their fault. Two showed that by a known bug that went missing, and one of those seemed to be fixed for the wrong reason. A search for the pattern found the others.
 - The first test of a read that must tell paused the writer's gateway, and passed with the rule taken out. It now cuts that gateway off, and fails without the rule.

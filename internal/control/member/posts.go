@@ -11,11 +11,8 @@ import (
 // Why a brief pause of the managers loses no receipt, though no request outwaits it.
 //
 // A manager has one round in flight, so later receipts would stay on the server until it resumes, and go with the server's power.
-// So once the managers are late, a server also posts each receipt before it answers: it sends it to them all, and awaits no reply.
-// The machine of a paused manager keeps that for it. Posts pile up there, so they are made only for postFor.
-
-// postFor is as long as a write waits for the managers at level 7: once at its secondary, and once at its primary.
-const postFor = 2 * timing.QuorumRead
+// So once the managers are found to be paused, a server also posts each receipt before it answers: it sends it to them all, and awaits no reply.
+// The machine of a paused manager keeps that for it. Posts pile up there, so they are made only for a briefOutage.
 
 // posts has the receipts that wait for the server's pace to allow the next.
 type posts struct {
@@ -24,10 +21,10 @@ type posts struct {
 	timer *time.Timer
 }
 
-// beginPosts takes the rounds that a server has just given up. Some managers may not have been sent even the first.
-func (r *Rounds) beginPosts(now time.Time, unanswered ...*round) {
-	r.posts.until = now.Add(postFor)
-	for _, of := range unanswered {
+// beginPosts posts what the rounds have. Some managers may not have been sent even the present one.
+func (r *Rounds) beginPosts(now time.Time) {
+	r.posts.until = now.Add(briefOutage)
+	for _, of := range r.unanswered() {
 		for _, told := range of.entries {
 			if told.Receipt != (wire.Receipt{}) {
 				r.posts.next.add(told)
@@ -58,7 +55,7 @@ func (r *Rounds) post(told wire.UnitReceipt, w Waiter) (waits bool) {
 func (r *Rounds) postWhenDue() {
 	r.mu.Lock()
 	r.sendPost(time.Now())
-	over := r.posts.next.giveUp()
+	over := r.posts.next.letGo(nil)
 	r.mu.Unlock()
 	over.deliver()
 }

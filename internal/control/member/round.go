@@ -48,7 +48,9 @@ type entryKey struct {
 type waiting struct {
 	waiter Waiter
 	entry  int
-	write  bool
+	// tells is false for an ask.
+	tells bool
+	Terms
 }
 
 // add returns the receipt's entry. The replies that one process gets in one term are of one history, so the highest stands for all.
@@ -128,12 +130,15 @@ func (r *round) count(a *wire.RoundReply) (enough bool) {
 	return r.answers == r.majority
 }
 
-// giveUp returns all who wait.
-func (r *round) giveUp() (over endings) {
-	for _, w := range r.waiting {
-		over = append(over, ended{w.waiter, Outcome{Verdict: Late}})
-	}
-	r.waiting, r.unawaited = nil, true
+// letGo returns all who wait, but for those that an outage holds.
+func (r *round) letGo(o *outage) (over endings) {
+	r.waiting = slices.DeleteFunc(r.waiting, func(w waiting) bool {
+		goes := !o.holds(w)
+		if goes {
+			over, r.unawaited = append(over, ended{w.waiter, Outcome{Verdict: Late}}), true
+		}
+		return goes
+	})
 	return over
 }
 

@@ -29,7 +29,7 @@ const (
 	// A request can meet both patiences in turn, and must still be answered within a frame of film.
 	gatewayPatience = 2 * timing.Tick
 	serverPatience  = timing.Stall
-	// gatherWithin is the longest that a request waits for company. See Sharing.
+	// gatherWithin is the longest that a request waits for company. See Terms.
 	gatherWithin = 2 * time.Millisecond
 	// roundsBurst is how far a node may get ahead of its pace, so that a lone request waits for no timer.
 	roundsBurst = 5 * time.Millisecond
@@ -75,10 +75,12 @@ type WaiterFunc func(Outcome)
 // RoundEnded calls f.
 func (f WaiterFunc) RoundEnded(o Outcome) { f(o) }
 
-// Sharing says how a request shares its round.
-type Sharing struct {
+// Terms say how a request waits for its round.
+type Terms struct {
 	// Write is set for a write's receipt, which also waits for a log that is behind.
 	Write bool
+	// OnlyCopy is set for the receipt of a copy that has no partner.
+	OnlyCopy bool
 	// Company is how many requests should wait before the round begins. A round costs the same for one as for many.
 	Company int
 }
@@ -96,6 +98,8 @@ type Rounds struct {
 	calls map[string]func() // each cancels a call
 	// late is set from a round that outlasts the node's patience until one that does not.
 	late bool
+	// outage is nil unless they are late at a server.
+	outage *outage
 	// recheckAfter is the pause before a round that only finds out whether the managers are still late.
 	recheckAfter time.Duration
 	hold         logHold
@@ -123,18 +127,18 @@ func (m *Member) Rounds() *Rounds { return m.rounds }
 
 // Ask fetches a unit's receipt, in a round that begins after the call. If the managers are late, it returns false, and w is not called.
 func (r *Rounds) Ask(id cluster.UnitID, company int, w Waiter) (waits bool) {
-	return r.Tell(wire.UnitReceipt{Unit: id}, Sharing{Company: company}, w)
+	return r.Tell(wire.UnitReceipt{Unit: id}, Terms{Company: company}, w)
 }
 
 // Tell is like Ask, and leaves a receipt with the managers even if they are late.
-func (r *Rounds) Tell(told wire.UnitReceipt, s Sharing, w Waiter) (waits bool) {
+func (r *Rounds) Tell(told wire.UnitReceipt, s Terms, w Waiter) (waits bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	entry := r.next.add(told)
+	wait := waiting{waiter: w, entry: r.next.add(told), tells: told.Receipt != wire.Receipt{}, Terms: s}
 	r.next.unawaited = r.next.unawaited || r.late
 	switch {
-	case !r.late:
-		r.next.waiting, waits = append(r.next.waiting, waiting{waiter: w, entry: entry, write: s.Write}), true
+	case !r.late || r.outage.holds(wait):
+		r.next.waiting, waits = append(r.next.waiting, wait), true
 	case r.post(told, w):
 		waits = true
 	case s.Write:
@@ -186,7 +190,7 @@ func (r *Rounds) start() {
 // begin ends the present round, for which nobody waits any longer.
 func (r *Rounds) begin(now time.Time) {
 	if r.member.ctx.Err() != nil {
-		r.present = nil
+		r.present, r.outage = nil, nil
 		go r.noteLate()
 		return
 	}
@@ -238,7 +242,7 @@ func (r *Rounds) end() (over endings) {
 	r.present = nil
 	r.watch.Stop()
 	if r.late && time.Since(done.began) < r.patience() {
-		r.late, r.recheckAfter = false, 0
+		r.late, r.outage, r.recheckAfter = false, nil, 0
 	}
 	over = r.hold.learn(done.logLag)
 	if weigh := r.member.cfg.Weigh; weigh != nil && done.unawaited {
@@ -246,7 +250,7 @@ func (r *Rounds) end() (over endings) {
 	}
 	for _, w := range done.waiting {
 		e := ended{w.waiter, done.outcomes[w.entry].Outcome}
-		if !w.write || !r.hold.takes(e) {
+		if !w.Write || !r.hold.takes(e) {
 			over = append(over, e)
 		}
 	}
@@ -282,9 +286,9 @@ func (r *Rounds) patience() time.Duration {
 func (r *Rounds) planTick(now time.Time) {
 	p := r.present
 	switch left := r.patience() - p.waited; {
-	case r.late:
+	case r.late && !r.outage.mayHold():
 		p.tick = timing.QuorumRead
-	case left > 0:
+	case !r.late && left > 0:
 		p.tick = min(left, timing.Tick)
 	default:
 		p.tick = timing.Tick
@@ -306,14 +310,22 @@ func (r *Rounds) review(now time.Time) (over endings) {
 	if p == nil || now.Sub(p.tickedAt) < p.tick { // the tick was for an earlier round
 		return nil
 	}
-	p.waited += min(now.Sub(p.tickedAt), p.tick+timing.Tick/2)
+	step := min(now.Sub(p.tickedAt), p.tick+timing.Tick/2)
+	p.waited += step
 	switch {
-	case !r.late && p.waited >= r.patience() && !r.isDeaf(p.waited):
-		over = r.giveUp()
 	case r.late:
-		over = r.hold.excuse(now)
+		if r.outage != nil {
+			r.outage.waited = max(r.outage.waited+step, p.waited)
+		}
+		if p.waited >= timing.QuorumRead {
+			over = r.hold.excuse(now)
+		}
+		over = append(over, r.letGo()...)
+	case p.waited >= r.patience() && !r.isDeaf(p.waited):
+		over = r.giveUp()
 	}
 	if r.late && p.waited >= timing.Retry { // the managers may have been replaced, or have refused it
+		over = append(over, p.letGo(nil)...)
 		r.begin(now)
 	} else {
 		r.planTick(now)
@@ -334,23 +346,32 @@ func (r *Rounds) isDeaf(waited time.Duration) bool {
 	return true
 }
 
-// giveUp lets all go who wait for a round. Their receipts are still told.
-func (r *Rounds) giveUp() (over endings) {
-	unanswered := []*round{r.next}
-	if r.present != nil {
-		unanswered = []*round{r.present, r.next}
-	}
+// giveUp finds the managers late.
+func (r *Rounds) giveUp() endings {
 	if !r.late {
 		r.late = true
 		r.FoundLate.Add(1)
-		if r.member.cfg.Self.Role == cluster.Server { // a gateway has its requests repeated
-			r.beginPosts(time.Now(), unanswered...)
+		if r.member.cfg.Self.Role == cluster.Server && r.member.ctx.Err() == nil {
+			r.outage = &outage{waited: serverPatience}
+			go r.diagnose(r.outage)
 		}
 	}
-	for _, of := range unanswered {
-		over = append(over, of.giveUp()...)
+	return r.letGo()
+}
+
+// letGo ends the waits that do without late managers. Their receipts are still told.
+func (r *Rounds) letGo() (over endings) {
+	for _, of := range r.unanswered() {
+		over = append(over, of.letGo(r.outage)...)
 	}
 	return over
+}
+
+func (r *Rounds) unanswered() []*round {
+	if r.present == nil {
+		return []*round{r.next}
+	}
+	return []*round{r.present, r.next}
 }
 
 // pace spaces a node's rounds, so that all the nodes of its role together call each manager under 50,000 times a second.

@@ -26,7 +26,8 @@ func (receiptGuard) release(u *unit, q *request) {
 		return
 	}
 	w := u.afterRound(q, func(q *request) { u.s.answer(u, q) })
-	if !u.s.member.Rounds().Tell(wire.UnitReceipt{Unit: u.id, Receipt: q.Receipt}, member.Sharing{Write: q.IO.Op.Writes()}, w) {
+	terms := member.Terms{Write: q.IO.Op.Writes(), OnlyCopy: u.replica.Record().Alone()}
+	if !u.s.member.Rounds().Tell(wire.UnitReceipt{Unit: u.id, Receipt: q.Receipt}, terms, w) {
 		u.s.answer(u, q)
 	}
 }

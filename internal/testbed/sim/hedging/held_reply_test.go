@@ -18,7 +18,7 @@ func holdAReply(s *sim.Story, beforeTheKill func(tell func() (refused bool))) (t
 	editor, unit, managers := s.Connect("w1", "g1"), s.Record().ID, s.Named("m")
 	s.Write(editor, '1')
 	time.Sleep(3 * time.Second)
-	s.CutBetween(true, []string{s.A, "g1"}, s.Besides("", s.A, s.B, "g1"))
+	s.Isolate(true, s.A, s.B, "g1") // or the primary would tell them by a detour through the secondary
 	s.CutBetween(true, []string{s.B}, []string{"g1"})
 	fork, revert := s.SnapshotMemory(s.B, s.Besides("", s.A, s.B)...)
 	fork.Handle(wire.KindApply, func(r *link.Request) { r.Reply(wire.OK, new(wire.Timed).Append([]byte{0}), buf.Buf{}) })

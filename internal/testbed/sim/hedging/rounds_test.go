@@ -344,3 +344,49 @@ func TestAWriteDuringABriefPauseOfTheManagersOutlastsOldDisks(t *testing.T) {
 		}
 	}
 }
+
+// Nothing reaches managers that are dead or cut off, so the write must outwait as long an outage as it does at level 7.
+func TestAWriteDuringABriefOutageOfTheManagersOutlastsOldDisks(t *testing.T) {
+	t.Parallel()
+	cut := func(s *sim.Story) (end func()) {
+		s.Isolate(true, s.Named("m")...)
+		return func() { s.Isolate(false, s.Named("m")...) }
+	}
+	kill := func(s *sim.Story) (end func()) {
+		s.EachManager(s.Kill)
+		return func() { s.EachManager(s.Start) }
+	}
+	for name, test := range map[string]struct {
+		outage func(*sim.Story) (end func())
+		alone  bool
+		lasts  time.Duration
+	}{
+		"pair, cut":         {cut, false, 170 * time.Millisecond},
+		"pair, killed":      {kill, false, 90 * time.Millisecond},
+		"only copy, cut":    {cut, true, 800 * time.Millisecond},
+		"only copy, killed": {kill, true, 800 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEachLevel(t, func(s *sim.Story) {
+				c := s.Connect("w1", "g1")
+				s.Write(c, '1')
+				s.CurrentCopies(c, test.alone)
+				time.Sleep(3 * time.Second)
+				time.AfterFunc(test.lasts, test.outage(s))
+				loseTheLastWrite(s, func() { s.Write(c, '2') })
+			})
+		})
+	}
+}
+
+func TestAPrimaryTellsByADetourIfItAndTheGatewayAreCutFromTheManagers(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		time.Sleep(3 * time.Second)
+		s.CutBetween(true, []string{"g1", s.A}, s.Named("m"))
+		loseTheLastWrite(s, func() {
+			s.Within(200*time.Millisecond, "the write", func() { s.Write(c, '2') }) // after that it would go on untold
+		})
+	})
+}
