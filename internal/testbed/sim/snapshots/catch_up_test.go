@@ -2,6 +2,7 @@ package snapshots
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -96,18 +97,78 @@ func TestACatchUpCarriesSnapshotsAndFences(t *testing.T) {
 	})
 }
 
-// The copy leaves at each of several moments of the merge.
+// A merge waits for a stale copy, so a replay has only its changes that were in flight. The copy leaves at each of its steps.
 func TestACatchUpCarriesAMerge(t *testing.T) {
+	tellOfAbsences(t, sim.FourRacks, func(a *absence, _ string) {
+		a.SlowDisks(10 * time.Millisecond)
+		var drops int
+		for round := range 16 {
+			snapshot, copies := a.snapshot("v"), a.Unit().Copies
+			a.edit("v", change{4096, 8192, byte('d' + round)}, change{sim.MiB + 4096, 8192, byte('d' + round)})
+			a.away = copies[len(copies)-1]
+			time.AfterFunc(time.Duration(round)*10*time.Millisecond, func() { a.Isolate(true, a.away) })
+			a.Must(a.tryDelete(snapshot))
+			time.Sleep(2 * time.Second)
+			drops += len(copies) - a.Unit().Current
+			if a.rejoin(); a.refilled != 0 {
+				a.Errorf("round %d: %d bytes were refilled", round, a.refilled)
+			}
+		}
+		if drops == 0 {
+			a.Error("no merge had a copy dropped")
+		}
+		a.checkOnReturnedCopy()
+	})
+}
+
+// The copy that is accepted has kept running, and so has one that is a prefix of it.
+func TestNoCatchUpCrossesAnAcceptedLoss(t *testing.T) {
+	sim.TellOfThree(t, sim.FourRacks, admin.NewVolume{Size: sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
+		a, copies := &absence{family: newFamily(s)}, s.Unit().Copies
+		a.edit("v", change{0, 4096, 'a'})
+		a.leave("v")
+		a.Isolate(true, copies[1])
+		a.edit("v", change{4096, 4096, 'b'}) // this one may yet arrive, once the cut heals
+		a.edit("v", change{0, 4096, 'b'})    // only on the primary
+		a.Must(a.Stop(a.A, true))
+		a.Isolate(false, copies[1:]...)
+		a.Must(a.Wipe(a.A))
+		a.Must(a.Start(a.A))
+		time.Sleep(5 * time.Second)
+		a.AcceptLoss(copies[1])
+		time.Sleep(5 * time.Second)
+		if replayed := a.Total(replayedBytes); replayed != 0 {
+			a.Errorf("%d bytes were replayed", replayed)
+		}
+		a.ExpectIn(fmt.Sprint("v/since-", a.Record().Accepted), map[int64]byte{0: 'a', 8192: 'c'})
+	})
+}
+
+// TestAFamilyReadsRightlyThroughBriefAbsences cuts one server after another off, for up to a second, amid random operations.
+func TestAFamilyReadsRightlyThroughBriefAbsences(t *testing.T) {
 	t.Parallel()
-	for delay := time.Duration(0); delay < 400*time.Millisecond; delay = 2*delay + 10*time.Millisecond {
-		t.Run(delay.String(), func(t *testing.T) {
-			tellOfAbsences(t, sim.FourRacks, func(a *absence, snapshot string) {
-				a.edit("v", change{sim.MiB + 4096, 8192, 'd'})
-				a.SlowDisks(5 * time.Millisecond)
-				a.Must(a.tryDelete(snapshot))
-				time.Sleep(delay)
-				a.leave("v")
-				a.expectCatchUp()
+	for seed := range 2 * *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			volume := twoUnits
+			volume.Copies = 2 + int(seed%2)
+			sim.TellOn(t, sim.FourRacks, volume, func(s *sim.Story) {
+				f, dice, servers := newFamily(s), rand.New(rand.NewPCG(seed, 3)), s.Named("s")
+				f.edit("v", change{sim.MiB / 2, 2 * sim.MiB, 'a'})
+				for range 16 {
+					victim := servers[dice.IntN(len(servers))]
+					after := time.Duration(dice.IntN(40_000)) * time.Microsecond
+					length := time.Duration(dice.IntN(1000)) * time.Millisecond
+					time.AfterFunc(after, func() { s.Isolate(true, victim) })
+					time.AfterFunc(after+length, func() { s.Isolate(false, victim) })
+					f.randomStep(dice)
+					f.randomStep(dice)
+					time.Sleep(length)
+					f.Whole()
+				}
+				f.checkAll()
+				if s.Total(replayedBytes) == 0 {
+					s.Error("no copy was caught up")
+				}
 			})
 		})
 	}
