@@ -122,8 +122,8 @@ func (r *rounds) needsAsk(p *piece) bool {
 		return true
 	}
 	p.insight.tenure = tenure
-	if known := &unit.rounds.coverage; known.tenure == tenure && known.includes(&p.io) && p.learntFrom(unit.rounds.told) {
-		p.insight.informed, p.insight.term, p.round.asked = true, known.term, unit.rounds.told
+	if known := &unit.rounds().coverage; known.tenure == tenure && known.includes(&p.io) && p.learntFrom(unit.rounds().told) {
+		p.insight.informed, p.insight.term, p.round.asked = true, known.term, unit.rounds().told
 		return false
 	}
 	if tenure.Owner == 0 && p.io.Snapshot == 0 { // so that the primary says whether it has shut the last writers out
@@ -168,12 +168,12 @@ func (r *rounds) inform(p *piece, receipt wire.Receipt) {
 	if unit == nil {
 		return
 	}
-	known := &unit.rounds.coverage
+	known := &unit.rounds().coverage
 	if in.informed { // its copy has begun another term, so the next request asks
 		*known = coverage{}
 		return
 	}
-	isTold := receipt.Head == cluster.Head{} || unit.rounds.told.Covers(receipt)
+	isTold := receipt.Head == cluster.Head{} || unit.rounds().told.Covers(receipt)
 	if p.io.Rounds != wire.ByGateway || !isTold || in.tenure != r.tenures[p.io.Unit.Volume()] {
 		return
 	}

@@ -36,6 +36,13 @@ type unitRounds struct {
 	neverReverted bool
 }
 
+func (u *route) rounds() *unitRounds {
+	if u.used == nil {
+		u.used = new(unitRounds)
+	}
+	return u.used
+}
+
 // roundWait is a piece's part in the rounds, and its member.Waiter.
 type roundWait struct {
 	rounds *rounds
@@ -64,11 +71,11 @@ func (r *rounds) asksFirst(p *piece) (waits bool) {
 	managers, unit := r.routes.member.Rounds(), r.routes.units[p.io.Unit]
 	p.io.Rounds = wire.ByServer
 	switch mustAsk := r.needsAsk(p); {
-	case unit == nil, unit.rounds.neverReverted, r.routes.handingOver(), !p.io.Op.HasReceipt():
+	case unit == nil, unit.rounds().neverReverted, r.routes.handingOver(), !p.io.Op.HasReceipt():
 	case !mustAsk && !p.io.Op.Writes():
 		p.io.Rounds = wire.ByGateway
-	case r.d.admission.now() < unit.rounds.contendedUntil:
-	case mustAsk || unit.rounds.told == wire.Receipt{}: // the managers take no receipt that follows none of theirs
+	case r.d.admission.now() < unit.rounds().contendedUntil:
+	case mustAsk || unit.rounds().told == wire.Receipt{}: // the managers take no receipt that follows none of theirs
 		return managers.Ask(p.io.Unit, r.company(p), r.await(p, asking))
 	case !managers.Late():
 		p.io.Rounds = wire.ByGateway
@@ -111,9 +118,9 @@ func (r *rounds) note(p *piece, note wire.Note) {
 	}
 	p.insight.note = note
 	if unit := r.routes.units[p.io.Unit]; unit != nil {
-		unit.rounds.neverReverted = note&wire.NeverReverted != 0
+		unit.rounds().neverReverted = note&wire.NeverReverted != 0
 		if p.io.Rounds == wire.ByServer && p.io.Op.Writes() { // the managers' receipt is no longer this gateway's
-			unit.rounds.coverage = coverage{}
+			unit.rounds().coverage = coverage{}
 		}
 	}
 }
@@ -130,13 +137,13 @@ func (r *rounds) tellsFirst(p *piece, receipt wire.Receipt, body buf.Buf, unused
 		return false
 	}
 	unit := r.routes.units[p.io.Unit]
-	if unit == nil || unit.rounds.told.Covers(receipt) {
+	if unit == nil || unit.rounds().told.Covers(receipt) {
 		return false
 	}
-	told := wire.UnitReceipt{Unit: p.io.Unit, Receipt: receipt, Follows: unit.rounds.told.Head}
+	told := wire.UnitReceipt{Unit: p.io.Unit, Receipt: receipt, Follows: unit.rounds().told.Head}
 	if w := &p.round; w.unanimous && p.io.Seen == w.asked {
 		if receipt.Head.Compare(w.asked.Head) <= 0 {
-			unit.rounds.noteTold(receipt)
+			unit.rounds().noteTold(receipt)
 			return false
 		}
 		told.Follows = cluster.MaxHead(told.Follows, w.asked.Head)
@@ -171,11 +178,11 @@ func (w *roundWait) RoundEnded(o member.Outcome) {
 	switch unit := w.rounds.routes.units[p.io.Unit]; {
 	case unit == nil:
 	case o.Verdict == member.Heard:
-		unit.rounds.noteTold(w.receipt)
+		unit.rounds().noteTold(w.receipt)
 		w.rounds.inform(p, w.receipt)
 	case o.Verdict == member.Refused:
-		unit.rounds.told, unit.rounds.contendedUntil = wire.Receipt{}, now+contendedFor
-		unit.rounds.coverage = coverage{}
+		unit.rounds().told, unit.rounds().contendedUntil = wire.Receipt{}, now+contendedFor
+		unit.rounds().coverage = coverage{}
 	}
 	if o.Verdict != member.Heard {
 		w.repeat(o)
