@@ -7,7 +7,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/transport/timing"
 )
 
 // Why copies that were reverted, by however little, serve no old data.
@@ -21,19 +20,12 @@ import (
 // A read tells too, or it could show a write that its writer's gateway has yet to tell, and that old disks could take back.
 //
 // The gateway makes both rounds, since it can share them among the requests to all servers. While the managers are late
-// there, the copy makes them. Clients must go on without the managers, so while they are late there too, nobody waits.
-// The managers are still told then, and servers report their floors. The durations here choose only between waiting
-// and doing without. See journal/design/gateways-make-the-rounds.md.
+// there, the copy makes them. Clients must go on without the managers, so while they are late there too,
+// requests soon stop waiting: see late.go and outage.go. The managers are still told then, and servers report their floors.
+// Durations choose only between waiting and doing without. See journal/design/gateways-make-the-rounds.md.
 
-const (
-	// A request can meet both patiences in turn, and must still be answered within a frame of film.
-	gatewayPatience = 2 * timing.Tick
-	serverPatience  = timing.Stall
-	// gatherWithin is the longest that a request waits for company. See Terms.
-	gatherWithin = 2 * time.Millisecond
-	// roundsBurst is how far a node may get ahead of its pace, so that a lone request waits for no timer.
-	roundsBurst = 5 * time.Millisecond
-)
+// gatherWithin is the longest that a request waits for company. See Terms.
+const gatherWithin = 2 * time.Millisecond
 
 // Verdict is how a wait for a round has ended.
 type Verdict uint8
@@ -94,6 +86,8 @@ type Rounds struct {
 	mu sync.Mutex
 	// present is nil unless a round is in flight.
 	present, next *round
+	// latest is the last that has begun.
+	latest *round
 	// calls has the one call that each manager may have in flight, so that a lost manager costs nothing more.
 	calls map[string]func() // each cancels a call
 	// late is set from a round that outlasts the node's patience until one that does not.
@@ -131,42 +125,26 @@ func (r *Rounds) Ask(id cluster.UnitID, company int, w Waiter) (waits bool) {
 }
 
 // Tell is like Ask, and leaves a receipt with the managers even if they are late.
-func (r *Rounds) Tell(told wire.UnitReceipt, s Terms, w Waiter) (waits bool) {
+func (r *Rounds) Tell(told wire.UnitReceipt, terms Terms, w Waiter) (waits bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	wait := waiting{waiter: w, entry: r.next.add(told), tells: told.Receipt != wire.Receipt{}, Terms: s}
+	wait := waiting{waiter: w, entry: r.next.add(told), tells: told.Receipt != wire.Receipt{}, Terms: terms}
 	r.next.unawaited = r.next.unawaited || r.late
 	switch {
 	case !r.late || r.outage.holds(wait):
 		r.next.waiting, waits = append(r.next.waiting, wait), true
 	case r.post(told, w):
 		waits = true
-	case s.Write:
+	case terms.Write:
 		waits = r.hold.takes(ended{w, Outcome{Verdict: Late}})
 	}
-	if r.next.noteCompany(s.Company) {
+	if r.next.noteCompany(terms.Company) {
 		r.beginWhenDue()
 	}
 	return waits
 }
 
-// Late reports whether the managers are, as far as this node knows.
-func (r *Rounds) Late() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.late
-}
-
-// noteLate takes the word of another kind of call to all the managers, so that no request waits for them twice.
-func (r *Rounds) noteLate() {
-	r.mu.Lock()
-	over := r.giveUp()
-	r.planRecheck()
-	r.mu.Unlock()
-	over.deliver()
-}
-
-// beginWhenDue needs r.mu, like all the methods below that take no lock.
+// beginWhenDue needs r.mu, like every method of Rounds that takes no lock.
 func (r *Rounds) beginWhenDue() {
 	if r.present != nil {
 		return
@@ -197,7 +175,7 @@ func (r *Rounds) begin(now time.Time) {
 	view := r.member.View()
 	r.pace.note(now, view, r.member.cfg.Self.Role)
 	r.Made.Add(1)
-	r.present, r.next = r.next, new(round)
+	r.present, r.latest, r.next = r.next, r.next, new(round)
 	r.present.begin(now, r.member.joined.Epoch, len(view.Managers)/2+1)
 	for name, cancel := range r.calls {
 		if !view.hasManager(name) {
@@ -214,7 +192,7 @@ func (r *Rounds) begin(now time.Time) {
 }
 
 func (r *Rounds) call(manager string) {
-	of := r.present
+	of := r.latest
 	r.calls[manager] = of.send(r.member.peer(manager), func(a *wire.RoundReply) {
 		r.mu.Lock()
 		over := r.answered(manager, of, a)
@@ -223,14 +201,14 @@ func (r *Rounds) call(manager string) {
 	})
 }
 
-// answered takes nil for a call that has failed. A manager that answers an earlier round is then told the present one.
+// answered takes nil for a call that has failed. A manager that answers an earlier round is then told the latest, even if that has ended.
 func (r *Rounds) answered(manager string, of *round, a *wire.RoundReply) endings {
 	delete(r.calls, manager)
 	switch {
-	case r.present == nil || !r.member.View().hasManager(manager):
-	case of != r.present:
+	case !r.member.View().hasManager(manager):
+	case of != r.latest:
 		r.call(manager)
-	case a != nil && of.count(a):
+	case of == r.present && a != nil && of.count(a):
 		return r.end()
 	}
 	return nil
@@ -260,141 +238,4 @@ func (r *Rounds) end() (over endings) {
 		r.planRecheck()
 	}
 	return over
-}
-
-// planRecheck has an idle node find out when the managers are prompt again, or their log has caught up.
-// The pauses grow, since the managers may be late for want of CPU.
-func (r *Rounds) planRecheck() {
-	switch {
-	case r.present != nil || r.member.ctx.Err() != nil:
-	case r.hold.holds():
-		r.starter.Reset(timing.Stall)
-	case r.late:
-		r.starter.Reset(r.recheckAfter)
-		r.recheckAfter = min(2*r.recheckAfter+timing.Stall, wire.ReportEvery)
-	}
-}
-
-func (r *Rounds) patience() time.Duration {
-	if r.member.cfg.Self.Role == cluster.Gateway {
-		return gatewayPatience
-	}
-	return serverPatience
-}
-
-// planTick has the last tick come as the patience ends, however late the others were.
-func (r *Rounds) planTick(now time.Time) {
-	p := r.present
-	switch left := r.patience() - p.waited; {
-	case r.late && !r.outage.mayHold():
-		p.tick = timing.QuorumRead
-	case !r.late && left > 0:
-		p.tick = min(left, timing.Tick)
-	default:
-		p.tick = timing.Tick
-	}
-	p.tickedAt = now
-	r.watch.Reset(p.tick)
-}
-
-// tick counts the present round's wait, so that a pause of this process, as for a snapshot, is not held against the managers.
-func (r *Rounds) tick() {
-	r.mu.Lock()
-	over := r.review(time.Now())
-	r.mu.Unlock()
-	over.deliver()
-}
-
-func (r *Rounds) review(now time.Time) (over endings) {
-	p := r.present
-	if p == nil || now.Sub(p.tickedAt) < p.tick { // the tick was for an earlier round
-		return nil
-	}
-	step := min(now.Sub(p.tickedAt), p.tick+timing.Tick/2)
-	p.waited += step
-	switch {
-	case r.late:
-		if r.outage != nil {
-			r.outage.waited = max(r.outage.waited+step, p.waited)
-		}
-		if p.waited >= timing.QuorumRead {
-			over = r.hold.excuse(now)
-		}
-		over = append(over, r.letGo()...)
-	case p.waited >= r.patience() && !r.isDeaf(p.waited):
-		over = r.giveUp()
-	}
-	if r.late && p.waited >= timing.Retry { // the managers may have been replaced, or have refused it
-		over = append(over, p.letGo(nil)...)
-		r.begin(now)
-	} else {
-		r.planTick(now)
-	}
-	return over
-}
-
-// isDeaf reports whether a server has heard no node at all since its round began, so that the fault may be its own.
-// If it gave up then, it would answer its callers so late that it passed for one with a full port.
-func (r *Rounds) isDeaf(waited time.Duration) bool {
-	m := r.member
-	if m.cfg.Self.Role != cluster.Server || waited >= timing.Retry || !m.cfg.Link.DeafFor(waited-timing.Tick) {
-		return false
-	}
-	for _, manager := range m.View().Managers {
-		m.peer(manager.Name).Probe()
-	}
-	return true
-}
-
-// giveUp finds the managers late.
-func (r *Rounds) giveUp() endings {
-	if !r.late {
-		r.late = true
-		r.FoundLate.Add(1)
-		if r.member.cfg.Self.Role == cluster.Server && r.member.ctx.Err() == nil {
-			r.outage = &outage{waited: serverPatience}
-			go r.diagnose(r.outage)
-		}
-	}
-	return r.letGo()
-}
-
-// letGo ends the waits that do without late managers. Their receipts are still told.
-func (r *Rounds) letGo() (over endings) {
-	for _, of := range r.unanswered() {
-		over = append(over, of.letGo(r.outage)...)
-	}
-	return over
-}
-
-func (r *Rounds) unanswered() []*round {
-	if r.present == nil {
-		return []*round{r.next}
-	}
-	return []*round{r.present, r.next}
-}
-
-// pace spaces a node's rounds, so that all the nodes of its role together call each manager under 50,000 times a second.
-type pace struct {
-	due time.Time
-	// gap was worked out for view.
-	gap  time.Duration
-	view *View
-}
-
-func (p *pace) early(now time.Time) time.Duration { return p.due.Sub(now.Add(roundsBurst)) }
-
-func (p *pace) note(now time.Time, view *View, role cluster.Role) {
-	if view != p.view {
-		p.view, p.gap = view, 0
-		for _, n := range view.nodes {
-			if n.Role == role {
-				p.gap += timing.QuorumGapPerNode
-			}
-		}
-	}
-	if p.due.Before(now) {
-		p.due = now
-	}
-	p.due = p.due.Add(p.gap)
 }

@@ -326,8 +326,8 @@ func TestADroppedPrimaryNamesItsSuccessorThoughItLacksTheManagersReceipt(t *test
 // At level 7 the write outwaits the pause. Now it does not, so its receipt must be with the managers' machines by then.
 func TestAWriteDuringABriefPauseOfTheManagersOutlastsOldDisks(t *testing.T) {
 	t.Parallel()
-	for _, alone := range []bool{false, true} {
-		for _, after := range []time.Duration{0, 40 * time.Millisecond} {
+	for alone, pause := range map[bool]time.Duration{false: 90 * time.Millisecond, true: 900 * time.Millisecond} {
+		for _, after := range []time.Duration{0, 40 * time.Millisecond, pause * 3 / 4} {
 			t.Run(fmt.Sprint("only copy ", alone, "/", after), func(t *testing.T) {
 				atEachLevel(t, func(s *sim.Story) {
 					c := s.Connect("w1", "g1")
@@ -335,7 +335,7 @@ func TestAWriteDuringABriefPauseOfTheManagersOutlastsOldDisks(t *testing.T) {
 					s.CurrentCopies(c, alone)
 					time.Sleep(3 * time.Second)
 					s.EachManager(func(name string) error { return s.Pause(name, true) })
-					time.AfterFunc(90*time.Millisecond, func() { s.EachManager(func(name string) error { return s.Pause(name, false) }) })
+					time.AfterFunc(pause, func() { s.EachManager(func(name string) error { return s.Pause(name, false) }) })
 					s.BeginRead(c, 1<<20, 4096)
 					time.Sleep(after)
 					loseTheLastWrite(s, func() { s.Write(c, '2') })
@@ -388,5 +388,21 @@ func TestAPrimaryTellsByADetourIfItAndTheGatewayAreCutFromTheManagers(t *testing
 		loseTheLastWrite(s, func() {
 			s.Within(200*time.Millisecond, "the write", func() { s.Write(c, '2') }) // after that it would go on untold
 		})
+	})
+}
+
+// It may be the only one that does not restart.
+func TestASlowManagerGetsTheLastReceiptToo(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.Net.Delay("m3", 20*time.Millisecond)
+		time.Sleep(time.Second)
+		s.Write(c, '2')
+		s.Write(c, '3')
+		time.Sleep(100 * time.Millisecond)
+		if kept := keptReceipts(s); kept["m3"] != kept["m1"] {
+			s.Errorf("the managers have %+v", kept)
+		}
 	})
 }
