@@ -38,6 +38,16 @@ isolated for 4 s. The builds took turns. The new one, 1352f6d9, also has the gat
 The loss misses its 100 ms narrowly. **The return misses its 150 ms by far,** and is worse than the release's best run. With
 so few rejoins left it is not the units' work. It was not profiled.
 
+**This change alone,** against its parent 7a85aa07, on 8 of those cores with nothing stolen: 40 servers in 4 racks, 6
+gateways, 32,000 idle units, and 500 requests a second.
+
+| | without | with |
+| --- | --- | --- |
+| Units that failed over | 16,072; 16,073; 16,074 | 73; 70; 72 |
+| Longest stall at the loss, ms | 409; 412; 274 | 79; 91; 108 |
+| At the return, ms | 877; 412; 489 | 48; 30; 62 |
+| CPU beyond the load's, s | 30; 23; 21 | 10; 10; 11 |
+
 **What failed.**
 
 - *Only clients wake a unit,* as in the prototype. We ran the simulations with the size limit at zero, so that every story
