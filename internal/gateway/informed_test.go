@@ -95,3 +95,15 @@ func TestAnAttachThatKnowsMoreThanItsGatewayHasToldIsNotInformed(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadWaitsForNoCompanyFromInformedOnes(t *testing.T) {
+	r, reads := rounds{d: newDispatcher(nowhere{})}, new(flow)
+	for range 100 {
+		p := newPiece(wire.IO{Op: wire.Read}, terms{})
+		p.flow, p.insight.informed = reads, true
+		r.d.pieces.push(p)
+	}
+	if company := r.company(newPiece(wire.IO{Op: wire.Read}, terms{})); company != 0 {
+		t.Errorf("it waits for %d others", company)
+	}
+}

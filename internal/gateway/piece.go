@@ -156,8 +156,8 @@ type hop struct {
 // pieceList keeps pieces in the order in which they were started, so that a backlog is sent again oldest first.
 type pieceList struct {
 	first, last *piece
-	// Of len pieces, so many are in flows of writes.
-	len, writes int
+	// Of len pieces, so many are in flows of writes, and so many are reads that may need rounds.
+	len, writes, uninformedReads int
 }
 
 func (l *pieceList) empty() bool { return l.first == nil }
@@ -192,6 +192,8 @@ func (l *pieceList) count(p *piece, n int) {
 	l.len += n
 	if p.flow.writes {
 		l.writes += n
+	} else if !p.insight.informed {
+		l.uninformedReads += n
 	}
 }
 

@@ -89,7 +89,7 @@ func (r *rounds) company(p *piece) int {
 	const few = 8
 	alike := r.d.pieces.writes
 	if !p.io.Op.Writes() {
-		alike = r.d.pieces.len - alike
+		alike = r.d.pieces.uninformedReads
 	}
 	if alike < few {
 		return 0

@@ -374,3 +374,34 @@ func TestNoClientStaysInformedAcrossARollbackOrARestore(t *testing.T) {
 		})
 	}
 }
+
+func TestAConnectedOwnerIsInformedOnceAnUpgradeIsFinished(t *testing.T) {
+	sim.TellOn(t, sim.Shapes[0].AtLevel(7), oneUnit, func(s *sim.Story) {
+		s.Roll()
+		c, detach := s.ConnectByAttach("w1")
+		defer detach()
+		s.Write(c, '1')
+		_, err := s.Admin().FinishUpgrade(s.Context())
+		s.Must(err)
+		time.Sleep(3 * time.Second)
+		expectToAsk(s, c, '1')
+		expectInformed(s, c, '1')
+	})
+}
+
+// The managers forget a whole tenure, of which the reader's gateway has not heard either.
+func TestNoClientStaysInformedAcrossAGap(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		c := informedClients["a reader"](s, s.Dial("w1", "g1"))
+		revert := s.CopyDisks(s.Named("m")...)
+		s.Isolate(true, "g1")
+		takeVolume(s).Disconnect(s.Context())
+		time.Sleep(time.Second)
+		revert()
+		time.Sleep(15 * time.Second)
+		s.Isolate(false, "g1")
+		time.Sleep(5 * time.Second)
+		expectToAsk(s, c, '1')
+		expectInformed(s, c, '1')
+	})
+}
