@@ -389,18 +389,13 @@ func TestAConnectedOwnerIsInformedOnceAnUpgradeIsFinished(t *testing.T) {
 	})
 }
 
-// The managers forget a whole tenure, of which the reader's gateway has not heard either.
+// Managers that have all restarted cannot rule out that they have forgotten a whole tenure.
 func TestNoClientStaysInformedAcrossAGap(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
 		c := informedClients["a reader"](s, s.Dial("w1", "g1"))
-		revert := s.CopyDisks(s.Named("m")...)
-		s.Isolate(true, "g1")
-		takeVolume(s).Disconnect(s.Context())
-		time.Sleep(time.Second)
-		revert()
+		s.CopyDisks(s.Named("m")...)()
 		time.Sleep(15 * time.Second)
-		s.Isolate(false, "g1")
-		time.Sleep(5 * time.Second)
+		s.Create(admin.NewVolume{Name: "other", Size: 4 << 20}) // the gap ends with the next epoch
 		expectToAsk(s, c, '1')
 		expectInformed(s, c, '1')
 	})
