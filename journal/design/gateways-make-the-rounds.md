@@ -22,6 +22,48 @@ If the managers are late there, the request goes, or goes again, to a copy that 
 | Block status | Its reply has no receipt, so the server makes its rounds. |
 | The upgrade | Level 7 keeps the servers' counted rounds, as `CountRounds`. A server leaves one last count as it learns of level 8. Its watches nearly always do that too, so no test fails without that round. |
 
+## What it gains
+
+All ran on 3 AMD EPYC cores of a virtual machine whose other 29 were very busy. The same build's rates varied twofold from run to run, so only the builds of one set can be compared.
+[Informed clients](informed-clients.md) have the gains of that later step. These are from before it, in one run each of `causeway bench io --size 256MiB --duration 2s`, on a disk, with stolen time not recorded.
+
+| thousands a second for each core | ca46262b | rounds at gateways | c42e6f0d |
+| --- | --- | --- | --- |
+| Cached 4 KiB reads | 11.8 | 23.4 | 36.8 |
+| 4 KiB writes | 3.6 | 4.2 | 7.0 |
+
+### Where the writes' loss goes
+
+The ratio of all nodes' CPU time to the servers' is steady where the rates are not. Each cell has two runs in a tmpfs, with under 0.1 s stolen.
+
+| 4 KiB writes at depth 32 on each gateway | that ratio |
+| --- | --- |
+| c42e6f0d | 1.38, 1.38 |
+| This code with no round at all | 1.38, 1.40 |
+| Ask and tell, each as soon as the last round has ended | 1.83, 1.87 |
+| The same, waiting for company | 1.69, 1.69 |
+| Tell only, as an informed owner does | 1.73, 1.75 |
+| The same, waiting for company. **This landed.** | 1.59, 1.59 |
+| The same, for twice and four times as much company | 1.58, 1.56 and 1.59, 1.55 |
+| Tell only, in rounds 1 ms and 2 ms apart | 1.62, 1.67 and 1.49, 1.53 |
+| Tell only, calling just two managers | 1.63, 1.61 |
+
+With no round, the servers' own work was c42e6f0d's in one set (9.7 and 12.2 thousand writes for each of their cores, against 12.2 and 12.6) and lower in the other (10.4 and 14.5, against 13.8 and 20.1). The noise hides whether the salts and nonces cost anything.
+So the loss that can be seen is the rounds' messages, six for each round. In a profile of the managers, 59% was in system calls and 39% in Go's scheduler, which overlap. An idle process pays a wake-up for each call, and the handler hardly shows.
+Only fewer rounds help. A request now waits until half as many wait as are under way, for 2 ms at most, and not at all if fewer than 8 are under way.
+
+- A fixed gap of 2 ms gains more, but adds a millisecond to every write of a lightly loaded gateway. Among 120 gateways the pace is that gap anyway.
+- Calling two managers was not kept. Gateways would have to choose the same two, or their asks would disagree, and one restart would then leave a receipt with a single manager.
+
+### Latency in a larger fleet
+
+One unit had 2,250 requests a second, 30% of them writes, among 100 servers and 24 gateways as real processes. Its owner was informed. Each build ran once, with stolen time not recorded.
+
+| median and 99th percentile, ms | ca46262b | now | c42e6f0d |
+| --- | --- | --- | --- |
+| Read | 3.29, 9.8 | 0.71, 4.2 | 0.47, 3.5 |
+| Write | 5.53, 12.5 | 1.31, 6.1 | 0.64, 4.0 |
+
 ## Going on without the managers
 
 A pause of the managers may cost only a frame. But no history without reverted memory may newly give old data, and level 7 outwaits outages of up to 200 ms, or 1 s for an only copy.
@@ -32,7 +74,7 @@ The history in question is such an outage, a power cut of the servers and gatewa
 | Level 7, in a lab at 2,000 requests a second | 105 ms, 106 ms | Closed |
 | Go on after 10 and 20 ms | 34 ms, 34 to 36 ms | Open: 21 of 30 simulated cuts and kills, of 50 to 800 ms, newly gave old data. So did a pause of 90 ms. |
 | Also send each receipt before answering (`posts.go`) | The same | Closed for a pause, since a paused process's kernel keeps what it is sent |
-| Also keep the long waits for tells, unless most managers' machines accept a connection (`outage.go`) | About 35 ms, and 210 | Closed. This was chosen. |
+| Also keep the long waits for tells, unless most managers' machines accept a connection (`outage.go`) | 36 ms, and 214 to 240 | Closed. This was chosen. |
 | Tell a pause from a cut by TCP's acknowledgements | Not built | TCP may hold one back for 40 ms. |
 
 So the price is a longer stall of writes when most managers are dead, or out of every route's reach. Level 7 takes 200 ms for that only on a server that has no other work.
