@@ -28,6 +28,7 @@ func init() {
 		cmd.Flags().Uint64Var((*uint64)(&f.Since), "since", 0, "list only the decisions after this `epoch`")
 		cmd.Flags().IntVar(&f.Last, "last", 0, "list only the newest `n`")
 		cmd.Flags().BoolVar(&f.Changes, "changes", false, "with --json, add the units that each decision changed")
+		cmd.Flags().BoolVar(&f.All, "all", false, "also list the drops of third copies that were undone within two seconds")
 		return cmd
 	})
 }

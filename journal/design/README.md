@@ -95,6 +95,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Prior art](prior-art.md)
 - [One budget for probes](probe-budget.md)
 - [Promises that had been weakened](promises-that-had-been-weakened.md)
+- [Quick drops that are undone as the copy wakes](quick-drops.md)
 - [Reading ahead](read-ahead.md)
 - [Read errors](read-errors.md)
 - [What reading found that random faults had not](reading-for-faults.md)

@@ -1,6 +1,7 @@
 # Dropping only the odd one out
 
 [Three copies](three-copies.md) drop a late copy on little evidence. [Timed](three-copies-timed.md), that rule was both too eager and too slow.
+[Quick drops](quick-drops.md) have since replaced the brake, the memory of lags and the hold-off.
 
 | problem | how it showed | cause, from the nodes' logs |
 | --- | --- | --- |

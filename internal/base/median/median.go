@@ -1,7 +1,10 @@
 // Package median follows the median of a stream of durations, in one word of memory.
 package median
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// Each sample moves the estimate by this share, so about twenty in a row double or halve it.
@@ -22,5 +25,22 @@ func (r *Running) Add(sample time.Duration) {
 		r.aboveLeast += value / step
 	} else {
 		r.aboveLeast = max(r.aboveLeast-value/step, 0)
+	}
+}
+
+// Shared is a Running for many goroutines. Of two samples that are added at once, one may be lost.
+type Shared struct{ aboveLeast atomic.Int64 }
+
+func (s *Shared) load() Running { return Running{time.Duration(s.aboveLeast.Load())} }
+
+// Value returns the estimate.
+func (s *Shared) Value() time.Duration { return s.load().Value() }
+
+// Add takes a sample.
+func (s *Shared) Add(sample time.Duration) {
+	was := s.load()
+	now := was
+	if now.Add(sample); now != was {
+		s.aboveLeast.Store(int64(now.aboveLeast))
 	}
 }

@@ -1,10 +1,21 @@
 package wire
 
+import "time"
+
+// Hiccup is just over the longest for which a sound virtual machine commonly pauses.
+const Hiccup = 80 * time.Millisecond
+
 // Only a unit with more than two copies makes these requests.
 const (
 	// Lead makes the asker, a current copy, the primary, and drops nobody.
 	Lead ChangeKind = ShowHead + 1
-	// Overdue is a cause to Degrade: the partner is silent, or its disk is well behind both other copies'.
+	// Overdue is a cause to Degrade: the partner is well behind both other copies.
 	// The log grants it without probers, and only while the unit can spare a copy.
 	Overdue Cause = NoRoom + 1
+	// MissedPing is a cause to Degrade from level 8: the partner has missed a ping. The leader grants it without probers,
+	// if the partner is late for the leader too, and two other copies' servers answer. The log has it as Unreachable.
+	MissedPing Cause = Overdue + 1
 )
+
+// Quick reports whether a drop for this cause needs no probers.
+func (c Cause) Quick() bool { return c == Overdue || c == MissedPing }

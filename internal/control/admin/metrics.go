@@ -62,7 +62,7 @@ func collect(s Status, space Capacity, cells string, out chan<- prometheus.Metri
 	count("volumes", "Volumes.", s.Volumes)
 	count("units", "Units.", s.Units.Total)
 	count("units_degraded", "Units with one current copy in reach.", s.Units.OnOneCopy())
-	count("units_two_of_three", "Units with two current copies, of volumes that ask for three.", s.Units.TwoOfThree)
+	count("units_two_of_three", "Units with two current copies, of volumes that ask for three, but for drops of the last 2 s.", s.Units.LastingTwoOfThree())
 	count("units_unavailable", "Units that are not known to be served through every gateway.", s.Units.Unavailable)
 	count("units_unknown", "Those of the unavailable units of which nobody can tell whether they are served.", s.Units.Unknown)
 	count("units_missing_blocks", "Units with a copy that lacks blocks, or one that is kept for them.", s.Units.Missing)

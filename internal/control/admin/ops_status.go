@@ -15,7 +15,7 @@ var (
 	opSet       = op[settingValues, Done]{"set", command}
 )
 
-// DecisionFilter chooses decisions. Its zero value chooses all that the log retains.
+// DecisionFilter chooses decisions. Its zero value chooses all that the log retains, but for brief drops.
 type DecisionFilter struct {
 	// Since leaves out that epoch and all before it.
 	Since cluster.Epoch `json:"since"`
@@ -23,6 +23,8 @@ type DecisionFilter struct {
 	Last int `json:"last"`
 	// Changes asks for the units that each decision changed.
 	Changes bool `json:"changes"`
+	// All also asks for the drops of third copies that were undone within two seconds, and for their rejoins. Changes implies it.
+	All bool `json:"all,omitempty"`
 }
 
 // Status returns the state of the cluster in brief.

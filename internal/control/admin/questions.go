@@ -171,7 +171,11 @@ func describeUnit(state *placement.State, u *cluster.Unit) Unit {
 }
 
 func listDecisions(state *placement.State, f DecisionFilter) ([]Decision, error) {
-	decisions := state.Decisions(f.Since)
+	find := state.LastingDecisions
+	if f.All || f.Changes {
+		find = state.Decisions
+	}
+	decisions := find(f.Since)
 	if f.Last > 0 {
 		decisions = decisions[max(0, len(decisions)-f.Last):]
 	}

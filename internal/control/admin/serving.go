@@ -51,7 +51,7 @@ func (s *Status) judgeServing(t wire.Traffic) {
 		say("at-risk", "%s, but blocks are missing from copies of %s.", served, words.Count(s.Units.Missing, "unit"))
 	case s.Units.OnOneCopy() > 0:
 		say("at-risk", "%s, but with only one copy of %s.", served, words.Count(s.Units.OnOneCopy(), "unit"))
-	case s.Units.TwoOfThree > 0:
+	case s.Units.LastingTwoOfThree() > 0:
 		say("at-risk", "%s, but with only two of three copies of %s.", served, words.Count(s.Units.TwoOfThree, "unit"))
 	case s.anyFull():
 		say("at-risk", "%s, but a server is full, so writes may fail.", served)

@@ -70,7 +70,8 @@ func (s *Service) summarise(stale bool) (status Status) {
 		status = Status{
 			Epoch: e.State.Epoch(), AnsweredBy: s.name, Stale: stale, Rebuilding: e.rebuilding(judged),
 			Units: UnitCounts{Total: judged.Units.Units, Degraded: judged.Units.Degraded + twoOfThree, TwoOfThree: twoOfThree, OneInReach: judged.OneInReach,
-				Moving: judged.Units.Moving, Paused: judged.Units.Paused, Unavailable: judged.Unavailable, Unknown: judged.Unknown},
+				Moving: judged.Units.Moving, Paused: judged.Units.Paused, Unavailable: judged.Unavailable, Unknown: judged.Unknown,
+				JustDropped: e.State.CountJustDropped(time.Now())},
 			Outages: each(judged.Outages, func(o policy.Outage) Outage { return Outage{o.Units, o.Unknown, o.Sentence} }),
 			Volumes: judged.Units.Volumes, BytesMoved: totals.BytesMoved, BytesResynced: totals.BytesResynced,
 			Verdicts: each(judged.Verdicts, e.describeVerdict), Settling: each(judged.Pending, e.describeSettling),

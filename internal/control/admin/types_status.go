@@ -76,6 +76,8 @@ type UnitCounts struct {
 	// In a Volume that is a clone, a unit also counts if a unit that it inherits from has too few.
 	Degraded   int `json:"degraded"`
 	TwoOfThree int `json:"two_of_three,omitempty"`
+	// JustDropped counts those of the TwoOfThree that dropped a late copy in the last two seconds. Only a Status counts these.
+	JustDropped int `json:"just_dropped,omitempty"`
 	// OneInReach units are idle, and still count a copy on a server that is down. Only one of their copies is in reach.
 	OneInReach int `json:"one_in_reach,omitempty"`
 	// Moving units have a move that runs, and Paused units one that does not.
@@ -95,6 +97,9 @@ type UnitCounts struct {
 
 // OnOneCopy counts the units with one current copy in reach.
 func (c UnitCounts) OnOneCopy() int { return c.Degraded - c.TwoOfThree + c.OneInReach }
+
+// LastingTwoOfThree leaves out the units whose third copy may only have hiccuped.
+func (c UnitCounts) LastingTwoOfThree() int { return c.TwoOfThree - c.JustDropped }
 
 // NodeCounts count the nodes of one role.
 type NodeCounts struct {

@@ -228,6 +228,9 @@ func seeDisks(seen *incident.Observation, e Evidence) {
 func seeStaleCopies(seen *incident.Observation, s *placement.State) {
 	byServer, exposed := map[cluster.NodeID]*incident.Fault{}, exposure{}
 	for u := range s.EachBehind() {
+		if s.JustDropped(u, seen.Now.UTC()) {
+			continue
+		}
 		stale := u.Secondary
 		if !u.Degraded && len(u.Further) > 0 {
 			stale = u.Further[len(u.Further)-1]

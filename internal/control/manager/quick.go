@@ -2,144 +2,155 @@ package manager
 
 import (
 	"context"
-	"maps"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
-	"causeway/internal/control/verdict"
 	"causeway/internal/transport/timing"
 )
 
-// A unit that can spare a copy drops an overdue one without probers. That helps only if its server is the odd one out.
-// In an overload every server is overdue in its turn, each drop adds a resync, and only the leader sees them all.
-// A request that is refused here is made again with another cause, and needs the evidence that two copies do.
+// A unit of three copies drops a late one without probers. That helps only if its server is the odd one out. So the leader
+// pings the asker, the copies that stay and a silent partner together, and the partner must lose by far. An overload
+// slows them all, and so raises the bar by itself. Nothing here bears on safety: see change.go.
 
 const (
-	// lateLasts is how long a server counts as late after the last such word.
-	lateLasts = timing.Memory
-	// However many are, so many askers in a row that name one rack are believed.
-	agreeingAskers = 3
+	// loserTimes is how many times as long as the others a silent partner must take.
+	loserTimes = 3
+	// leastMargin is the least by which it must lose.
+	leastMargin = time.Millisecond
+	// promptPing is the time in which the others must answer. Where they all take longer, a drop would only add load.
+	promptPing = 2 * timing.Tick
+	// reserveLasts is how long a dropped copy is taken to lack so little that it could take a unit's writes at once.
+	reserveLasts = 4 * wire.Hiccup
+	// quickDropRate is the budget of copies to drop in a second. The burst covers the units with work in a lost rack.
+	quickDropRate, quickDropBurst = 1000, entryClaims
 )
 
-// quickDrops returns the claims to grant. A unit can spare a copy only if both that stay are alive: beside a dead
-// one, a wrong drop would leave one. So the third copy's server must answer as promptly as the asker.
-func (l *leader) quickDrops(ctx context.Context, asker cluster.NodeID, q wire.Change) []wire.Claim {
+func newQuickDropBudget() *rate.Limiter { return rate.NewLimiter(quickDropRate, quickDropBurst) }
+
+// quickDrops returns the part of a request that the log should grant.
+func (l *leader) quickDrops(ctx context.Context, c placement.Change) placement.Change {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	staying, partner := l.staying(c), l.peer(c.Partner)
+	if len(staying) == 0 {
+		c.Claims = nil
+		return c
+	}
+	ping := func(id cluster.NodeID) bool { return l.peer(id).Reach(ctx) }
+	race := pingRace{asker: c.From, staying: staying, ping: ping}
+	if c.Cause == wire.MissedPing {
+		race.silent, race.silentFor = c.Partner, func() time.Duration { return partner.Evidence().Unanswered }
+		c.Cause = wire.Unreachable
+	}
+	won := race.run()
+	c.Claims = slices.DeleteFunc(slices.Clone(c.Claims), func(claim wire.Claim) bool { return !won[claim.Unit] })
+	if len(c.Claims) == 0 || l.quickBudget.AllowN(time.Now(), min(len(c.Claims), quickDropBurst)) {
+		return c
+	}
+	// Beyond the budget, clients sit a hiccup out.
+	if left := wire.Hiccup - partner.Evidence().Unanswered; left > 0 && reaches(ctx, partner, left) {
+		c.Claims = nil
+	}
+	return c
+}
+
+// staying returns the servers, other than the asker, that must be alive for each drop to leave two disks for the writes.
+// If no other copy is current, the stale one takes them (replica/reserve.go). It must only just have been dropped, or
+// clients would wait longer for it than for a hiccup. Any other unit with two current copies is left out.
+func (l *leader) staying(c placement.Change) map[cluster.UnitID][]cluster.NodeID {
 	staying := map[cluster.UnitID][]cluster.NodeID{}
 	l.View(func(s *placement.State) {
-		for _, c := range q.Claims {
-			if u := s.Unit(c.Unit); u != nil {
-				staying[c.Unit] = slices.DeleteFunc(u.OtherCurrent(asker), func(id cluster.NodeID) bool { return id == q.Partner })
+		for _, claim := range c.Claims {
+			switch u := s.Unit(claim.Unit); {
+			case u == nil:
+			case u.CanSpareOne():
+				staying[u.ID] = slices.DeleteFunc(u.OtherCurrent(c.From), func(id cluster.NodeID) bool { return id == c.Partner })
+			case c.Cause == wire.MissedPing && s.DroppedSince(u, time.Now().Add(-reserveLasts)):
+				staying[u.ID] = u.StaleCopies()
 			}
 		}
 	})
-	answers := map[cluster.NodeID]chan bool{}
-	for _, id := range slices.Concat(slices.Collect(maps.Values(staying))...) {
-		if answers[id] == nil {
-			answer := make(chan bool, 1)
-			answers[id] = answer
-			go func() { answer <- reaches(ctx, l.peer(id), wire.LeastLag) }()
+	return staying
+}
+
+// pingRace is one round of pings for a quick drop.
+type pingRace struct {
+	asker   cluster.NodeID
+	staying map[cluster.UnitID][]cluster.NodeID
+	// silent is the partner that must lose, or zero if the request does not call it silent.
+	silent cluster.NodeID
+	// silentFor is how long it has left the leader's pings unanswered, earlier ones included.
+	silentFor func() time.Duration
+	// ping waits for a server's answer. It returns false if it is given up.
+	ping func(cluster.NodeID) bool
+}
+
+// run returns the units that may drop their copy. One that is left out is soon asked for again, so a late server holds up only its own units.
+//
+// The asker must be prompt. A server that has just gone deaf, or whose own port is full, finds sound partners late.
+// It would have one dropped, and then be dropped itself.
+func (r pingRace) run() (won map[cluster.UnitID]bool) {
+	began, answers, pinged := time.Now(), r.pingAll(), len(r.staying)
+	end := time.NewTimer(promptPing)
+	defer end.Stop()
+	answered := map[cluster.NodeID]bool{}
+	var firstWon time.Duration
+	for {
+		select {
+		case <-end.C:
+			return won
+		case id := <-answers:
+			answered[id] = true
+			took := time.Since(began)
+			if id == r.silent {
+				return nil
+			}
+			wasFirst := len(won) == 0
+			if won = r.unitsAmong(answered); len(won) > 0 && wasFirst {
+				firstWon = took
+				end.Reset(max(leastMargin, (loserTimes-1)*took))
+			}
+			if len(won) == pinged && (r.silent == 0 || r.silentFor() >= loserTimes*firstWon+leastMargin) {
+				return won
+			}
 		}
 	}
-	if !l.mayDropQuickly(ctx, asker, q.Partner) {
-		return nil
-	}
-	prompt := map[cluster.NodeID]bool{}
-	for id, answer := range answers {
-		prompt[id] = <-answer
-	}
-	late := func(id cluster.NodeID) bool { return !prompt[id] }
-	return slices.DeleteFunc(q.Claims, func(c wire.Claim) bool { return slices.ContainsFunc(staying[c.Unit], late) })
 }
 
-// mayDropQuickly needs a prompt round trip to the asker. A server that has just gone deaf, or whose own port is full,
-// finds sound partners overdue. It would have one dropped, and then be dropped itself.
-func (l *leader) mayDropQuickly(ctx context.Context, asker, overdue cluster.NodeID) bool {
-	prompt := reaches(ctx, l.peer(asker), wire.LeastLag)
-	if !prompt {
-		overdue = asker
+// pingAll returns the servers as they answer.
+func (r pingRace) pingAll() <-chan cluster.NodeID {
+	servers := map[cluster.NodeID]bool{r.asker: true}
+	if r.silent != 0 {
+		servers[r.silent] = true
 	}
-	var from, node cluster.Node
-	var few int
-	l.View(func(s *placement.State) {
-		from, node, few = s.Node(asker).Node, s.Node(overdue).Node, verdict.Brake(len(s.Nodes()), s.Settings())
-	})
-	if overdue != asker && l.late.justNamed(l.now(), &from) { // one round trip may slip through a narrow port
-		return false
-	}
-	elsewhere, agreeing := l.late.note(l.now(), asker, &node)
-	may := prompt && (elsewhere <= few || agreeing >= agreeingAskers || l.late.standsOut(l.now(), node.Rack))
-	if !may {
-		l.cfg.Log.Debug("refused a quick drop", "late", node.Name, "prompt", prompt, "late_elsewhere", elsewhere)
-	}
-	return may
-}
-
-// lateMachines remembers which have lately had a late server. The zero value is ready.
-type lateMachines struct {
-	mu   sync.Mutex
-	last map[cluster.Machine]lateness
-	// askers have named only the latest rack, with no long gap.
-	latest lateness
-	askers []cluster.NodeID
-}
-
-type lateness struct {
-	rack string
-	at   time.Duration
-}
-
-func (m *lateMachines) justNamed(now time.Duration, server *cluster.Node) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	last, named := m.last[server.Machine()]
-	return named && now-last.at < timing.Recent
-}
-
-// note takes a server that is late. It returns how many machines are, outside
-// the rack that has the most of them, and how many askers in a row have named its rack.
-func (m *lateMachines) note(now time.Duration, asker cluster.NodeID, server *cluster.Node) (elsewhere, agreeing int) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if server.Rack != m.latest.rack || now-m.latest.at >= timing.Recent {
-		m.askers = nil
-	}
-	if !slices.Contains(m.askers, asker) {
-		m.askers = append(m.askers, asker)
-	}
-	if m.last == nil {
-		m.last = map[cluster.Machine]lateness{}
-	}
-	m.latest = lateness{server.Rack, now}
-	m.last[server.Machine()] = m.latest
-	maps.DeleteFunc(m.last, func(_ cluster.Machine, l lateness) bool { return now-l.at >= lateLasts })
-	inRack, most := map[string]int{}, 0
-	for _, l := range m.last {
-		inRack[l.rack]++
-		most = max(most, inRack[l.rack])
-	}
-	return len(m.last) - most, len(m.askers)
-}
-
-// standsOut reports whether a rack has just had several times as many late machines as any other.
-// In a large fleet some other server is always late in between, so its askers never come in a row.
-func (m *lateMachines) standsOut(now time.Duration, rack string) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	inRack, inOther := map[string]int{}, 0
-	for _, l := range m.last {
-		if now-l.at >= timing.Retry {
-			continue
-		}
-		inRack[l.rack]++
-		if l.rack != rack {
-			inOther = max(inOther, inRack[l.rack])
+	for _, ids := range r.staying {
+		for _, id := range ids {
+			servers[id] = true
 		}
 	}
-	return inRack[rack] >= agreeingAskers*max(inOther, 1)
+	answers := make(chan cluster.NodeID, len(servers))
+	for id := range servers {
+		go func() {
+			if r.ping(id) {
+				answers <- id
+			}
+		}()
+	}
+	return answers
+}
+
+// unitsAmong returns the units whose asker and staying copies have all answered.
+func (r pingRace) unitsAmong(answered map[cluster.NodeID]bool) map[cluster.UnitID]bool {
+	units := map[cluster.UnitID]bool{}
+	for unit, ids := range r.staying {
+		if answered[r.asker] && !slices.ContainsFunc(ids, func(id cluster.NodeID) bool { return !answered[id] }) {
+			units[unit] = true
+		}
+	}
+	return units
 }

@@ -1,58 +1,51 @@
 package manager
 
 import (
-	"fmt"
+	"maps"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"causeway/internal/cluster"
 )
 
-func TestLateMachinesAreCountedOutsideTheWorstRack(t *testing.T) {
-	var late lateMachines
-	for i, step := range []struct {
-		at                  time.Duration
-		asker               cluster.NodeID
-		server, rack        string
-		elsewhere, agreeing int
+func TestThePingRace(t *testing.T) {
+	const ms, never = time.Millisecond, time.Hour
+	// Server 1 asks to drop server 2 from two units. Server 3 stays in the first, and server 4 in the second.
+	for _, c := range []struct {
+		name      string
+		trips     [4]time.Duration
+		lags      bool
+		silentFor time.Duration
+		won       []cluster.UnitID
+		took      time.Duration
 	}{
-		{0, 11, "s1", "r1", 0, 1},
-		{0, 12, "s4", "r1", 0, 2},
-		{0, 11, "s2", "r2", 1, 1},
-		{0, 11, "s3", "r3", 2, 1},
-		{0, 11, "s3", "r3", 2, 1},
-		{0, 12, "s3", "r3", 2, 2},
-		{time.Second, 13, "s3", "r3", 2, 1},
-		{lateLasts, 13, "s1", "r1", 1, 1},
+		{name: "a paused partner", trips: [4]time.Duration{ms, never, ms, ms}, won: []cluster.UnitID{1, 2}, took: 3 * ms},
+		{name: "one that was silent before", trips: [4]time.Duration{ms, never, ms, ms}, silentFor: 9 * ms, won: []cluster.UnitID{1, 2}, took: ms},
+		{name: "one that has woken", trips: [4]time.Duration{ms, 2 * ms, ms, ms}, took: 2 * ms},
+		{name: "a busy cluster", trips: [4]time.Duration{5 * ms, 14 * ms, 6 * ms, 5 * ms}, took: 14 * ms},
+		{name: "an overload", trips: [4]time.Duration{12 * ms, never, 9 * ms, 9 * ms}, took: promptPing},
+		{name: "a deaf asker", trips: [4]time.Duration{never, never, ms, ms}, took: promptPing},
+		{name: "a second paused server", trips: [4]time.Duration{ms, never, never, ms}, won: []cluster.UnitID{2}, took: 3 * ms},
+		{name: "nobody stays", trips: [4]time.Duration{ms, never, never, never}, took: promptPing},
+		{name: "a partner that lags", trips: [4]time.Duration{ms, ms / 2, ms, ms}, lags: true, won: []cluster.UnitID{1, 2}, took: ms},
 	} {
-		var n cluster.Node
-		n.Name, n.Role, n.Rack = step.server, cluster.Server, step.rack
-		if elsewhere, agreeing := late.note(step.at, step.asker, &n); elsewhere != step.elsewhere || agreeing != step.agreeing {
-			t.Errorf("step %d: %d are late elsewhere, and %d askers agree", i, elsewhere, agreeing)
-		}
-	}
-}
-
-func TestALostRackStandsOutAmongLateServers(t *testing.T) {
-	var late lateMachines
-	note := func(server, rack int) {
-		n := &cluster.Node{}
-		n.Name, n.Rack = fmt.Sprint("s", server), fmt.Sprint("r", rack)
-		late.note(0, cluster.NodeID(server), n)
-	}
-	for i := range 18 {
-		note(i, i)
-	}
-	if late.standsOut(0, "r1") {
-		t.Error("one late server of many stands out")
-	}
-	note(21, 1)
-	note(18, 18)
-	note(41, 1)
-	if !late.standsOut(0, "r1") || late.standsOut(0, "r2") {
-		t.Error("three late servers in r1 do not make it the odd one out")
-	}
-	if late.standsOut(2*time.Second, "r1") {
-		t.Error("it still stands out after two seconds")
+		t.Run(c.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				race := pingRace{asker: 1, silent: 2, staying: map[cluster.UnitID][]cluster.NodeID{1: {3}, 2: {4}}}
+				if c.lags {
+					race.silent = 0
+				}
+				race.silentFor = func() time.Duration { return c.silentFor }
+				race.ping = func(id cluster.NodeID) bool { time.Sleep(c.trips[id-1]); return true }
+				began := time.Now()
+				won := slices.Sorted(maps.Keys(race.run()))
+				if took := time.Since(began); !slices.Equal(won, c.won) || took != c.took {
+					t.Errorf("units %v may drop it, after %v, and not %v after %v", won, took, c.won, c.took)
+				}
+				time.Sleep(never)
+			})
+		})
 	}
 }

@@ -138,14 +138,26 @@ func (s *State) record(d *Decision) {
 	s.p.Decisions = append(s.p.Decisions, d)
 	s.decisionUnits += len(d.Units)
 	for len(s.p.Decisions) > keptDecisions || s.decisionUnits > keptDecisionUnits && len(s.p.Decisions) > 1 {
-		// Mounts and unmounts are many, so those in the older half are forgotten first.
-		at := 0
-		if len(s.p.Decisions) > keptDecisions {
-			at = max(0, slices.IndexFunc(s.p.Decisions[:keptDecisions/2], func(d *Decision) bool { return d.Action == ActionOwn || d.Action == ActionFree }))
-		}
+		at := s.firstToForget()
 		s.decisionUnits -= len(s.p.Decisions[at].Units)
 		copy(s.p.Decisions[1:], s.p.Decisions[:at])
 		s.p.Decisions[0] = nil
 		s.p.Decisions = s.p.Decisions[1:]
 	}
+}
+
+// firstToForget returns the index of a decision. The kinds that are many go first, from the older half.
+func (s *State) firstToForget() int {
+	all := s.p.Decisions
+	if s.Level() >= 8 {
+		hiccup := func(d *Decision) bool { return d.dropsLateCopy() || d.countsThirdCopy() }
+		if at := slices.IndexFunc(all[:len(all)/2], hiccup); at >= 0 {
+			return at
+		}
+	}
+	if len(all) <= keptDecisions {
+		return 0
+	}
+	mount := func(d *Decision) bool { return d.Action == ActionOwn || d.Action == ActionFree }
+	return max(0, slices.IndexFunc(all[:keptDecisions/2], mount))
 }

@@ -33,7 +33,7 @@ func TestASealedLearnerOutlastsALullOnlyBehindAQueue(t *testing.T) {
 		stuck        time.Duration
 		fails        bool
 	}{{true, 0, false}, {false, 0, true}, {true, time.Second, true}} {
-		e := &env{Config: Config{Host: plainHost{}}}
+		e := &env{Config: Config{Host: plainHost{}}, rec: &Record{}}
 		f := &follower{env: e, peer: lull{behindAQueue: c.behindAQueue}, required: true, state: streaming, stall: stallTimer{stuck: c.stuck}}
 		f.unacked.Push(unacked{index: 1})
 		l := &Learner{p: &primary{env: e}, f: f, catchUpIndex: 2}

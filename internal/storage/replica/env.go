@@ -57,9 +57,8 @@ type Host interface {
 	// NotePause tells of such a wait that has ended, and NoteLate of a change that is late.
 	NotePause(time.Duration)
 	NoteLate()
-	// LagPatience is how long a copy that its unit can spare may lack what the others have. NoteLag tells how long a change has waited for one.
-	LagPatience(cluster.NodeID) time.Duration
-	NoteLag(cluster.NodeID, time.Duration)
+	// LagPatience is how long a copy that its unit can spare may lack what the others have.
+	LagPatience() time.Duration
 
 	// NewSession returns a number above all that it has returned in this process.
 	NewSession() uint64
@@ -82,13 +81,11 @@ type Peer interface {
 	// Suspect reports whether it has owed an answer for long enough to ask that it be dropped, and for longer than
 	// recent delays explain. Every unit that is shared with it is stepped when that begins, and when it answers.
 	Suspect() bool
-	// Overdue comes sooner, and is enough to drop a copy that its unit can spare. The units that tick are stepped when it begins.
-	// hinted says that a gateway has found it silent too.
-	Overdue(hinted bool) bool
+	// Overdue comes sooner, and is enough to drop one of three copies. The units that clients wait for
+	// are stepped while it lasts, and the others too when the server then answers.
+	Overdue() bool
 	// Gone comes later: it has been silent for about as long as a verdict takes.
 	Gone() bool
-	// Steady reports whether it is long enough since that last happened for its copies to count again.
-	Steady() bool
 	// Answers reports whether it has done so in the last second, and is not silent now.
 	Answers() bool
 	// Convicted reports whether the verdict that it is down has only just come, and nothing here speaks against it.

@@ -82,7 +82,7 @@ func (m *managers) decide(from *process, p replica.Propose) {
 			r.InSync, r.Stale = without(r.InSync, from.id), slices.Insert(r.Stale, 0, from.id)
 		})
 	case p.Kind == wire.Degrade && r.Current(from.id) && r.Current(p.Partner) && p.Partner != from.id && (spare || p.Cause != wire.Overdue):
-		cause := []string{wire.Unreachable: "is unreachable", wire.Stalled: "has stalled", wire.Differs: "cannot go on", wire.Slow: "is slow", wire.Overdue: "is overdue", wire.NoRoom: "sent more than it has room for"}[p.Cause]
+		cause := []string{wire.Unreachable: "is unreachable", wire.Stalled: "has stalled", wire.Differs: "cannot go on", wire.Slow: "is slow", wire.Overdue: "is overdue", wire.MissedPing: "has missed a ping", wire.NoRoom: "sent more than it has room for"}[p.Cause]
 		m.commit(fmt.Sprintf("%s says that %s %s", name, partner, cause), func(r *replica.Record) {
 			r.InSync, r.Stale = without(r.InSync, p.Partner), slices.Insert(r.Stale, 0, p.Partner)
 			lead(r, from.id)

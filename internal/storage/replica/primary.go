@@ -52,6 +52,8 @@ type primary struct {
 	// reserveUntil is the latest that it then waits for its reserve.
 	reserveUntil time.Time
 	reserveLeft  time.Duration
+	// hastyUntil follows its last request to be left alone without probers.
+	hastyUntil time.Time
 	// ledAll is set if this process has led all the copies since it last went on without one.
 	ledAll bool
 	// stalled is set while a disk has stopped, here or on a required follower.
@@ -72,6 +74,8 @@ type primary struct {
 	fenced cluster.Generation
 
 	fillAt time.Time // no learner starts before this
+	// refillPause is the last such pause since every copy was current.
+	refillPause time.Duration
 	// outran is the move's target, once writers have outrun it.
 	outran cluster.NodeID
 	// sentBefore has the bytes sent to each learner that will go on in a new session.
@@ -134,6 +138,7 @@ func (p *primary) reviewFollowers() {
 	p.complete, p.alone = true, false
 	if len(p.rec.Stale) == 0 {
 		p.endLog()
+		p.refillPause = 0
 	} else if p.trust.trusted {
 		p.beginLog()
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -12,6 +13,8 @@ import (
 type steadyHost struct{ plainHost }
 
 func (steadyHost) Peer(cluster.NodeID) Peer { return steadyPeer{} }
+
+func (steadyHost) LagPatience() time.Duration { return 2 * TickEvery }
 
 type steadyPeer struct{ lull }
 

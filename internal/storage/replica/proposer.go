@@ -10,6 +10,9 @@ import (
 // proposeAgain is the pause after a request to the log that changed nothing.
 const proposeAgain = 50 * time.Millisecond
 
+// askQuicklyAgain is the same for a silent copy's drop, for which clients wait. The leader refuses while any other copy is late.
+const askQuicklyAgain = 4 * time.Millisecond
+
 // Topic is what the claims in one wire.Change have in common.
 type Topic struct {
 	Kind    wire.ChangeKind
@@ -30,7 +33,7 @@ type proposer struct {
 type pauses struct{ notBefore, quickNotBefore time.Time }
 
 func (p *pauses) of(t Topic) *time.Time {
-	if t.Cause == wire.Overdue {
+	if t.Cause.Quick() {
 		return &p.quickNotBefore
 	}
 	return &p.notBefore
@@ -38,7 +41,7 @@ func (p *pauses) of(t Topic) *time.Time {
 
 // slot is the topic's kind, except that a quick drop does not queue behind one that waits for probers.
 func (t Topic) slot() wire.ChangeKind {
-	if t.Cause == wire.Overdue {
+	if t.Cause.Quick() {
 		return wire.Lead + 1
 	}
 	return t.Kind
@@ -59,7 +62,11 @@ func (p *proposer) propose(t Topic, claim wire.Claim) {
 // has been adopted. If there was no answer, the request may still commit for as long as that epoch lasts.
 func (r *Replica) Proposed(now time.Time, t Topic, epoch cluster.Epoch) {
 	if r.env.rec.Epoch == epoch {
-		r.log.pending[t.slot()], *r.log.of(t) = 0, now.Add(proposeAgain)
+		pause := proposeAgain
+		if t.Cause == wire.MissedPing {
+			pause = askQuicklyAgain
+		}
+		r.log.pending[t.slot()], *r.log.of(t) = 0, now.Add(pause)
 	}
 	r.Step(now)
 }

@@ -34,10 +34,16 @@ func (r *Record) Alone() bool { return len(r.InSync) == 1 }
 // hasSpare reports whether two copies would still be current if one were dropped.
 func (r *Record) hasSpare() bool { return len(r.InSync) > cluster.MinCopies }
 
+// ofThree reports whether the unit has more than two copies, current or stale.
+func (r *Record) ofThree() bool { return len(r.InSync)+len(r.Stale) > cluster.MinCopies }
+
+// MayDropQuickly reports whether two disks could still take the writes if one current copy were dropped. One may be a stale copy's.
+func (r *Record) MayDropQuickly() bool { return r.ofThree() && !r.Alone() }
+
 // levelsCopies reports whether current copies bring each other level from their tails. It counts stale copies too,
 // and one that is being added, since a secondary hears late that the log has counted it.
 func (r *Record) levelsCopies() bool {
-	return len(r.InSync)+len(r.Stale) > cluster.MinCopies || r.Target != 0 && r.Leaving == 0
+	return r.ofThree() || r.Target != 0 && r.Leaving == 0
 }
 
 func (r *Record) secondaries() []cluster.NodeID { return r.InSync[1:] }

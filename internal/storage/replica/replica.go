@@ -140,6 +140,7 @@ func (r *Replica) advance() {
 	}
 	r.clients.finish()
 	if r.env.isPrimary() {
+		r.primary.hurryLearners()
 		r.clients.beginConforming()
 		r.clients.unpark()
 	} else {

@@ -11,6 +11,10 @@ import (
 // that first one is the unit's reserve. It has been trailing (trailing.go), and needs little to be given its catch-up point. So the primary
 // holds back its acknowledgements until it is, and a wrong drop puts no acknowledged write on one disk.
 //
+// While the reserve answers, a second copy is dropped on as little evidence as the first. That one may only have paused too.
+// So until it has been silent for as long as probers would have waited, nothing is acknowledged on one disk, however far
+// behind the reserve is. Whichever of the two catches up first ends the wait.
+//
 // Safety does not rest on the wait. The log has approved the single copy, and no failover can take these writes
 // back. So they give up their ranges at once, as they must, since the filling reads the same blocks.
 
@@ -29,6 +33,13 @@ func (r *Record) reserve() cluster.NodeID {
 	return r.Stale[1]
 }
 
+// expectSecondDrop runs as this copy asks for a quick drop.
+func (p *primary) expectSecondDrop() {
+	if !p.rec.hasSpare() {
+		p.hastyUntil = p.now.Add(p.Host.Settings().StallAfter)
+	}
+}
+
 // callUpReserve runs as the primary goes on alone.
 func (p *primary) callUpReserve() {
 	if id := p.rec.reserve(); id != 0 && p.wantsFilled(id) {
@@ -37,10 +48,22 @@ func (p *primary) callUpReserve() {
 	}
 }
 
+// awaitsEvidence reports whether the copy that was dropped last, and without probers, may yet turn out to have merely paused.
+func (p *primary) awaitsEvidence() bool {
+	if !p.now.Before(p.hastyUntil) || !p.onOneDisk() || len(p.rec.Stale) == 0 {
+		return false
+	}
+	id := p.rec.Stale[0]
+	return p.wantsFilled(id) && !p.Host.Peer(id).Gone()
+}
+
 func (p *primary) callsReserve() bool { return p.reserveLeft > 0 && p.now.Before(p.reserveUntil) }
 
 func (p *primary) tickReserve() {
-	if p.awaitsReserve() && !p.Host.Peer(p.rec.reserve()).Overdue(true) {
+	if p.awaitsEvidence() {
+		p.out.push(Probe{p.rec.Stale[0]})
+	}
+	if p.awaitsReserve() && !p.Host.Peer(p.rec.reserve()).Overdue() {
 		p.reserveLeft -= TickEvery
 	}
 }
@@ -64,7 +87,7 @@ func (p *primary) awaitsReserve() bool {
 // answerWrites acknowledges the writes that are committed, unless they wait for the reserve.
 func (c *clients) answerWrites() {
 	p := c.primary
-	if c.committed.Len() > 0 && p.awaitsReserve() {
+	if c.committed.Len() > 0 && (p.awaitsReserve() || p.awaitsEvidence()) {
 		c.wantTick()
 		return
 	}

@@ -23,7 +23,6 @@ type server struct {
 	unnoticed bool // that has not lasted long enough to count as stalled
 	probing   bool // only its probe shows that
 	paused    bool // its background tasks wait
-	stutters  bool // the others keep it out
 	synced    uint32
 	slow      bool // it has found itself slow, and has said so
 }
@@ -94,20 +93,19 @@ func (p *process) Node(id cluster.NodeID) *cluster.Node { return p.w.log.nodes[i
 func (p *process) Named(name string) *cluster.Node {
 	return p.Node(cluster.NodeID(slices.Index(names, name)))
 }
-func (p *process) Fence(cluster.VolumeID) *cluster.Fence    { return &p.fence }
-func (p *process) Peer(id cluster.NodeID) replica.Peer      { return peer{p, p.w.servers[id]} }
-func (p *process) ProbeHangs() bool                         { return p.hung && p.probing }
-func (p *process) DiskStalled() bool                        { return p.hung && !p.unnoticed && len(p.disk.pending) > 0 }
-func (p *process) QuorumTook() time.Duration                { return p.w.quorumTook }
-func (p *process) HearsLeader() bool                        { return !p.w.leaderless }
-func (p *process) Slow() bool                               { return p.slow }
-func (p *process) Patience(bool) time.Duration              { return p.w.settings.StallAfter }
-func (p *process) NotePause(time.Duration)                  {}
-func (p *process) NoteLate()                                {}
-func (p *process) LagPatience(cluster.NodeID) time.Duration { return 2 * replica.TickEvery }
-func (p *process) NoteLag(cluster.NodeID, time.Duration)    {}
-func (p *process) NewSession() uint64                       { p.w.sessions++; return p.w.sessions }
-func (p *process) NewVersion() store.Version                { p.w.versions++; return p.w.versions + 1 }
+func (p *process) Fence(cluster.VolumeID) *cluster.Fence { return &p.fence }
+func (p *process) Peer(id cluster.NodeID) replica.Peer   { return peer{p, p.w.servers[id]} }
+func (p *process) ProbeHangs() bool                      { return p.hung && p.probing }
+func (p *process) DiskStalled() bool                     { return p.hung && !p.unnoticed && len(p.disk.pending) > 0 }
+func (p *process) QuorumTook() time.Duration             { return p.w.quorumTook }
+func (p *process) HearsLeader() bool                     { return !p.w.leaderless }
+func (p *process) Slow() bool                            { return p.slow }
+func (p *process) Patience(bool) time.Duration           { return p.w.settings.StallAfter }
+func (p *process) NotePause(time.Duration)               {}
+func (p *process) NoteLate()                             {}
+func (p *process) LagPatience() time.Duration            { return 2 * replica.TickEvery }
+func (p *process) NewSession() uint64                    { p.w.sessions++; return p.w.sessions }
+func (p *process) NewVersion() store.Version             { p.w.versions++; return p.w.versions + 1 }
 
 // HoldBack allows one large write, but not two.
 func (p *process) HoldBack(bytes int) bool {
@@ -146,10 +144,9 @@ func (p peer) Suspect() bool {
 	return suspect
 }
 
-func (p peer) Overdue(bool) bool          { return p.Silent() >= replica.TickEvery }
+func (p peer) Overdue() bool              { return p.Silent() >= replica.TickEvery }
 func (p peer) Gone() bool                 { return p.Silent() >= p.to.w.settings.SuspectAfter }
 func (p peer) Answers() bool              { return p.Silent() < replica.TickEvery }
-func (p peer) Steady() bool               { return !p.to.stutters }
 func (p peer) Convicted() bool            { return false }
 func (p peer) Back() bool                 { return p.from.suspected[p.to.id] && p.Silent() == 0 }
 func (p peer) BulkSilent() time.Duration  { return p.Silent() }

@@ -42,16 +42,58 @@ func (v *failover) awaitsThirdCopy() bool {
 
 // dropOverdue asks for a quick drop. The leader refuses those in an overload, so any other cause is given as well.
 func (v *failover) dropOverdue(watched []cluster.NodeID) {
-	if !v.rec.hasSpare() || !v.trust.trusted {
+	if !v.rec.MayDropQuickly() || !v.trust.trusted {
 		return
 	}
 	if v.primary.leading && v.primary.lag.late {
 		v.log.propose(Topic{wire.Degrade, wire.Overdue, v.Self}, wire.Claim{})
 		return
 	}
-	if i := slices.IndexFunc(watched, v.overdue); i >= 0 && !v.ails() {
-		v.log.propose(Topic{wire.Degrade, wire.Overdue, watched[i]}, wire.Claim{Head: v.local.durableHead})
+	for _, id := range watched {
+		cause := v.causeToDropQuickly(id)
+		if cause == 0 {
+			continue
+		}
+		if !v.ails() {
+			v.primary.expectSecondDrop()
+			v.log.propose(Topic{wire.Degrade, cause, id}, wire.Claim{Head: v.local.durableHead})
+		}
+		return
 	}
+}
+
+// causeToDropQuickly returns zero unless clients wait for a copy, or soon will.
+func (v *failover) causeToDropQuickly(id cluster.NodeID) wire.Cause {
+	if v.Host.Node(id) == nil || slices.Contains(v.trust.behind, id) {
+		return 0
+	}
+	f, peer := v.primary.follower(id), v.Host.Peer(id)
+	awaited := f != nil && f.owes(v.primary.lastRead)
+	if !v.isPrimary() {
+		awaited = !v.due(v.silentUntil)
+	}
+	lags := v.foundLate(id) || f != nil && f.lag.late
+	switch silent := awaited && peer.Overdue(); {
+	case lags && v.rec.hasSpare():
+		return wire.Overdue
+	case silent && v.Host.Level() >= 8 && (v.rec.hasSpare() || v.reserveAnswers()):
+		return wire.MissedPing
+	case silent && v.rec.hasSpare() && peer.Suspect(): // an earlier level's leader takes the asker's word
+		return wire.Overdue
+	}
+	return 0
+}
+
+// reserveAnswers reports whether a stale copy could take the writes of a unit that drops a second one.
+func (v *failover) reserveAnswers() bool {
+	id := v.rec.Stale[0]
+	return v.primary.wantsFilled(id) && !v.Host.Peer(id).Overdue()
+}
+
+// mayBeHiccup reports whether it is too soon to trouble the probers. No client needs them, unless a quick drop has just been refused.
+func (v *failover) mayBeHiccup(peer Peer) bool {
+	refused := v.now.Sub(v.log.quickNotBefore) < wire.Hiccup
+	return v.rec.hasSpare() && !refused && peer.Silent() < wire.Hiccup && !peer.Gone()
 }
 
 // FoundLate takes this server's finding that another holds up all its units.
@@ -66,53 +108,34 @@ func (v *failover) foundLate(id cluster.NodeID) bool {
 	return v.late == id && v.now.Before(v.lateUntil)
 }
 
-// overdue reports whether clients wait for another copy, or soon will.
-func (v *failover) overdue(id cluster.NodeID) bool {
-	if v.Host.Node(id) == nil || slices.Contains(v.trust.behind, id) {
-		return false
-	}
-	if v.foundLate(id) {
-		return true
-	}
-	if !v.isPrimary() {
-		return !v.due(v.silentUntil) && v.Host.Peer(id).Overdue(true)
-	}
-	f := v.primary.follower(id)
-	return f != nil && (f.lag.late || f.owes(v.primary.lastRead) && f.peer.Overdue(false))
-}
-
 // lag times how long one copy lacks a change that all the others have on disk. Whatever
 // delays them all, such as load or the primary's own link, therefore counts against none.
 type lag struct {
 	awaited opNumber
 	waited  time.Duration
 	late    bool
-	// Whatever the others have, the copy has lacked the change ordered for storing.
-	ordered opNumber
-	storing time.Duration
 }
 
 // tickLags runs at each tick. parkedFor is how long requests have waited for the primary to be in step.
 func (p *primary) tickLags(parkedFor time.Duration) {
 	timed := p.leading && p.rec.hasSpare() && p.inStep()
-	tick := func(l *lag, id cluster.NodeID, has, othersHave opNumber) {
+	tick := func(l *lag, has, othersHave opNumber) {
 		if !timed {
 			*l = lag{}
 			return
 		}
-		p.timeStoring(l, id, has)
 		if has >= l.awaited {
 			l.awaited, l.waited, l.late = othersHave, 0, false
 			return
 		}
 		l.waited += TickEvery
-		l.late = l.waited >= p.Host.LagPatience(id)
+		l.late = l.waited >= p.Host.LagPatience()
 	}
-	tick(&p.lag, p.Self, p.local.durable, p.othersHave(nil))
+	tick(&p.lag, p.local.durable, p.othersHave(nil))
 	for _, f := range p.followers {
 		if f.learner == nil {
-			tick(&f.lag, f.id, f.acked, p.othersHave(f))
-			f.lag.late = f.lag.late || parkedFor > 0 && p.lacksOnly(f) && parkedFor >= p.Host.LagPatience(f.id)
+			tick(&f.lag, f.acked, p.othersHave(f))
+			f.lag.late = f.lag.late || parkedFor > 0 && p.lacksOnly(f) && parkedFor >= p.Host.LagPatience()
 		}
 	}
 }
@@ -121,19 +144,6 @@ func (p *primary) tickLags(parkedFor time.Duration) {
 func (p *primary) lacksOnly(f *follower) bool {
 	inSession := func(other *follower) bool { return other.learner == nil && other.state == streaming }
 	return p.trust.trusted && f.state < replaying && slices.ContainsFunc(p.followers, inSession)
-}
-
-// timeStoring follows one change at a time until a copy has it. Where that takes long for any
-// reason, the copies drift far apart too, so the server is told. A wait that ends in a drop does not count.
-func (p *primary) timeStoring(l *lag, id cluster.NodeID, has opNumber) {
-	if has < l.ordered {
-		l.storing += TickEvery
-		return
-	}
-	if l.storing > 0 {
-		p.Host.NoteLag(id, l.storing)
-	}
-	l.ordered, l.storing = p.lastOrdered, 0
 }
 
 // othersHave returns the last change that all current copies but one have on disk. Nil stands for the primary's.

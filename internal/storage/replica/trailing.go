@@ -17,7 +17,9 @@ const (
 	leewayShare = 4
 	// A silence is held against a learner for recallTimes its length.
 	recallTimes = 16
-	// No more of one is recalled, so a link that has been repaired is soon trusted.
+	// A late answer is held against a third copy for lagRecallTimes its length.
+	lagRecallTimes = 2
+	// No more of either is recalled, so a link that has been repaired is soon trusted.
 	longestRecalled = 2 * time.Second
 )
 
@@ -31,6 +33,8 @@ type trailing struct {
 type promptness struct {
 	// clock counts the ticks of its session, and lastTook is how long its last answer took by that.
 	clock, lastTook time.Duration
+	// laggedUntil is when, by that clock, it will have lived down its late answers.
+	laggedUntil time.Duration
 	// silence is the longest of its link's that it has not lived down, as of notedAt.
 	silence time.Duration
 	notedAt time.Time
@@ -76,21 +80,37 @@ func (l *Learner) steadyFor() time.Duration { return l.clock - l.falteredAt }
 
 // longestLag is the most that a learner may lag when it is given its catch-up point: what a secondary may be late by.
 func (l *Learner) longestLag() time.Duration {
-	return max(l.p.Host.LagPatience(l.f.id), l.p.Host.Settings().StallAfter)
+	return max(l.p.Host.LagPatience(), l.p.Host.Settings().StallAfter)
 }
 
 func (l *Learner) keepsUp() bool {
 	p, f := l.p, l.f
 	switch {
-	case p.rec.third(f.id): // it is dropped as soon as it lags, so its past does not matter
+	case p.rec.third(f.id): // it is dropped as soon as it lags, so only its last answers matter
 		node := p.Host.Node(f.id)
 		markedDown := node != nil && node.Down // while that verdict lasts, one tick of silence would drop it again
-		return !markedDown && f.peer.Steady() && l.lag() <= p.Host.LagPatience(f.id)
+		return !markedDown && !f.peer.Overdue() && l.answersPromptly()
 	case f.id == p.rec.reserve() && p.callsReserve(): // clients wait for it already
 		return true
 	}
-	leeway := min(max(p.Host.LagPatience(f.id), l.trailed/leewayShare), l.longestLag())
+	leeway := min(max(p.Host.LagPatience(), l.trailed/leewayShare), l.longestLag())
 	return !l.falters() && max(l.lag(), l.silence) <= leeway
+}
+
+// promptWithin is half of the lag for which a copy is dropped, so that one on the border stays out.
+func (l *Learner) promptWithin() time.Duration { return l.p.Host.LagPatience() / 2 }
+
+// noteAnswer takes how long a change was unanswered.
+func (l *Learner) noteAnswer(took time.Duration) {
+	if l.lastTook = took; l.p.rec.third(l.f.id) && took > l.promptWithin() {
+		l.laggedUntil = max(l.laggedUntil, l.clock+min(lagRecallTimes*took, longestRecalled))
+	}
+}
+
+// answersPromptly reports whether the learner has stored all its chunks, and has lately been prompt.
+// One with a slow disk would otherwise be counted and dropped again and again.
+func (l *Learner) answersPromptly() bool {
+	return len(l.flying) == 0 && l.clock >= l.laggedUntil && l.lag() <= l.promptWithin()
 }
 
 // sendCatchUpPointIfKeepingUp runs at each step and each answer while the learner trails.

@@ -37,7 +37,6 @@ import (
 //	hang S unnoticed             the same, but its server does not find the disk stalled
 //	hang S probing               the same, but its probe is known to hang
 //	slow S..., quick S...        what a server says of its speed
-//	stutter S, steady S          whether the others keep a server out
 //	sweep                        each server sweeps, and says what its tail holds
 //	disk S roomy|full|spent      how much room it has
 //	hint S [stalled]             a gateway's complaint to a secondary
@@ -152,8 +151,6 @@ func (s *script) do(words []string, verbose bool) {
 		}
 	case "missed": // the first server has suspected the second, so it notices its return
 		server().process.suspected[s.node(words[2])] = true
-	case "stutter", "steady":
-		server().stutters = words[0] == "stutter"
 	case "sweep":
 		for _, each := range s.servers[1:] {
 			if p := each.process; p != nil && p.do((*replica.Replica).Sweep) {

@@ -72,7 +72,7 @@ func (s *Server) race(a, b *partner) *partner {
 		return nil
 	}
 	// The wait is counted in sleeps, so that a pause of this process counts against nobody.
-	patience := max(raceTimes*took, loser.silencePatience())
+	patience := max(raceTimes*took, host{s}.LagPatience()/2, loser.patience())
 	for waited := time.Since(began); waited < patience; waited += timing.Tick {
 		select {
 		case <-pending:

@@ -133,6 +133,7 @@ func (st *stream) send(change *replica.Send) {
 			st.peer.acked(reply)
 			if peer == st.peer.main {
 				st.noteTrip(sent, reply)
+				st.noteTook(sent)
 			}
 			st.answered(index)
 			u.replica.Acked(st.session, index)

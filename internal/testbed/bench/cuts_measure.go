@@ -70,7 +70,7 @@ func (t *trial) measureCluster(ctx context.Context, f fault, before admin.Status
 	}
 	r := &t.result
 	r.BytesMoved, r.BytesResynced = after.BytesMoved-before.BytesMoved, after.BytesResynced-before.BytesResynced
-	decisions, err := t.Admin.Decisions(ctx, admin.DecisionFilter{Since: before.Epoch})
+	decisions, err := t.Admin.Decisions(ctx, admin.DecisionFilter{Since: before.Epoch, All: true})
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func (s *Story) Status() admin.Status {
 // Decided counts the decisions with an action.
 func (s *Story) Decided(action string) (n int) {
 	s.Helper()
-	decisions, err := s.Admin().Decisions(s.Context(), admin.DecisionFilter{})
+	decisions, err := s.Admin().Decisions(s.Context(), admin.DecisionFilter{All: true})
 	s.Must(err)
 	for _, d := range decisions {
 		if d.Action == action {

@@ -15,6 +15,8 @@ type Evidence struct {
 	Unanswered time.Duration
 	// Excuse is the longest silence that the peer's round trips and recent delays explain.
 	Excuse time.Duration
+	// Slack is the part of that which a queue on the link explains. One brisk round trip ends it.
+	Slack time.Duration
 	// Late is the longest that this process's own recent delays explain. What starves it may starve the peer too.
 	Late time.Duration
 	// Crowd is the longest that other servers' recent delays explain. It explains no mute kernel.
@@ -34,6 +36,13 @@ func (e Evidence) InCrowd(waited time.Duration) bool { return !e.Mute && waited 
 // Overdue comes at half of that, when most cuts have been gone round. It is for cheap precautions, so no late process excuses a mute kernel.
 func (e Evidence) Overdue() bool {
 	return e.Mute || 2*e.Unanswered >= max(timing.Stall, e.Excuse, e.Late) && !e.InCrowd(e.Unanswered)
+}
+
+// MissedPing comes first, and is for steps that are undone as soon as the peer answers. A queue is allowed for,
+// but other recent delays excuse little, or a machine that hiccups would be found later each time.
+func (e Evidence) MissedPing() bool {
+	excused := max(min(e.Excuse/4, 2*timing.Tick), min(e.Late/2, timing.Stall))
+	return e.Mute || e.Unanswered >= max(timing.MinPatience, excused)+e.Slack
 }
 
 // silence is the record of the carrier's silences.
@@ -87,6 +96,7 @@ func (l *Link) Look() bool {
 	l.evidence = Evidence{
 		Unanswered: unanswered,
 		Excuse:     ExcuseTimes*delay + l.Slack(c),
+		Slack:      l.Slack(c),
 		Late:       ExcuseTimes * l.host.RepeatedLateness(),
 		Crowd:      l.host.CrowdExcuse(),
 		Mute:       unanswered >= timing.DelayedAck && (c == nil || l.Mute()),

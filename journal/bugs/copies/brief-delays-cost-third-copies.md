@@ -1,6 +1,6 @@
 # Brief delays cost third copies
 
-Still open, so `--copies` stays hidden. **Found by** a developer (a model), [on virtual machines](../../design/the-work-of-a-lost-rack.md). In `TestBriefDelaysCostNoCopy`, five pauses of 70 ms cost five copies.
+**Settled** by [making the drop harmless](../../design/quick-drops.md), and not rare. **Found by** a developer (a model), [on virtual machines](../../design/the-work-of-a-lost-rack.md). In `TestBriefDelaysCostNoCopy`, five pauses of 70 ms cost five copies.
 
 **Cause.** A unit that can spare a copy drops a late one at once, so that a paused server stalls nobody for over 100 ms. By then nothing tells a short pause from a long one.
 

@@ -181,7 +181,7 @@ var blaming = []placement.Action{
 
 // blame returns the decisions since a time that drop a copy, fence a gateway, or call a node slow or down.
 func (t *trial) blame(ctx context.Context, since time.Time) ([]admin.Decision, error) {
-	decisions, err := t.Admin().Decisions(ctx, admin.DecisionFilter{})
+	decisions, err := t.Admin().Decisions(ctx, admin.DecisionFilter{All: true})
 	return slices.DeleteFunc(decisions, func(d admin.Decision) bool {
 		return d.Time.Before(since) || !slices.Contains(blaming, placement.Action(d.Action))
 	}), err

@@ -96,33 +96,3 @@ func TestAFleetSendsNoMoreWhenEveryPortDropsPackets(t *testing.T) {
 		s.Expect(c, '1')
 	})
 }
-
-// Virtual machines pause for 20 to 70 ms. Units of two copies sit that out.
-func TestBriefDelaysCostNoCopy(t *testing.T) {
-	t.Parallel()
-	for _, copies := range []int{2, 3} {
-		t.Run(fmt.Sprint(copies, " copies"), func(t *testing.T) {
-			sim.Tell(t, admin.NewVolume{Copies: copies}, func(s *sim.Story) {
-				const delays = 5
-				c := s.Connect("w1", "g1")
-				for round := range byte(delays) {
-					for range 100 {
-						s.Write(c, round)
-					}
-					secondary := s.Unit().Copies[1]
-					s.Must(s.Pause(secondary, true))
-					written := s.BeginWrite(c, 0, 4096, '1')
-					time.Sleep(70 * time.Millisecond)
-					s.Must(s.Pause(secondary, false))
-					s.Must(written())
-					s.Whole()
-					s.Expect(c, '1')
-				}
-				s.BlamesNobody()
-				if dropped := s.Decided("drop-copy"); copies == 3 {
-					known.Bug(s, known.Always, dropped > 0, fmt.Sprintf("%d delays cost %d copies", delays, dropped))
-				}
-			})
-		})
-	}
-}

@@ -233,8 +233,8 @@ func TestASecondFaultDuringAResyncGivesNoError(t *testing.T) {
 	}
 }
 
-// Each drop costs the clients a stall. They come ever more seldom.
-func TestAServerThatStuttersIsKeptOut(t *testing.T) {
+// No pause costs the clients much more than a frame, and none keeps the copy out for long after it.
+func TestAServerThatStuttersCountsAgainEachTime(t *testing.T) {
 	t.Parallel()
 	for place, role := range roles[:2] {
 		t.Run(role, func(t *testing.T) {
@@ -243,11 +243,11 @@ func TestAServerThatStuttersIsKeptOut(t *testing.T) {
 				for range 30 {
 					s.PauseFor(server, 100*time.Millisecond)
 					time.Sleep(200 * time.Millisecond)
+					if u := s.Record(); !u.AllCurrent() {
+						s.Errorf("200 ms after a pause, the unit is %+v", u)
+					}
 				}
-				w.end(150 * time.Millisecond)
-				if drops := s.Decided("drop-copy"); drops == 0 || drops > 4 {
-					s.Errorf("30 pauses led to %d drops", drops)
-				}
+				w.end(50 * time.Millisecond)
 				s.Whole()
 				expectNeverAlone(s)
 			})

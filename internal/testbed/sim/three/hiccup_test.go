@@ -8,12 +8,13 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// hiccupTwice has a server kept out for 2 s.
-func hiccupTwice(s *sim.Story, server string) {
+// keepOut has a server's copy dropped for a hiccup, and filled again. It then gets
+// the writes, but its disk is a little too slow for it to count, until that is mended.
+func keepOut(s *sim.Story, server string) (mend func()) {
 	s.PauseFor(server, 100*time.Millisecond)
-	s.Await("its return", func() bool { return !s.Unit().Degraded })
-	time.Sleep(3 * time.Second)
-	s.PauseFor(server, 100*time.Millisecond)
+	s.Disk(server).SetLatency(70 * time.Millisecond)
+	time.Sleep(500 * time.Millisecond)
+	return func() { s.Disk(server).SetLatency(time.Millisecond) }
 }
 
 // The copy that was dropped by mistake counts again before the other two are lost.
@@ -38,14 +39,17 @@ func TestTwoFaultsJustAfterOneHiccupGiveNoError(t *testing.T) {
 	})
 }
 
-// A sound copy is dropped for some hiccups, and kept out. Then another server fails, which is the only real fault.
-func TestAFaultAfterHiccupsPutsNoWriteOnOneCopy(t *testing.T) { faultAfter(t, hiccupTwice, true) }
+// A sound copy is dropped for a hiccup, and kept out. Then another server fails, which is the only real fault.
+func TestAFaultAfterHiccupsPutsNoWriteOnOneCopy(t *testing.T) { faultAfter(t, keepOut, true) }
 
 func TestAFaultAfterOneHiccupPutsNoWriteOnOneCopy(t *testing.T) {
-	faultAfter(t, func(s *sim.Story, server string) { s.PauseFor(server, 100*time.Millisecond) }, false)
+	faultAfter(t, func(s *sim.Story, server string) func() {
+		s.PauseFor(server, 100*time.Millisecond)
+		return func() {}
+	}, false)
 }
 
-func faultAfter(t *testing.T, hiccup func(s *sim.Story, server string), keptOut bool) {
+func faultAfter(t *testing.T, hiccup func(s *sim.Story, server string) (mend func()), keptOut bool) {
 	t.Parallel()
 	for _, name := range []string{"killed", "isolated"} {
 		for place, role := range roles[:2] {
@@ -53,7 +57,7 @@ func faultAfter(t *testing.T, hiccup func(s *sim.Story, server string), keptOut 
 				sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
 					s.CopyRate("16MiB")
 					w, copies := startWriters(s), s.Unit().Copies
-					hiccup(s, copies[2])
+					mend := hiccup(s, copies[2])
 					time.Sleep(200 * time.Millisecond)
 					for chunk := range int64(8) {
 						s.Must(w.c.Write(sim.ChunkOf(chunk), (1+chunk)*sim.MiB))
@@ -64,6 +68,7 @@ func faultAfter(t *testing.T, hiccup func(s *sim.Story, server string), keptOut 
 					}
 
 					end := faults[name](s, copies[place])
+					mend()
 					time.Sleep(time.Second)
 					w.end(150 * time.Millisecond)
 					if alone := s.Counted(copies[1-place], "degraded_writes"); alone > 0 {
@@ -82,12 +87,13 @@ func faultAfter(t *testing.T, hiccup func(s *sim.Story, server string), keptOut 
 func TestTwoFaultsAfterAHiccupWaitAndLoseNothing(t *testing.T) {
 	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
 		w, copies := startWriters(s), s.Unit().Copies
-		hiccupTwice(s, copies[2])
+		mend := keepOut(s, copies[2])
 		time.Sleep(300 * time.Millisecond)
 		expectCounts(s, 0, 1)
 		for _, server := range copies[:2] {
 			s.Must(s.Kill(server))
 		}
+		mend()
 		time.Sleep(5 * time.Second)
 		if u := s.Unit(); !u.Unavailable {
 			s.Errorf("with only a stale copy running, the unit is %+v", u)

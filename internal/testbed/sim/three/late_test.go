@@ -31,9 +31,10 @@ func TestALateReserveIsWaitedFor(t *testing.T) {
 			t.Run(fmt.Sprint(role, " ", name), func(t *testing.T) {
 				sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
 					w, copies := startWriters(s), s.Unit().Copies
-					hiccupTwice(s, copies[2])
+					mend := keepOut(s, copies[2])
 					time.Sleep(300 * time.Millisecond)
 					expectCounts(s, 0, 1)
+					mend()
 					loseBesideALateServer(w, faults[name], copies[place], copies[2])
 				})
 			})

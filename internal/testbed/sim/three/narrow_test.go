@@ -57,7 +57,7 @@ func expectStall(s *sim.Story, stall, limit time.Duration) {
 
 // dropsBy counts the copies of three that each server has lost.
 func dropsBy(s *sim.Story) map[string]int {
-	decisions, err := s.Admin().Decisions(s.Context(), admin.DecisionFilter{})
+	decisions, err := s.Admin().Decisions(s.Context(), admin.DecisionFilter{All: true})
 	s.Must(err)
 	drops := map[string]int{}
 	for _, d := range decisions {

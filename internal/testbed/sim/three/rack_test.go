@@ -35,8 +35,9 @@ func TestALostRackPutsNoUnitOnOneCopy(t *testing.T) {
 	}
 }
 
-// Starved servers are dropped by mistake, primaries among them. That may cost resyncs, but must never leave one copy.
-func TestWrongDropsPutNoUnitOnOneCopy(t *testing.T) {
+// Starved servers are dropped by mistake, primaries among them. That may cost resyncs, and where two pauses overlap a unit may count one
+// copy for a moment. But no write is acknowledged on one disk, and every copy counts again soon after the last pause.
+func TestWrongDropsPutNoWriteOnOneDisk(t *testing.T) {
 	sim.TellOfThree(t, sim.Shapes[0], sim.Spread, func(s *sim.Story) {
 		w, servers := startWritersEvery(s, sim.Spread.UnitSize), s.Fleet().Servers
 		random := rand.New(rand.NewPCG(1, 1))
@@ -50,15 +51,21 @@ func TestWrongDropsPutNoUnitOnOneCopy(t *testing.T) {
 				})
 			}
 			pauses.Wait()
-			time.Sleep(time.Second)
+			time.Sleep(300 * time.Millisecond)
+			if units := s.Status().Units; units.Degraded > 0 {
+				s.Errorf("300 ms after the last pause, the units are %+v", units)
+			}
+			time.Sleep(700 * time.Millisecond)
 		}
 		w.end(300 * time.Millisecond)
 		if s.Decided("drop-copy") == 0 {
 			s.Error("no copy was dropped")
 		}
+		if alone := s.Total("causeway_server_degraded_writes_total"); alone > 0 {
+			s.Errorf("%d writes were acknowledged on one disk", alone)
+		}
 		s.Whole()
 		w.expectAcked()
-		expectNeverAlone(s)
 	})
 }
 

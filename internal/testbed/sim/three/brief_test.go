@@ -1,0 +1,169 @@
+package three
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/sim"
+)
+
+const frame = 42 * time.Millisecond
+
+// Virtual machines pause for 20 to 70 ms. Units of two copies sit that out. One of three is dropped, and counts again as it wakes.
+func TestBriefDelaysCostNoCopyForLong(t *testing.T) {
+	t.Parallel()
+	for _, copies := range []int{2, 3} {
+		t.Run(fmt.Sprint(copies, " copies"), func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{Copies: copies}, func(s *sim.Story) {
+				c := s.Connect("w1", "g1")
+				for round := range byte(5) {
+					for range 100 {
+						s.Write(c, round)
+					}
+					secondary := s.Unit().Copies[1]
+					s.Must(s.Pause(secondary, true))
+					written := s.BeginWrite(c, 0, 4096, '1')
+					time.Sleep(70 * time.Millisecond)
+					s.Must(s.Pause(secondary, false))
+					s.Must(written())
+					time.Sleep(frame)
+					if u := s.Record(); !u.AllCurrent() {
+						s.Errorf("a frame after the delay, the unit is %+v", u)
+					}
+					s.Whole()
+					s.Expect(c, '1')
+				}
+				s.BlamesNobody()
+			})
+		})
+	}
+}
+
+func TestAPausedServerCostsUnderAFrame(t *testing.T) {
+	t.Parallel()
+	for place, role := range roles {
+		t.Run(role, func(t *testing.T) {
+			sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+				w, copies := startWriters(s), s.Unit().Copies
+				for range 3 { // which must earn nobody any patience
+					s.PauseFor(copies[2], 70*time.Millisecond)
+					time.Sleep(200 * time.Millisecond)
+				}
+				s.PauseFor(copies[place], time.Second)
+				w.end(frame)
+				s.Whole()
+				w.expectAcked()
+				expectNeverAlone(s)
+			})
+		})
+	}
+}
+
+// The copy that hiccuped cannot count again without the paused one, so that one is dropped too.
+func TestAPauseDuringAHiccupIsBriefAndPutsNoWriteOnOneDisk(t *testing.T) {
+	t.Parallel()
+	for place, role := range roles[:2] {
+		t.Run(role, func(t *testing.T) {
+			sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+				w, copies := startWriters(s), s.Unit().Copies
+				wake := faults["paused"](s, copies[2])
+				time.Sleep(50 * time.Millisecond)
+				resume := faults["paused"](s, copies[place])
+				time.Sleep(20 * time.Millisecond)
+				wake()
+				time.Sleep(time.Second)
+				resume()
+				w.end(80 * time.Millisecond)
+				if alone := s.Total("causeway_server_degraded_writes_total"); alone > 0 {
+					s.Errorf("%d writes were acknowledged on one disk", alone)
+				}
+				s.Whole()
+				w.expectAcked()
+			})
+		})
+	}
+}
+
+// The third copy is far behind, so it cannot take the writes. The unit then sits a hiccup out, as one of two copies does.
+func TestAHiccupDuringALongResyncPutsNoWriteOnOneDisk(t *testing.T) {
+	t.Parallel()
+	for place, role := range roles[:2] {
+		t.Run(role, func(t *testing.T) {
+			sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+				w, copies := startWriters(s), s.Unit().Copies
+				back := faults["unpowered"](s, copies[2])
+				for chunk := range int64(8) {
+					s.Must(w.c.Write(sim.ChunkOf(chunk), (1+chunk)*sim.MiB))
+				}
+				s.CopyRate("2MiB")
+				time.Sleep(time.Second)
+				back()
+				s.Await("the resync", func() bool { return s.Copied(copies[0]) > 0 })
+				w.takeLongest()
+				s.PauseFor(copies[place], 70*time.Millisecond)
+				time.Sleep(time.Second)
+				w.end(150 * time.Millisecond)
+				if alone := s.Total("causeway_server_degraded_writes_total"); alone > 0 {
+					s.Errorf("%d writes were acknowledged on one disk", alone)
+				}
+				s.Whole()
+				w.expectAcked()
+			})
+		})
+	}
+}
+
+func TestHiccupsTroubleNoOperator(t *testing.T) {
+	sim.TellOfThree(t, sim.Shapes[0], sim.Spread, func(s *sim.Story) {
+		w := startWritersEvery(s, sim.Spread.UnitSize)
+		since := s.Status().Epoch
+		for _, server := range slices.Repeat(s.Fleet().Servers, 2) {
+			wake := faults["paused"](s, server)
+			time.Sleep(70 * time.Millisecond)
+			if units := s.Status().Units; units.LastingTwoOfThree() > 0 {
+				s.Errorf("in a hiccup, the units are %+v", units)
+			}
+			wake()
+			time.Sleep(170 * time.Millisecond)
+		}
+		if stall := w.takeLongest(); stall > 2*frame {
+			s.Errorf("the longest stall was %v", stall)
+		}
+		listed := func() []admin.Decision {
+			decisions, err := s.Admin().Decisions(s.Context(), admin.DecisionFilter{Since: since})
+			s.Must(err)
+			return slices.DeleteFunc(decisions, func(d admin.Decision) bool { return d.Action != "drop-copy" && d.Action != "rejoin" })
+		}
+		incidents, err := s.Admin().Incidents(s.Context(), admin.IncidentFilter{})
+		s.Must(err)
+		if drops := s.Decided("drop-copy"); drops == 0 || len(listed()) > 0 || len(incidents) > 0 {
+			s.Errorf("%d drops left the decisions %+v, and the incidents %+v", drops, listed(), incidents)
+		}
+
+		s.PauseFor(s.A, 3*time.Second)
+		w.end(time.Second)
+		s.Whole()
+		if len(listed()) == 0 {
+			s.Error("a drop that lasted is not listed")
+		}
+	})
+}
+
+// What stays is one disk, and that takes the probers' evidence.
+func TestTwoServersThatPauseTogetherCostLittle(t *testing.T) {
+	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+		w, copies := startWriters(s), s.Unit().Copies
+		resume := faults["paused"](s, copies[1])
+		s.PauseFor(copies[2], time.Second)
+		resume()
+		stall := w.takeLongest()
+		w.end(time.Second)
+		s.Whole()
+		w.expectAcked()
+		known.Bug(s, known.Always, stall > 100*time.Millisecond, fmt.Sprint("the longest stall was ", stall))
+	})
+}

@@ -1,0 +1,79 @@
+# Quick drops that are undone as the copy wakes
+
+**The problem.** Virtual machines pause for 20 to 70 ms, and nothing tells that from a long pause within a frame of 42 ms.
+[The earlier rules](the-odd-one-out.md) tried to make the drop of a third copy rare. They learnt patience from recent delays, had a brake at the leader, and kept a copy out for 2 to 30 s once it had been dropped twice.
+So on machines that hiccup a real pause cost 100 to 300 ms, 9% of units were short of a copy, and two lost servers then stopped a unit. This entry makes the drop harmless instead.
+
+## The rules
+
+| rule | where |
+| --- | --- |
+| A server is late once a ping is unanswered for 12 times the median time of a change, less 8 ms, and at least 4 ms. A queue on the link is allowed for. | `server/spare.go`, `Evidence.MissedPing` |
+| Only a unit that a client waits for asks. A gateway hints at the same moment. | `replica/spare.go`, `gateway/hint.go` |
+| The leader pings the asker, the copies that stay and the accused together. The first two must answer in 10 ms, and the accused must take three times as long. | `manager/quick.go` |
+| The leader drops 1,000 copies a second, and 8,192 at once. Beyond that, clients sit out the first 80 ms. | The same |
+| The server's first answer starts the refill, and each later answer the next step of the rejoin. | `watchPing`, `hurryLearners` |
+| A copy counts again once its last answers took half of the lag for which it would be dropped. | `replica/trailing.go` |
+| If the first copy was dropped in the last 320 ms and answers, a second is dropped as quickly. Nothing is acknowledged until one of the two has caught up, or the second has been silent for as long as probers wait. | `replica/reserve.go` |
+| A drop that is undone in 2 s makes no incident or alert, is forgotten first, and is listed only by `decisions --all`. | `placement/brief.go` |
+
+The hold-off, the memory of lags, the leader's brake and the gathering of rejoins are deleted. All these rules only choose when to ask for a compare-and-swap that is safe at any time.
+The new cause needs level 8, since an older leader would not race the accused. Units of two copies are untouched.
+
+## Measured
+
+The lab has nine servers, three gateways and three managers on five shared AMD EPYC cores, in a tmpfs, with `never_put_back` and 500 requests of 4 KiB a second, 80% of them writes.
+Each cell has the median and the worst of the longest waits, in ms, in six trials or 60 hiccups. Under 0.4% of the time was stolen.
+
+| fault | before | the first form of these rules |
+| --- | --- | --- |
+| A server paused | 57, 108 | 24, 41 |
+| A rack of three paused | 216, 381 | 29, 37 |
+| A hiccup | 43, 78 | 24, 42 |
+| A pause just after another server's hiccups | 213, 303 | 24, 30 |
+| A pause during one | 128, 267 | 31, 118 |
+| Two paused after a third's hiccups | 1,478, 1,561 | 396, 458 |
+| Requests over a frame, in the hiccups | 105 | 0 |
+| Share of units short of a copy, in the hiccups | 8.9% | 1.1% |
+| Requests a second when saturated, and copies dropped | 25,009 and 8 | 25,554 and 25 |
+
+## Wrong guesses
+
+- **The median and the race did not keep an even overload from churning.** In `TestEvenlyFullPortsDoNotChurnThirdCopies` every port falls to 2 MiB/s at once, and fewer than 12 drops are allowed.
+  A median needs a hundred samples to rise, and the ports then carry thirty a second. The leader's own pings showed the overload at once. These are drops in eight runs each:
+
+  | | drops |
+  | --- | --- |
+  | The median and the race, with 40 ms for the asker | 20 and 23, in two runs |
+  | And the link's allowance for a queue | 11 to 17 |
+  | That, and no cap on the patience for a lag | 8 to 19 |
+  | That, and a median that rises four times as fast on far larger samples | 5 to 13 |
+  | That, and 15 ms for the asker and the copies that stay | 5 to 9 |
+  | **That, and 10 ms for them** | 0 to 7 |
+
+  The price is that a leader which is starved, or over 10 ms away, grants no quick drop. The unit then does as well as one of two copies.
+- **Without a hold-off, a slow disk was counted and dropped three times a second.** Its syncs took 35 to 70 ms, and the learner was judged by its last answer alone, or by none if its chunks were still on their way.
+  Waiting for the chunks did not end that, nor did remembering answers that took over 40 ms. Asking for half of that did.
+- **A second quick drop made a hiccup dearer during a long resync:** 592 ms for a pause of 70, with copies limited to 2 MiB/s. The dropped primary had to be refilled behind the reserve's chunks. Hence the 320 ms.
+  A limit that low can still do it to a unit that has just missed several chunks.
+- **One refusal kept a copy out for a second.** A server may refuse a session as it wakes. For three copies the pause now starts at 20 ms, and doubles.
+- **Keeping the probers away for the first 80 ms** made two paused servers cost 374 to 458 ms, and not 315. They are now called as soon as a quick drop has been refused.
+
+## What the prototype had tried
+
+Its lab was the same, on four shared cores. The figures are the median and the worst stall for a paused server, in ms.
+
+| option | ms | why not |
+| --- | --- | --- |
+| A patience that outlasts hiccups | 163, 193 | No drops, but as many requests missed a frame in the hiccups as before. |
+| Acknowledge on two of three | 30, 35 | A paused server is also a primary, which sets the stall. Every double fault waits. |
+| Copies elect by themselves | 21 to 29 | It is a second consensus, and double faults wait. |
+| A short patience with no race | 371 | The fault's own work made sound servers late. |
+| The race without the median | | It halved a saturated cluster's throughput, with 1,148 drops in 12 s. |
+
+## What is not met
+
+- **Two servers that pause together** leave one disk, so they need the probers' 280 ms. To drop both at once would put writes on one disk whenever two hiccups overlap. That needs a third server to take the writes meanwhile.
+- **Two hiccups that overlap can leave a unit one current copy for some tens of ms.** No write is acknowledged on one disk, but the log shows an approval. `TestWrongDropsPutNoUnitOnOneCopy` forbade that, and now forbids the writes.
+- **A hiccup still costs a copy,** for its length and a few ms more. `TestBriefDelaysCostNoCopy` asked for no drop at all, which no rule can give within a frame.
+- No large fleet has been timed. The budget is arithmetic, and a leader that a lost rack keeps busy may miss the 10 ms.
