@@ -7,6 +7,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 <!-- generated: titles -->
 - [A catalog of edits](a-catalog-of-edits.md)
 - [A lease for pairs, built and undone](a-lease-for-pairs.md)
+- [A manual that a stranger can act on](a-manual-to-act-on.md)
 - [An only copy asks a quorum at each read, and has no lease](a-quorum-for-each-read.md)
 - [A rack at full size](a-rack-at-full-size.md)
 - [A tag names one cache](a-tag-names-one-cache.md)
