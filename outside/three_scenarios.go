@@ -62,7 +62,7 @@ func droppedNeedlessly(t *trial, server string, before time.Time) bool {
 // It excuses that fault's waits and errors, and no earlier or later ones.
 func sitOutNeedlessDrop(t *trial, end func(), loads []*load) {
 	const when = "while only a dropped copy ran"
-	t.limit = limit{"With three copies, brief delays cost healthy copies", []string{when}}
+	t.limit = limit{"Brief delays cost healthy copies", []string{when}}
 	earlier := map[*load]int64{}
 	for _, l := range loads {
 		earlier[l] = l.failures.Load()

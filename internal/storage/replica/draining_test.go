@@ -8,6 +8,7 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/standing"
 )
 
 // lull is a peer that is suspect, and has been silent on both connections for a fifth of a second.
@@ -33,13 +34,14 @@ func TestASealedLearnerOutlastsALullOnlyBehindAQueue(t *testing.T) {
 		stuck        time.Duration
 		fails        bool
 	}{{true, 0, false}, {false, 0, true}, {true, time.Second, true}} {
-		e := &env{Config: Config{Host: plainHost{}}, rec: &Record{}}
-		f := &follower{env: e, peer: lull{behindAQueue: c.behindAQueue}, required: true, state: streaming, stall: stallTimer{stuck: c.stuck}}
+		e := &env{Config: Config{Host: steadyHost{}}, rec: &Record{}}
+		e.rec.InSync, e.rec.Stale = []cluster.NodeID{1}, []cluster.NodeID{2}
+		f := &follower{env: e, id: 2, peer: lull{behindAQueue: c.behindAQueue}, required: true, state: streaming, stall: stallTimer{stuck: c.stuck}}
 		f.unacked.Push(unacked{index: 1})
 		l := &Learner{p: &primary{env: e}, f: f, catchUpIndex: 2}
 		l.silences.longestEnded = 70 * time.Millisecond
-		if l.failed() != c.fails {
-			t.Errorf("%+v: the learner has failed: %v", c, l.failed())
+		if state := l.standing(); (state == standing.Dropped) != c.fails {
+			t.Errorf("%+v: the learner is %v", c, state)
 		}
 	}
 }

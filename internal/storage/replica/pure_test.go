@@ -12,7 +12,7 @@ import (
 
 // The core stays a state machine, and its rules stay written for a list of copies.
 func TestCoreIsPure(t *testing.T) {
-	allowed := []string{"cmp", "iter", "maps", "math", "slices", "time", "roaring", "buf", "fifo", "cluster", "wire", "writers", "store"}
+	allowed := []string{"cmp", "iter", "maps", "math", "slices", "time", "roaring", "buf", "fifo", "cluster", "wire", "writers", "store", "standing"}
 	files, _ := filepath.Glob("*.go")
 	for _, name := range slices.DeleteFunc(files, func(name string) bool { return strings.HasSuffix(name, "_test.go") }) {
 		set := token.NewFileSet()

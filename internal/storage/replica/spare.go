@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/standing"
 )
 
 // A unit has a spare while more than two copies are current. Dropping one then puts no write on a single copy,
@@ -50,8 +51,8 @@ func (v *failover) dropOverdue(watched []cluster.NodeID) {
 		return
 	}
 	for _, id := range watched {
-		cause := v.causeToDropQuickly(id)
-		if cause == 0 {
+		state, cause := v.standingOf(id)
+		if state != standing.Lagging {
 			continue
 		}
 		if !v.ails() {
@@ -60,28 +61,6 @@ func (v *failover) dropOverdue(watched []cluster.NodeID) {
 		}
 		return
 	}
-}
-
-// causeToDropQuickly returns zero unless clients wait for a copy, or soon will.
-func (v *failover) causeToDropQuickly(id cluster.NodeID) wire.Cause {
-	if v.Host.Node(id) == nil || slices.Contains(v.trust.behind, id) {
-		return 0
-	}
-	f, peer := v.primary.follower(id), v.Host.Peer(id)
-	awaited := f != nil && f.owes(v.primary.lastRead)
-	if !v.isPrimary() {
-		awaited = !v.due(v.silentUntil)
-	}
-	lags := v.foundLate(id) || f != nil && f.lag.late
-	switch silent := awaited && peer.Overdue(); {
-	case lags && v.rec.hasSpare():
-		return wire.Overdue
-	case silent && v.Host.Level() >= 8 && (v.rec.hasSpare() || v.reserveAnswers()):
-		return wire.MissedPing
-	case silent && v.rec.hasSpare() && peer.Suspect(): // an earlier level's leader takes the asker's word
-		return wire.Overdue
-	}
-	return 0
 }
 
 // reserveAnswers reports whether a stale copy could take the writes of a unit that drops a second one.
@@ -106,56 +85,4 @@ func (r *Replica) FoundLate(now time.Time, id cluster.NodeID) {
 
 func (v *failover) foundLate(id cluster.NodeID) bool {
 	return v.late == id && v.now.Before(v.lateUntil)
-}
-
-// lag times how long one copy lacks a change that all the others have on disk. Whatever
-// delays them all, such as load or the primary's own link, therefore counts against none.
-type lag struct {
-	awaited opNumber
-	waited  time.Duration
-	late    bool
-}
-
-// tickLags runs at each tick. parkedFor is how long requests have waited for the primary to be in step.
-func (p *primary) tickLags(parkedFor time.Duration) {
-	timed := p.leading && p.rec.hasSpare() && p.inStep()
-	tick := func(l *lag, has, othersHave opNumber) {
-		if !timed {
-			*l = lag{}
-			return
-		}
-		if has >= l.awaited {
-			l.awaited, l.waited, l.late = othersHave, 0, false
-			return
-		}
-		l.waited += TickEvery
-		l.late = l.waited >= p.Host.LagPatience()
-	}
-	tick(&p.lag, p.local.durable, p.othersHave(nil))
-	for _, f := range p.followers {
-		if f.learner == nil {
-			tick(&f.lag, f.acked, p.othersHave(f))
-			f.lag.late = f.lag.late || parkedFor > 0 && p.lacksOnly(f) && parkedFor >= p.Host.LagPatience()
-		}
-	}
-}
-
-// lacksOnly reports whether the primary would serve, but that one secondary of two has no session. Its server may be starting.
-func (p *primary) lacksOnly(f *follower) bool {
-	inSession := func(other *follower) bool { return other.learner == nil && other.state == streaming }
-	return p.trust.trusted && f.state < replaying && slices.ContainsFunc(p.followers, inSession)
-}
-
-// othersHave returns the last change that all current copies but one have on disk. Nil stands for the primary's.
-func (p *primary) othersHave(but *follower) opNumber {
-	op := p.lastOrdered
-	if but != nil {
-		op = min(op, p.local.durable)
-	}
-	for _, f := range p.followers {
-		if f != but && f.learner == nil {
-			op = min(op, f.acked)
-		}
-	}
-	return op
 }

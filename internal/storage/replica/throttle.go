@@ -213,7 +213,7 @@ func (f *follower) farBehind() bool {
 	}
 	l := f.learner
 	long := f.backlog >= throttleAt || f.backlog > 0 && f.peer.Backlog() >= maxBacklog
-	old := (l.trails || f.backlog >= cluster.ChunkSize) && l.lag() > l.longestLag()
+	old := (l.trails || f.backlog >= cluster.ChunkSize) && l.lag() > l.p.patience().LongestLag()
 	return long || old
 }
 

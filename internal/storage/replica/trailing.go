@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/storage/standing"
 )
 
 // From its catch-up point on, clients wait for a learner, and first for all the writes that it has been sent and has not stored.
@@ -13,8 +14,6 @@ import (
 // This only delays a catch-up point, which may come at any time once every chunk has been sent. Safety does not rest on it.
 
 const (
-	// A learner may be later by a leewayShare of the time that it has trailed. So a slow one counts in the end, at a good moment.
-	leewayShare = 4
 	// A silence is held against a learner for recallTimes its length.
 	recallTimes = 16
 	// A late answer is held against a third copy for lagRecallTimes its length.
@@ -74,53 +73,24 @@ func (l *Learner) noteSilence() {
 }
 
 // falters reports whether the learner's link has lately stood still. Nobody then waits for it.
-func (l *Learner) falters() bool { return l.silence >= l.p.Host.Settings().StallAfter/2 }
+func (l *Learner) falters() bool {
+	return standing.Patience{StallAfter: l.p.Host.Settings().StallAfter}.Falters(l.silence)
+}
 
 func (l *Learner) steadyFor() time.Duration { return l.clock - l.falteredAt }
 
-// longestLag is the most that a learner may lag when it is given its catch-up point: what a secondary may be late by.
-func (l *Learner) longestLag() time.Duration {
-	return max(l.p.Host.LagPatience(), l.p.Host.Settings().StallAfter)
-}
-
-func (l *Learner) keepsUp() bool {
-	p, f := l.p, l.f
-	switch {
-	case p.rec.third(f.id): // it is dropped as soon as it lags, so only its last answers matter
-		node := p.Host.Node(f.id)
-		markedDown := node != nil && node.Down // while that verdict lasts, one tick of silence would drop it again
-		return !markedDown && !f.peer.Overdue() && l.answersPromptly()
-	case f.id == p.rec.reserve() && p.callsReserve(): // clients wait for it already
-		return true
-	}
-	leeway := min(max(p.Host.LagPatience(), l.trailed/leewayShare), l.longestLag())
-	return !l.falters() && max(l.lag(), l.silence) <= leeway
-}
-
-// promptWithin is half of the lag for which a copy is dropped, so that one on the border stays out.
-func (l *Learner) promptWithin() time.Duration { return l.p.Host.LagPatience() / 2 }
-
 // noteAnswer takes how long a change was unanswered.
 func (l *Learner) noteAnswer(took time.Duration) {
-	if l.lastTook = took; l.p.rec.third(l.f.id) && took > l.promptWithin() {
+	if l.lastTook = took; l.p.rec.third(l.f.id) && took > l.p.patience().Prompt() {
 		l.laggedUntil = max(l.laggedUntil, l.clock+min(lagRecallTimes*took, longestRecalled))
 	}
 }
 
-// answersPromptly reports whether the learner has stored all its chunks, and has lately been prompt.
-// One with a slow disk would otherwise be counted and dropped again and again.
-func (l *Learner) answersPromptly() bool {
-	return len(l.flying) == 0 && l.clock >= l.laggedUntil && l.lag() <= l.promptWithin()
-}
-
 // sendCatchUpPointIfKeepingUp runs at each step and each answer while the learner trails.
 func (l *Learner) sendCatchUpPointIfKeepingUp() {
-	if l.need.IsEmpty() && l.keepsUp() {
+	if l.need.IsEmpty() && l.standing() == standing.CatchingUp {
 		l.trails = false
 		l.sendCatchUpPoint()
 	}
 	l.p.wantTick()
 }
-
-// fellBehind reports whether writers have outrun a learner that trails. Its job has ended, so it must begin again.
-func (l *Learner) fellBehind() bool { return l.trails && !l.need.IsEmpty() }

@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/standing"
+)
+
+// This file gathers what has been seen of another copy, and package standing judges it.
+// The server is asked only for what can matter, since some answers take its locks.
+
+// pingRaceLevel is the first at which the leader knows wire.MissedPing.
+const pingRaceLevel cluster.Level = 8
+
+// standingOf judges a current copy of three that this one watches.
+func (v *failover) standingOf(id cluster.NodeID) (standing.State, wire.Cause) {
+	if v.Host.Node(id) == nil || slices.Contains(v.trust.behind, id) { // causeToDrop sees to those
+		return standing.Current, 0
+	}
+	f, peer := v.primary.follower(id), v.Host.Peer(id)
+	awaited := f != nil && f.owes(v.primary.lastRead)
+	if !v.isPrimary() {
+		awaited = !v.due(v.silentUntil)
+	}
+	c := standing.Counted{Spare: v.rec.hasSpare(), Behind: v.foundLate(id) || f != nil && f.lag.late}
+	if c.Silent = awaited && peer.Overdue(); c.Silent {
+		c.Suspect, c.LeaderRaces = peer.Suspect(), v.Host.Level() >= pingRaceLevel
+		c.ReserveAnswers = !c.Spare && v.reserveAnswers()
+	}
+	return c.Judge()
+}
+
+func (e *env) patience() standing.Patience {
+	return standing.Patience{StallAfter: e.Host.Settings().StallAfter, Lag: e.Host.LagPatience()}
+}
+
+// standing judges a learner.
+func (l *Learner) standing() standing.State {
+	p, f := l.p, l.f
+	seen := standing.Learner{Third: p.rec.third(f.id), Silence: l.silence, Stuck: f.stall.stuck}
+	switch {
+	case f.state == closed || f.restarted() || !p.wantsFilled(f.id):
+		seen.Ended = true
+	case f.required:
+		seen.Phase, seen.Silent = standing.Required, l.overdue()
+		seen.OutOfPatience, seen.HoldsTooLong = f.outOfPatience(), f.stall.awaitedFor >= p.holdLimit()
+		seen.Suspect = f.peer.Suspect()
+		seen.Draining = seen.Suspect && l.draining()
+	case l.trails:
+		seen.Phase, seen.Silent = standing.Trailing, seen.Third && f.peer.Overdue()
+		seen.Trailed, seen.Lag, seen.Outrun = l.trailed, l.lag(), !l.need.IsEmpty()
+		seen.Unproven = len(l.flying) > 0 || l.clock < l.laggedUntil
+		seen.MarkedDown = p.Host.Node(f.id).Down // while that verdict lasts, one tick of silence would drop it again
+		seen.Called = f.id == p.rec.reserve() && p.callsReserve()
+	}
+	if !f.required && f.state == streaming {
+		seen.BulkSilent = f.peer.BulkSilent()
+	}
+	return seen.Judge(p.patience())
+}
+
+// overdue reports whether clients wait for a silent learner, which the unit can spare.
+func (l *Learner) overdue() bool {
+	return l.p.rec.third(l.f.id) && l.f.required && l.f.owes(l.p.lastRead) && l.f.peer.Overdue()
+}
