@@ -100,7 +100,7 @@ func (a *app) nodeAcceptLoss() *cobra.Command {
 	})
 }
 
-const noneAside = "%s has no such quarantined copy: `causeway status` names those that are"
+const noneAside = "%s has no such copy in quarantine: `causeway status` names those that are"
 
 func (a *app) nodeUseAside() *cobra.Command {
 	return a.chooseCopies(copyChoice{

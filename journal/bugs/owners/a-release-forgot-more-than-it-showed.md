@@ -29,7 +29,9 @@ every outdated guest, and the restore's record outlasts the release of a volume 
 
 **Level 7** cannot carry the limit, since released entries must keep their effect. The leader refuses such a release
 there, and names the way round: a release with a bar, and then `readmit`. An owner that leaves in the milliseconds
-between that check and the entry is still missed until the upgrade is finished.
+between that check and the entry is still missed until the upgrade is finished. So is the fourth history. At first the
+leader refused that too, but it cannot tell there whether a guest is hidden, so it refused the manual's own step after
+every restore. `TestWhatTheReleasesStoredOpensWhole` caught that.
 
 **Cost.** After a restore that lost hashed tags, or from catalogs of level 7, a volume in use needs a second release.
 
