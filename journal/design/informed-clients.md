@@ -34,6 +34,21 @@ The lab and its clients had 3 AMD EPYC cores of a busy machine. The host stole 0
 
 The last two columns run the same code for pure reads and pure writes, so their difference there is noise.
 
+Two more sets had c42e6f0d, which has no guard. The machine's load was 100 to 280. In the second set the host stole 36 and 27 s in the first runs of ca46262b and c42e6f0d, and under 2 s in the others.
+
+| | ca46262b | rounds at gateways | informed | c42e6f0d |
+| --- | --- | --- | --- | --- |
+| Reads, at `c8687de4` | 7.4, 7.0, 9.4 | | 6.4, 24.4, 19.7 | 17.7, 15.6, 21.5 |
+| 70% reads | 5.1, 4.9, 7.3 | | 3.4, 13.6, 7.4 | 10.8, 19.6, 15.3 |
+| Writes | 3.1, 3.5, 7.0 | | 3.4, 11.0, 6.3 | 7.4, 13.1, 10.1 |
+| Reads, at `66311e64` | 6.5, 7.8, 9.4 | 9.7, 9.0, 10.2 | 14.2, 16.7, 13.1 | 10.1, 15.6, 13.6 |
+| 70% reads | 3.1, 6.2, 5.1 | 6.5, 6.1, 5.8 | 8.6, 7.1, 6.7 | 8.2, 11.2, 10.6 |
+| Writes | 2.9, 4.7, 3.5 | 5.6, 4.8, 4.8 | 6.9, 6.6, 6.5 | 9.2, 9.3, 8.4 |
+
+By medians, being informed alone gains reads 30 to 46%, and writes 17 to 36%. Reads are level with c42e6f0d, and **1.8 to 2.7 times ca46262b, which misses the target of 3.5**.
+That target came from a quiet machine with more cores, and in this lab c42e6f0d reaches only 1.7 to 2.4 times. The one run at 6.4 was slow in all three loads, and its cause was not found.
+Writes and the mix stay well under c42e6f0d, since a write still tells. Hedged reads and only copies still call the managers, for other reasons.
+
 ## What it gives up
 
 A gateway that misses a new owner goes on sparing its readers the ask. If every copy that answers is then reverted with its memory to before the owner's first write, such a reader gets old data (`TestAPairIsPutBackBehindAGatewayThatHasJustMissedANewOwner`).
@@ -47,9 +62,12 @@ Three things narrow that. The first write waits for the gateways. A gateway that
 
 Each change of owner now sends every gateway a delta. Among 520 nodes a gateway takes about 35 deltas a second from the leader, so ownership that changes faster than that can delay other news by up to 30 ms. That was calculated, not measured.
 
+The gateway's coverage, the change of gateway, readers and snapshots are argued and tested by stories. No model has them.
+
 ## Wrong guesses
 
 - The primary first called a unit settled if the read's receipt was its head. A receipt names only the last client's write, so after a snapshot or a fence no reader was ever informed again. The story of a restore showed it.
 - A tenure was to change only in entries that already took an epoch. A client behind `attach` that reconnects keeps its token and takes none, so it was never informed again. From level 8 that claim takes an epoch.
 - A read that skips its tell has a receipt ahead of the managers'. Passed on to `attach`, that made its next read ask. It is given the receipt that was shown instead.
+- A busy gateway lets a request wait up to 2 ms for others of its kind to share its round. It counted informed reads, which never come. It no longer does.
 - Two stories passed with their rules taken out. One isolated the gateway, whose healed links were then so slow that a failover consulted the managers. The other let the new owner's first write survive, so the reader told of it and was refused. They now pause the gateway, and lose every write.
