@@ -35,17 +35,20 @@ With 80 simulated servers, a new gateway's first read ends within 30 ms of its j
 
 **Routes.** A unit's record took 158 bytes, mostly names of fields, and a gateway uses five of them. A route takes 23.
 
-## Whole starts: a miss
+## Whole starts
 
-Runs alternate. Each cell has seconds until every link is up, seconds of CPU, and in brackets the seconds stolen from all 32 cores. The last column lacks the routes, which a lab without volumes does not use.
+Runs alternate. Each cell has seconds until every link is up, seconds of CPU, and in brackets the seconds stolen from all 32 cores. These labs have no volumes, and so no routes.
+The last column has main's other changes of the day too: up to 5026dbdf, or ea390327 at 440 × 16.
 
-| | ca46262b | before these changes | the ring alone | with the first three |
+| | ca46262b | before these changes | the ring alone | with these changes |
 | --- | --- | --- | --- | --- |
 | 100 × 30 | 12, 41 (1); 12, 35 (0); 12, 42 (0) | | | 12, 39 (1); 12, 37 (0); 13, 42 (0) |
 | 200 × 60 | 36, 141 (0); 36, 149 (0); 86, 420 (229) | 37, 150 (0); 35, 138 (0); 67, 293 (51) | 35, 133 (0); 36, 146 (1); 41, 159 (3) | 35, 150 (0); 142, 580 (1,495); 41, 201 (2) |
-| 560 × 16 | Not up in 200 s, 1,147 (89) | 91, 400 (3) | | Not up in 200 s, 1,107 (766) |
+| 440 × 16, four disks | 43, 194 (63); 40, 179 (2); 65, 268 (2) | | | 31, 136 (1); 35, 158 (2); 39, 171 (5) |
+| 560 × 16, four disks | Not up in 200 s, 1,147 (89) | 91, 400 (3) | | Not up in 200 s, 1,107 (766) |
 
-At these sizes the time and the CPU did not change beyond the noise. The cube was a twentieth of the work, and matters only in fleets that did not fit in the memory at hand. No lab of 1,600 was run.
+At 440 × 16 the median start fell from 43 to 35 s and from 194 to 158 s of CPU. Its watches fell from 21,700 to 13,900, and its allocations from 19 to 11.6 GiB.
+Up to 200 × 60 the time and the CPU did not change beyond the noise, since the cube was a twentieth of the work. No lab of 1,600 was run, for lack of memory.
 What remains is not made of joins:
 
 - `up` spaces the gateways' starts by the number of cores, which is 25 of the 36 s at 200 × 60.
