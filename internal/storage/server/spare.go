@@ -20,6 +20,8 @@ import (
 const (
 	// A ping may stay unanswered for medianTimes the median, less medianRebate. That is timing.MinPatience at the least median.
 	medianTimes, medianRebate = 12, 8 * time.Millisecond
+	// lookAgain is how often a server that is not yet overdue is looked at. The link's own ticks are out of step with these.
+	lookAgain = time.Millisecond
 	// lagTimes is how many times this server's own longest recent delay a copy may lag.
 	lagTimes = 3
 )
@@ -71,8 +73,11 @@ func (s *Server) watchPing(n *cluster.Node, p *partner) {
 	defer p.watched.Store(false)
 	answered, stepped := p.main.NextAnswer(), false
 	for began := time.Now(); time.Since(began) < timing.Retry; {
+		pause := timing.Tick
 		if p.Overdue() {
 			stepped = s.stepWaiting(n.ID) || stepped
+		} else if p.main.Owes() && time.Since(began) < wire.Hiccup {
+			pause = lookAgain
 		}
 		select {
 		case <-answered:
@@ -82,7 +87,7 @@ func (s *Server) watchPing(n *cluster.Node, p *partner) {
 			return
 		case <-s.ctx.Done():
 			return
-		case <-time.After(timing.Tick):
+		case <-time.After(pause):
 		}
 	}
 }
