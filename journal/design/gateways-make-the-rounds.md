@@ -17,7 +17,7 @@ If the managers are late there, the request goes, or goes again, to a copy that 
 | An only copy | It keeps its quorum, whose managers now get 20 ms and not 100. If the gateways make that quorum, its rounds count the managers as late at once. Three waits in a row would add up to 50 ms. |
 | A hedged read | Its receipt is that of the last client's write that the secondary knows to be agreed. The agreed head itself would not do: a merge moves that past the primary's receipts, and the primary would take itself for reverted. |
 | A sender's receipt from an earlier term than the managers' | A request has room for one receipt, and a later term's says nothing of an earlier term's writes. So the server asks for that request. |
-| Two gateways that tell of one unit at once | The managers cannot see which receipt follows which, and refuse one. The unit's rounds are then left to its primary for 5 s. Without that, over a tenth of such writes were sent twice. |
+| Two gateways that tell of one unit at once | The managers cannot see which receipt follows which, and refuse one. The unit's rounds are then left to its primary for 5 s. Without that, 702 of 1,000 such writes were sent twice. |
 | `never_put_back` | Every copy's server must have it, since receipts are now what finds out a secondary. The gateway learns it from replies, and then leaves the rounds to the server, which makes none. So a gateway that is wrong about it loses only time. |
 | Block status | Its reply has no receipt, so the server makes its rounds. |
 | The upgrade | Level 7 keeps the servers' counted rounds, as `CountRounds`. A server leaves one last count as it learns of level 8. Its watches nearly always do that too, so no test fails without that round. |
@@ -45,7 +45,7 @@ The ratio of all nodes' CPU time to the servers' is steady where the rates are n
 | Tell only, as an informed owner does | 1.73, 1.75 |
 | The same, waiting for company. **This landed.** | 1.59, 1.59 |
 | The same, for twice and four times as much company | 1.58, 1.56 and 1.59, 1.55 |
-| Tell only, in rounds 1 ms and 2 ms apart | 1.62, 1.67 and 1.49, 1.53 |
+| Tell only, in rounds 1 ms and 2 ms apart | 1.62, 1.63 and 1.49, 1.53 |
 | Tell only, calling just two managers | 1.63, 1.61 |
 
 With no round, the servers' own work was c42e6f0d's in one set (9.7 and 12.2 thousand writes for each of their cores, against 12.2 and 12.6) and lower in the other (10.4 and 14.5, against 13.8 and 20.1). The noise hides whether the salts and nonces cost anything.
@@ -72,7 +72,7 @@ The history in question is such an outage, a power cut of the servers and gatewa
 | option | longest write as all managers pause, are killed | that history |
 | --- | --- | --- |
 | Level 7, in a lab at 2,000 requests a second | 105 ms, 106 ms | Closed |
-| Go on after 10 and 20 ms | 34 ms, 34 to 36 ms | Open: 21 of 30 simulated cuts and kills, of 50 to 800 ms, newly gave old data. So did a pause of 90 ms. |
+| Go on after 10 and 20 ms | 34 ms, 34 to 36 ms | Open: 22 of 30 simulated cuts and kills, of 50 to 800 ms, newly gave old data. So did a pause of 90 ms. |
 | Also send each receipt before answering (`posts.go`) | The same | Closed for a pause, since a paused process's kernel keeps what it is sent |
 | Also keep the long waits for tells, unless most managers' machines accept a connection (`outage.go`) | 36 ms, and 214 to 240 | Closed. This was chosen. |
 | Tell a pause from a cut by TCP's acknowledgements | Not built | TCP may hold one back for 40 ms. |
