@@ -32,6 +32,15 @@ All ran on 3 AMD EPYC cores of a virtual machine whose other 29 were very busy. 
 | Cached 4 KiB reads | 11.8 | 23.4 | 36.8 |
 | 4 KiB writes | 3.6 | 4.2 | 7.0 |
 
+With informed clients too, the builds then took turns three times, with `--size 128MiB --scratch /dev/shm`. The starred runs had 4 to 7 s stolen, and the others at most 0.3.
+
+| thousands a second for each core | ca46262b | now | c42e6f0d |
+| --- | --- | --- | --- |
+| Cached 4 KiB reads | 6.5\*, 9.8, 8.4 | 9.9\*, 13.9, 13.7 | 14.3, 15.7, 14.3 |
+| 4 KiB writes | 3.2\*, 5.7, 4.5 | 6.9\*, 7.6, 5.6 | 7.3, 9.0, 8.0 |
+
+By the medians, reads gain 1.6 times and writes 1.5. The aim for reads was 3.5 times, which even c42e6f0d does not reach on three saturated cores, where ca46262b's rounds are fuller. Writes remain 14% short of c42e6f0d.
+
 ### Where the writes' loss goes
 
 The ratio of all nodes' CPU time to the servers' is steady where the rates are not. Each cell has two runs in a tmpfs, with under 0.1 s stolen.
@@ -53,16 +62,19 @@ So the loss that can be seen is the rounds' messages, six for each round. In a p
 Only fewer rounds help. A request now waits until half as many wait as are under way, for 2 ms at most, and not at all if fewer than 8 are under way.
 
 - A fixed gap of 2 ms gains more, but adds a millisecond to every write of a lightly loaded gateway. Among 120 gateways the pace is that gap anyway.
+- Counting the writes that already wait for a round as company too gave 9 or 10 writes a round, and a ratio of 1.55 to 1.56 against 1.56 to 1.60. That was too little to keep.
 - Calling two managers was not kept. Gateways would have to choose the same two, or their asks would disagree, and one restart would then leave a receipt with a single manager.
 
 ### Latency in a larger fleet
 
-One unit had 2,250 requests a second, 30% of them writes, among 100 servers and 24 gateways as real processes. Its owner was informed. Each build ran once, with stolen time not recorded.
+One unit had 2,250 requests a second, 30% of them writes, among 100 servers and 24 gateways as real processes. Its owner was informed. The builds took turns three times. The host stole 0.1 to 1.3 s in each of the last two turns, and that was not recorded in the first.
 
-| median and 99th percentile, ms | ca46262b | now | c42e6f0d |
+| ms | ca46262b | now | c42e6f0d |
 | --- | --- | --- | --- |
-| Read | 3.29, 9.8 | 0.71, 4.2 | 0.47, 3.5 |
-| Write | 5.53, 12.5 | 1.31, 6.1 | 0.64, 4.0 |
+| Median read | 3.29, 3.90, 3.58 | 0.71, 0.70, 0.87 | 0.47, 0.61, 0.96 |
+| Median write | 5.53, 6.54, 5.97 | 1.31, 1.30, 1.69 | 0.64, 0.85, 1.31 |
+| 99th percentile of writes | 12.5, 19.7, 13.5 | 6.1, 7.1, 8.5 | 4.0, 4.6, 7.8 |
+| All 127 processes' anonymous memory, MiB | 1,381, 1,414 | 1,369, 1,397 | 1,372, 1,382 |
 
 ## Going on without the managers
 
