@@ -52,7 +52,7 @@ A lab of nine servers ran on three cores of an AMD EPYC, with 500 requests of 4 
 | Three copies, six hiccups of 70 ms: KiB resent / drops | 12/14, 204/40, 84/20, 96/42 | 4/11, 148/33, 52/17, 196/26 (15% stolen) |
 | KiB in all tails, 500 ms into a pause | | 210 to 235 with two copies, about 1,000 with three |
 
-**The gain is smaller than we guessed.** The prototype reported 4,140 KiB falling to 196, but a refill already sends only the changed blocks, except from a copy that has forked. Hiccups showed no clear gain. The time until a copy is back was mostly other waits: three ticks with two copies, and the hold-offs with three, which both binaries still had.
+**The gain is smaller than we guessed.** The prototype reported 4,140 KiB falling to 196, but a refill already sends only the changed blocks, except from a copy that has forked. These hiccups showed no clear gain, and the time until a copy was back was mostly other waits.
 
 **Each part alone,** with three copies, in three runs with 0 to 29% stolen:
 
@@ -63,6 +63,21 @@ A lab of nine servers ran on three cores of an AMD EPYC, with 500 requests of 4 
 | And the waking primary's question | 1,900, 1,788, 1,724 | 72, 68, 0 |
 
 So nearly all the bytes are saved by that question. Two runs of three copies had a longest wait of 259 and 322 ms, against at most 151 for ca46262b. We suspected the question, but the parent commit had one of 305 ms on quiet cores.
+
+**With [quick drops](quick-drops.md),** one build of three copies ran with and without both parts, alternately, with at most 1.5% stolen:
+
+| | without | with |
+| --- | --- | --- |
+| Six hiccups of 70 ms: KiB resent for 40 to 59 drops | 432, 1,088, 392 | 136, 132, 176 |
+| Back, median/worst in ms | 21/35, 24/37, 25/148 | 27/34, 19/32, 31/64 |
+| Longest wait | 42, 34, 80 | 61, 37, 55 |
+| Four pauses of 700 ms: KiB resent for 48 to 55 drops | 1,808, 2,328, 2,300 | 1,420, 1,304, 1,432 |
+| Back, median | 1,816, 1,789, 1,771 | 1,769, 1,726, 1,779 |
+| Longest wait | 41, 49, 41 | 59, 38, 65 |
+
+So at this load a catch-up saves bytes, and no time. The longest wait was higher with it in four pairs of six. The waking primary's question may be the cause, but the runs are too few to say.
+
+We had blamed the hold-offs for the 1.8 s after a pause, and it outlasted them. By reading, the pause brings a `down` verdict, and `Learner.keepsUp` counts no third copy while that stands. That wait is the next to remove.
 
 **Cost.** A write to two copies took 887, 1,358 and 1,377 ns in the pure core, against 1,100, 860 and 1,167 before, with no allocation. That is at most 0.5 µs, beside about 130 µs of the servers' time. `bench io` on a busy machine could not show it:
 
