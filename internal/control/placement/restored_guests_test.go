@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"causeway/internal/cluster/wire"
+	"causeway/internal/testbed/known"
 )
 
 func TestAReleaseAfterARestoreKeepsAnOutdatedGuest(t *testing.T) {
@@ -101,4 +102,26 @@ func TestAReleaseFromAnOwnerKeepsAGuestThatARestoreCouldNotName(t *testing.T) {
 		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
 		f.expect("the guest, after a release of the idle volume", f.arrive("/vm", asRun(3)).answer.Refusal, 0)
 	}
+}
+
+func TestAtLevel7AReleaseFromAnOwnerKeepsAGuestThatARestoreCouldNotName(t *testing.T) {
+	f := withVolume(t, false, 1)
+	f.p.Format = 7
+	backup := f.Snapshot()
+	f.mustTurn("/vm", asRun(1))
+	for i := range keptByName + 2 {
+		f.mustTurn(fmt.Sprint("/job", i), asTool)
+	}
+	owner := f.arrive("/hung", asTool)
+	f.expect("the owner's write", owner.write(), 0)
+	owner.end(false)
+	f.restore(backup, f.writtenBy(f.disks(), 1))
+	if f.Level() != 7 {
+		t.Fatalf("the level is %d", f.Level())
+	}
+	release := &Release{Name: "v", Owner: "/hung", NoBar: true}
+	if f.FitRelease(release) == nil {
+		f.must(Command{Release: release})
+	}
+	known.Bug(t, known.Always, f.arrive("/vm", asRun(2)).answer.Refusal == 0, "the saved guest may write again")
 }
