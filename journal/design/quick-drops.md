@@ -13,7 +13,7 @@ So on machines that hiccup a real pause cost 100 to 300 ms, 9% of units were sho
 | The leader pings the asker, the copies that stay and the accused together. The first two must answer in 10 ms, and the accused must take three times as long. | `manager/quick.go` |
 | The leader drops 1,000 copies a second, and 8,192 at once. Beyond that, clients sit out the first 80 ms. | The same |
 | The server's first answer starts the refill, and each later answer the next step of the rejoin. | `watchPing`, `hurryLearners` |
-| A copy counts again once its last answers took half of the lag for which it would be dropped. | `replica/trailing.go` |
+| A copy counts again once its last answers took half of the lag for which it would be dropped. | `storage/standing` |
 | If the first copy was dropped in the last 320 ms and answers, a second is dropped as quickly. Nothing is acknowledged until one of the two has caught up, or the second has been silent for as long as probers wait. | `replica/reserve.go` |
 | A drop that is undone in 2 s makes no incident or alert, is forgotten first, and is listed only by `decisions --all`. | `placement/brief.go` |
 
@@ -36,6 +36,38 @@ Each cell has the median and the worst of the longest waits, in ms, in six trial
 | Requests over a frame, in the hiccups | 105 | 0 |
 | Share of units short of a copy, in the hiccups | 8.9% | 1.1% |
 | Requests a second when saturated, and copies dropped | 25,009 and 8 | 25,554 and 25 |
+
+With [catch-ups](catch-up-from-the-tail.md) and the gateways' rounds, the final form took turns with ca46262b, three times each, on a busy machine. Up to 4% of the time was stolen.
+Each pair is one run's median and worst, of three trials or 30 hiccups. No answer was wrong, and no write in this table went to one disk.
+
+| | ca46262b | now | target |
+| --- | --- | --- | --- |
+| A server paused | 64, 67; 59, 115; 57, 59 | 33, 35; 28, 29; 22, 30 | 35, 50 |
+| A hiccup | 47, 97; 42, 75; 41, 73 | 25, 32; 26, 35; 21, 34 | 42, 80 |
+| A pause during one | 268, 301; 229, 254; 229, 243 | 29, 39; 30, 73; 30, 46 | 42, 80 |
+| Requests a second when saturated | 23,622; 22,205; 27,745 | 22,067; 22,577; 27,846 | 90% |
+| Its longest stall | 43; 67; 42 | 68; 80; 47 | |
+
+One more run gave 33, 36 for a paused rack, and 333, 342 for two paused servers, which misses 60, 100. Two that were killed just after a third's hiccups cost 28 to 72 ms, and up to 165 on a starved machine.
+
+### What each rule gains
+
+Each was turned off alone, for one run.
+
+| without | effect |
+| --- | --- |
+| The early ping, so that a server must be suspect first | A pause costs 52, 55, and 10 requests miss a frame in the hiccups, against none. |
+| The rejoin by answers, and with 20 ms to gather rejoins | 1.8% of units are short in the hiccups, against 0.8%. Stalls are the same. |
+| The second quick drop | A pause during a hiccup costs 304, 311. |
+| The race against the accused | Saturation drops 81 copies, against 30 to 43, and stalls for 103 ms. It serves 23,029 a second, which is within the noise. |
+| The median | It drops 360, stalls for 269 ms, and serves 20,737. |
+| Both of those | It drops 1,469, stalls for 475 ms, and serves 17,333. |
+| Looking each millisecond, and not each fifth | In 216 simulated pauses the median is about 1 ms longer. One of about 340 took 42 ms without it, for a reason that was not found. |
+
+## One state for each copy
+
+Package `standing` decides whether a copy is current, lagging, catching up or dropped, from what `replica/standing.go` has gathered. It replaced seven methods in three files.
+The causes that need probers are still in `failover.causeToDrop`, the timers in `stall.go` and `lag.go`, and the throttle and a server's own slowness in their own files.
 
 ## Wrong guesses
 
