@@ -27,7 +27,7 @@ The prototype also required the copy before the replay had landed, and sent it o
 The prototype kept the last 4 MiB of every unit on every copy. That is needless: a copy that is dropped lacks only what was not agreed, and what comes later.
 
 - With two copies only the primary keeps a tail, and frees it once all is agreed. So it holds only writes in flight. Waiting for the next sweep would let a stream over 256 units fill the server's allowance.
-- After a drop, each current copy keeps everything, for ten seconds or 8 MiB of a unit, and within an eighth of the server's `memory`. A replay is not paced, and sends a block as often as it was written, so beyond that a refill is better. These limits are argued, not tuned.
+- After a drop, each current copy keeps everything, for ten seconds or 1.25 MiB of a unit, and within an eighth of the server's `memory`. A replay is not paced, and sends a block as often as it was written, so beyond that a refill is better. The time is argued, not tuned. The size was first 8 MiB. After an isolation of 5 s at 2,000 requests a second, a server's return then stalled clients for 53, 151, 117, 112 and 105 ms, since all its units' replays came at once. With 1 MiB it took 19, 15, 11, 34 and 18, and ca46262b 17, 53, 25, 74 and 29. Those labs ran side by side on five or six cores each of a busy AMD EPYC. The figures below are from before that change. Pacing replays would let the limit rise again.
 - A primary asks only such copies for their marks. A restarted server's thousands of units get no extra call.
 - Two current copies do not level each other from tails. The log refuses a secondary of two that asks to lead.
 

@@ -27,8 +27,9 @@ const (
 	tailOverhead = 256
 	// A dropped copy is awaited for awaitedSweeps, or until the tail has maxAwaitedBytes. A replay is not paced, and
 	// sends a block as often as it was written. So a refill is the better way for a copy that has missed more.
+	// The bound has room for one whole chunk. At 8 MiB, the replays of a returning server stalled clients for over 100 ms.
 	awaitedSweeps   = 10
-	maxAwaitedBytes = 8 << 20
+	maxAwaitedBytes = cluster.ChunkSize * 5 / 4
 )
 
 // tail ends at the copy's head, unless it is empty.
