@@ -20,7 +20,7 @@ All but a client's go 256 at a time for each pair, 100 ms apart.
 
 **The price.** A survivor that crashes within that minute cannot show that its disk is not old, so its idle units wait for
 the absent server, or for `disk-lost`. [That was once fixed](../bugs/copies/idle-units-went-alone-late.md), when the
-window was 2 s. Small clusters keep that fix: up to about 500 units, failing all over costs the log milliseconds, so
+window was 2 s. They also wait if most managers are lost in that minute, which an independent tester (a model) pointed out. Small clusters keep that fix: up to about 500 units, failing all over costs the log milliseconds, so
 nothing is held. One approval for each survivor would remove the price, but hedged reads rest on what it would change.
 
 **Measured.** 400 servers in 20 racks and 120 gateways ran as processes on 32 AMD EPYC cores, in a tmpfs, with 324,000
@@ -57,6 +57,7 @@ gateways, 32,000 idle units, and 500 requests a second.
   failover cannot.
 - *A command sends its volume's requests at once.* A first write changes the volume's owner, so a write beside 8,000
   idle units then took 2 s (`TestAWriteDoesNotWaitForTheTakeoverOfOtherUnits`). They now take turns, behind the clients.
+- *Rollback was missed,* since its check asks the primaries before anything changes. The same tester found that.
 - *Waking only the requests that are held at that moment* missed a partner that was found silent just afterwards.
 - *Delaying idle requests by half a second,* in the prototype, only moved the burst.
 - *Counting held units as `degraded`* would have hidden how many have really failed over. They have a field of their own,

@@ -38,6 +38,9 @@ func (m *Manager) SnapshotSpace(ctx context.Context, volumes ...cluster.VolumeID
 
 // SnapshotUnits is SnapshotSpace for one who needs only Units and Whole, and so need not wait for the bytes to be counted.
 func (m *Manager) SnapshotUnits(ctx context.Context, volume cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotSpace, silent int) {
+	if m.countsDownServer(volume) {
+		m.wakeUnits(ctx, volume)
+	}
 	return m.SnapshotUnitsIn(ctx, m.unitsOf(volume))
 }
 

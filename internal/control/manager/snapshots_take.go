@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"causeway/internal/base/wait"
 	"causeway/internal/base/words"
@@ -58,8 +57,8 @@ func (l *leader) takeSnapshot(ctx context.Context, id cluster.VolumeID, q snapsh
 		}
 		switch step.Action {
 		case snapshots.Probe:
-			if !ok || t.countsDownServer() {
-				t.wakeUnits(ctx)
+			if !ok || t.countsDownServer(id) {
+				t.wakeUnits(ctx, id)
 			}
 			err = t.check()
 			ok = err == nil && t.round(ctx, wire.HoldWrites, step, t.primaries())
@@ -130,23 +129,6 @@ func (t *taker) check() (err error) {
 		}
 	})
 	return err
-}
-
-func (t *taker) countsDownServer() (counts bool) {
-	t.View(func(s *placement.State) {
-		for name := range s.Answerers(t.volume) {
-			counts = counts || s.Named(name).Down
-		}
-	})
-	return counts
-}
-
-// wakeUnits has idle units go on without their absent copies. A server does that when it is asked for the fence.
-func (t *taker) wakeUnits(ctx context.Context) {
-	const brief = time.Second
-	ctx, cancel := context.WithTimeout(ctx, brief)
-	defer cancel()
-	t.AwaitFence(ctx, t.volume, 0)
 }
 
 func (t *taker) primaries() map[string][]wire.SnapshotUnit {

@@ -109,3 +109,16 @@ func TestNoCommandWaitsForIdleUnitsToGiveUpAnAbsentServer(t *testing.T) {
 		})
 	}
 }
+
+func TestARollbackDoesNotFailForIdleUnitsOfAnAbsentServer(t *testing.T) {
+	withIdleUnits(t, func(s *sim.Story) {
+		s.WriteTo("v", map[int64]byte{0: '1'})
+		_, err := s.Admin().CreateSnapshot(s.Context(), admin.NewSnapshot{Volume: "v", Name: "a"})
+		s.Must(err)
+		s.WriteTo("v", map[int64]byte{0: '2'})
+		loseServer(s, s.A)
+		_, err = s.Admin().RollBackVolume(s.Context(), admin.Rollback{SnapshotRef: admin.SnapshotRef{Volume: "v", Name: "a"}})
+		s.Must(err)
+		s.ExpectIn("v", map[int64]byte{0: '1'})
+	})
+}
