@@ -51,8 +51,8 @@ func (s *State) limitsOf(v *volume, c *Release) (inUse bool, unshown map[string]
 }
 
 // FitRelease prepares a release for the log's level. Level 7 has none of the limits above but the present owner's, so
-// a release that would forget more there is refused. The exception is a restore's record. No catalog of level 7 says
-// whether it hides a guest, and only this release can end it, so the question's warning has to do.
+// a release that would forget more there is refused. The exception is an owner known only by its address:
+// after a restore no other command lets it write again, so the question's warning has to do.
 func (s *State) FitRelease(c *Release) error {
 	v := s.volumeNames[c.Name]
 	if s.Level() >= 8 || v == nil {
@@ -62,7 +62,9 @@ func (s *State) FitRelease(c *Release) error {
 	c.InUse = false
 	mayBeSaved := func(e clientRecord) bool { return e.Guest || e.OnSocket }
 	hasSaved := s.p.Hashed[v.Name].len() > 0 || slices.ContainsFunc(s.p.ClientTables[v.Name], mayBeSaved)
-	forgetsMore := len(unshown) > 0 || hasSaved && v.Ownership.Owner == nil
+	owner := v.Ownership.Owner
+	hidesGuests := s.unlistedOn(v.Name).mayHideGuests() && (owner == nil || !cluster.IsAddress(owner.Identity))
+	forgetsMore := len(unshown) > 0 || hidesGuests || hasSaved && owner == nil
 	if c.NoBar && inUse && forgetsMore {
 		return fmt.Errorf("until `causeway upgrade finish`, this release would also forget clients of volume %s that may be "+
 			"saved or asleep, so nothing was done: release it without --no-bar, and then run `causeway volume readmit`", v.Name)

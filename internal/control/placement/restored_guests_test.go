@@ -104,7 +104,8 @@ func TestAReleaseFromAnOwnerKeepsAGuestThatARestoreCouldNotName(t *testing.T) {
 	}
 }
 
-func TestAtLevel7AReleaseFromAnOwnerKeepsAGuestThatARestoreCouldNotName(t *testing.T) {
+// releaseHiddenGuestAtLevel7 returns the refusal that a saved guest meets after a restore and a release from an owner.
+func releaseHiddenGuestAtLevel7(t *testing.T, untagged bool) wire.Refusal {
 	f := withVolume(t, false, 1)
 	f.p.Format = 7
 	backup := f.Snapshot()
@@ -112,16 +113,31 @@ func TestAtLevel7AReleaseFromAnOwnerKeepsAGuestThatARestoreCouldNotName(t *testi
 	for i := range keptByName + 2 {
 		f.mustTurn(fmt.Sprint("/job", i), asTool)
 	}
-	owner := f.arrive("/hung", asTool)
+	identity := "/hung"
+	if untagged {
+		identity = "10.0.0.1"
+	}
+	owner := f.arrive(identity, func(q *wire.Register) { asTool(q); q.Writer.Untagged = untagged })
 	f.expect("the owner's write", owner.write(), 0)
 	owner.end(false)
 	f.restore(backup, f.writtenBy(f.disks(), 1))
 	if f.Level() != 7 {
 		t.Fatalf("the level is %d", f.Level())
 	}
-	release := &Release{Name: "v", Owner: "/hung", NoBar: true}
+	release := &Release{Name: "v", Owner: identity, NoBar: true}
 	if f.FitRelease(release) == nil {
 		f.must(Command{Release: release})
 	}
-	known.Bug(t, known.Always, f.arrive("/vm", asRun(2)).answer.Refusal == 0, "the saved guest may write again")
+	f.must(Command{Release: &Release{Name: "v"}}) // so that no owner keeps the guest out
+	return f.arrive("/vm", asRun(2)).answer.Refusal
+}
+
+func TestAtLevel7AReleaseFromAnOwnerKeepsAGuestThatARestoreCouldNotName(t *testing.T) {
+	if got := releaseHiddenGuestAtLevel7(t, false); got != wire.Unlisted {
+		t.Errorf("the saved guest meets refusal %d", got)
+	}
+}
+
+func TestAtLevel7AReleaseFromAnUntaggedOwnerKeepsAGuestThatARestoreCouldNotName(t *testing.T) {
+	known.Bug(t, known.Always, releaseHiddenGuestAtLevel7(t, true) == 0, "the saved guest may write again")
 }

@@ -29,9 +29,10 @@ every outdated guest, and the restore's record outlasts the release of a volume 
 
 **Level 7** cannot carry the limit, since released entries must keep their effect. The leader refuses such a release
 there, and names the way round: a release with a bar, and then `readmit`. An owner that leaves in the milliseconds
-between that check and the entry is still missed until the upgrade is finished. So is the fourth history. At first the
+between that check and the entry is still missed until the upgrade is finished. So is the fourth history, if the owner has no tag. At first the
 leader refused that too, but it cannot tell there whether a guest is hidden, so it refused the manual's own step after
-every restore. `TestWhatTheReleasesStoredOpensWhole` caught that.
+every restore. `TestWhatTheReleasesStoredOpensWhole` caught that. Dropping the refusal reopened the loss, as an independent
+tester (a model) showed with QEMU. It is now waived only for an owner with no tag, whose address no other command readmits.
 
 **Cost.** After a restore that lost hashed tags, or from catalogs of level 7, a volume in use needs a second release.
 
