@@ -46,6 +46,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Faster tests, with none left out](fast-tests.md)
 - [Figures up to 599d1b62](figures-up-to-599d1b62.md)
 - [Figures up to b302a5a5](figures-up-to-b302a5a5.md)
+- [Figures up to ca46262b, and the noisy runs after it](figures-up-to-ca46262b.md)
 - [Detours and failover on separate machines](fleet-on-separate-machines.md)
 - [A rack's loss and return in a fleet](fleet-returns.md)
 - [Floors and receipts](floors-and-receipts.md)
