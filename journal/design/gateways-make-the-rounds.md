@@ -92,6 +92,7 @@ The history in question is such an outage, a power cut of the servers and gatewa
 So the price is a longer stall of writes when most managers are dead, or out of every route's reach. Level 7 takes 200 ms for that only on a server that has no other work.
 A wait of 100 ms would match its busy servers, but newly lost a lone write in a cut of 170 ms. A paused virtual machine accepts no connection, and counts as cut off.
 Asks never wait long, since only reverted memory makes them matter. That does open a history: every copy's memory is reverted, and the reader's gateway and the primary both wait over 20 ms for the managers. Reads then get old data until the managers' answer comes.
+A restarted manager refuses rounds until it has its state, and at first nobody asked it again for a second. So 16 of 400 simulated kills of 90 ms let a write go on untold, which CI found. A round is now repeated at each tick to a manager that has refused it, and such a manager does not count as paused. Then none of 400 did.
 A server that is cut from the managers along with its gateway now seeks a detour at once. That took 122 ms in the simulation, where level 7 gave up and told nobody.
 
 ## Wrong guesses

@@ -98,6 +98,7 @@ func (r *Rounds) review(now time.Time) (over endings) {
 		over = append(over, p.letGo(nil)...)
 		r.begin(now)
 	} else {
+		r.askAgain()
 		r.planTick(now)
 	}
 	return over

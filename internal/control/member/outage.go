@@ -11,7 +11,7 @@ import (
 
 // A server's ask does without late managers at once, since only reverted memory makes it matter. A tell guards against old disks too.
 // So it goes on that soon only if its receipt will arrive anyway: the managers' machines accept connections, and so they are
-// only paused or slow (posts.go). Otherwise they are dead or cut off. The server then seeks detours, and its tells outwait a brief outage.
+// only paused or slow (posts.go). Otherwise they are dead, starting or cut off. The server then seeks detours, and its tells outwait a brief outage.
 
 const (
 	// briefOutage is as long as a write waits for the managers at level 7: once at its secondary, and once at its primary.
@@ -54,7 +54,7 @@ func (r *Rounds) diagnose(o *outage) {
 			peer := m.peer(manager.Name)
 			detour := time.AfterFunc(timing.Tick, func() { seekDetour(m.ctx, peer) })
 			defer detour.Stop()
-			listens <- peer.Listens(ctx)
+			listens <- peer.Listens(ctx) && !r.refuses(manager.Name)
 		}()
 	}
 	lacking := len(managers)/2 + 1
@@ -67,6 +67,13 @@ func (r *Rounds) diagnose(o *outage) {
 			return
 		}
 	}
+}
+
+// refuses is true of a manager that would throw a post away.
+func (r *Rounds) refuses(manager string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.refusing[manager]
 }
 
 // seekDetour makes a call that somebody waits for. A round's is routine, or the whole fleet would search for one paused manager.

@@ -90,6 +90,8 @@ type Rounds struct {
 	latest *round
 	// calls has the one call that each manager may have in flight, so that a lost manager costs nothing more.
 	calls map[string]func() // each cancels a call
+	// refusing has the managers whose last answer was an error, as when they have just started.
+	refusing map[string]bool
 	// late is set from a round that outlasts the node's patience until one that does not.
 	late bool
 	// outage is nil unless they are late at a server.
@@ -104,7 +106,7 @@ type Rounds struct {
 }
 
 func newRounds(m *Member) *Rounds {
-	r := &Rounds{member: m, next: new(round), calls: map[string]func(){}}
+	r := &Rounds{member: m, next: new(round), calls: map[string]func(){}, refusing: map[string]bool{}}
 	r.watch, r.starter = stoppedTimer(r.tick), stoppedTimer(r.start)
 	r.posts.timer = stoppedTimer(r.postWhenDue)
 	return r
@@ -204,6 +206,7 @@ func (r *Rounds) call(manager string) {
 // answered takes nil for a call that has failed. A manager that answers an earlier round is then told the latest, even if that has ended.
 func (r *Rounds) answered(manager string, of *round, a *wire.RoundReply) endings {
 	delete(r.calls, manager)
+	r.refusing[manager] = a == nil
 	switch {
 	case !r.member.View().hasManager(manager):
 	case of != r.latest:
@@ -212,6 +215,15 @@ func (r *Rounds) answered(manager string, of *round, a *wire.RoundReply) endings
 		return r.end()
 	}
 	return nil
+}
+
+// askAgain repeats the present round to the managers that have refused it. They may be ready by now.
+func (r *Rounds) askAgain() {
+	for _, manager := range r.member.View().Managers {
+		if r.refusing[manager.Name] && r.calls[manager.Name] == nil {
+			r.call(manager.Name)
+		}
+	}
 }
 
 // end takes a round that most managers have answered.
