@@ -50,7 +50,7 @@ func (a *app) volumeRelease() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.emit(after, func() { a.printReleased(after, cmp.Or(clearedBy(v, after, how), from)) })
+			return a.emit(after, func() { a.printReleased(after, cmp.Or(clearedBy(v, after, how), "nobody")) })
 		})
 	cmd.Flags().StringVar(&owner, "owner", "", "release every volume that this `identity` owns; a certificate's name covers its tags")
 	cmd.Flags().BoolVar(&how.NoBar, "no-bar", false, "let the old owner write again, and any client that lost a connection; only if they are known to have unmounted the volume")
@@ -130,9 +130,12 @@ func releasedFrom(v admin.Volume, how admin.Releasing) string {
 	return some(writersOf(v))
 }
 
-// clearedBy leaves out the outdated guests, and the clients from before a restore, that a release has kept.
+// clearedBy leaves out the clients that a release has kept.
 func clearedBy(before, after admin.Volume, how admin.Releasing) string {
 	before.Outdated = slices.DeleteFunc(slices.Clone(before.Outdated), func(identity string) bool { return slices.Contains(after.Outdated, identity) })
+	if how.NoBar && !before.InUse {
+		before.Away = slices.DeleteFunc(slices.Clone(before.Away), func(identity string) bool { return slices.Contains(after.Away, identity) })
+	}
 	if how.NoBar && after.UnlistedClients {
 		before.Restricted, before.UnlistedSharers, before.UnlistedClients = false, false, false
 	}

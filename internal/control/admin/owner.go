@@ -32,6 +32,8 @@ type Ownership struct {
 	Sharers []Writer `json:"sharers"`
 	// InUse means that it has an owner, or a shared writer that has neither disconnected cleanly nor been released.
 	InUse bool `json:"in_use,omitempty"`
+	// LastClient is a mark by which a release tells the clients that have connected since.
+	LastClient cluster.Generation `json:"last_client,omitempty"`
 	// Barred lists the identities that the volume was released from.
 	Barred []string `json:"barred"`
 	// Released lists the last owners that it was released from, barred or not.
@@ -116,7 +118,7 @@ func describeOwnership(state *placement.State, id cluster.VolumeID, service poli
 	vouched, restricted := state.Vouched(id)
 	described.Vouched, described.Restricted, described.UnlistedSharers = list(vouched), restricted, state.HasUnlistedSharedWriters(id)
 	described.UnlistedClients, described.InUse = state.HasUnlisted(id), state.InUse(id)
-	described.VouchedGuest = state.VouchedGuest(id)
+	described.VouchedGuest, described.LastClient = state.VouchedGuest(id), state.LastClient(id)
 	if o.Owner == nil {
 		described.Sharers = each(o.Writers, describe)
 		return described

@@ -34,6 +34,8 @@ type release struct {
 	Shown []string `json:"shown"`
 	// InUse repeats the volume's in_use as it was shown. A release with no bar then keeps the clients that may be saved.
 	InUse bool `json:"in_use,omitempty"`
+	// LastClient repeats the volume's last_client as it was shown. A release with no bar then keeps the clients that have connected since.
+	LastClient cluster.Generation `json:"last_client,omitempty"`
 	// OnlySilent takes the volume from no writer. It then no longer counts as open through an attach that is silent.
 	OnlySilent bool `json:"only_silent,omitempty"`
 	Releasing
@@ -49,7 +51,7 @@ var (
 //
 // A v that has only a Name is released from whoever has it.
 func (c *Client) ReleaseVolume(ctx context.Context, v Volume, how Releasing) (Volume, error) {
-	r := release{Name: v.Name, InUse: v.InUse, Releasing: how}
+	r := release{Name: v.Name, InUse: v.InUse, LastClient: v.LastClient, Releasing: how}
 	r.Shown = list(slices.Concat(v.Away, v.Outdated, each(v.Sharers, func(w Writer) string { return w.Identity })))
 	if v.Owner != nil {
 		r.Owner, r.Shown = v.Owner.Identity, append(r.Shown, v.Owner.Identity)
@@ -75,7 +77,8 @@ func (c *Client) Unfenced(ctx context.Context, volume string) ([]string, error) 
 
 func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume, error) {
 	cmd := placement.Command{Release: &placement.Release{
-		Name: r.Name, Owner: r.Owner, NoBar: r.NoBar, Checked: r.Shown != nil, Shown: r.Shown, InUse: r.InUse,
+		Name: r.Name, Owner: r.Owner, NoBar: r.NoBar, Checked: r.Shown != nil, Shown: r.Shown,
+		InUse: r.InUse, LastClient: r.LastClient,
 	}}
 	id, before := s.ownership(r.Name)
 	if r.OnlySilent {

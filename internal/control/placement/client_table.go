@@ -87,6 +87,8 @@ type clientRecord struct {
 	Replaced cluster.VolumeID `cbor:",omitempty"`
 	// Renamed means that Volume lives on under another name. So the client record is outdated even on a new volume that nobody has written.
 	Renamed bool `cbor:",omitempty" json:",omitempty"`
+	// Newest, from level 8, is the highest generation of the connections that the client record stands for. See forgetting.go.
+	Newest cluster.Generation `cbor:",omitempty" json:",omitempty"`
 	clientRecord5
 }
 
@@ -150,7 +152,7 @@ func (r clientTable) lose(which func(cluster.Writer) bool) clientTable {
 		all := &r[at]
 		all.Token, all.DisconnectedCleanly, all.Renamed = 0, all.DisconnectedCleanly && v.DisconnectedCleanly, all.Renamed || v.Renamed
 		all.Outdated, all.Replaced = all.Outdated || v.Outdated, max(all.Replaced, v.Replaced)
-		all.Initiator = all.Initiator || v.Initiator
+		all.Initiator, all.Newest = all.Initiator || v.Initiator, max(all.Newest, v.Newest)
 		r = slices.Delete(r, i, i+1)
 	}
 	return r
@@ -203,6 +205,11 @@ func (v *clientRecord) standsFor(e clientRecord, id cluster.VolumeID) bool {
 
 func (t *txn) editClientTable(name string, edit func(clientTable) clientTable) {
 	r := edit(t.p.ClientTables[name])
+	if !t.before(8) {
+		for i := range r {
+			r[i].Newest = r[i].newest()
+		}
+	}
 	switch {
 	case len(r) == 0:
 		delete(t.p.ClientTables, name)

@@ -16,7 +16,24 @@ import (
 // hashed tags, and a restore's record if it lost the names of some guests. Only the release of an idle volume forgets those.
 //
 // The wider meaning needs the volume to be idle both as it was shown and as the entry is applied, with no client
-// listed in between. A change can therefore only make a release forget less.
+// listed in between. A client that was shown and has connected again counts as new, since the operator's word says nothing
+// of a cache that began after it. A change can therefore only make a release forget less.
+
+// LastClient returns a generation that no client of the volume has passed, and that each new connection will pass.
+func (s *State) LastClient(id cluster.VolumeID) cluster.Generation {
+	v := s.volumes[id]
+	if v == nil {
+		return 0
+	}
+	last := v.Ownership.Fence.Horizon
+	for _, e := range s.p.ClientTables[v.Name] {
+		last = max(last, e.newest())
+	}
+	return last
+}
+
+// newest returns the generation of the client's last connection. Before level 8 it misses one whose record was merged.
+func (v *clientRecord) newest() cluster.Generation { return max(v.Generation, v.Newest) }
 
 // InUse reports whether a volume has an owner, or a shared writer that has neither left cleanly nor been released.
 func (s *State) InUse(id cluster.VolumeID) bool {
@@ -35,7 +52,7 @@ func (s *State) InUse(id cluster.VolumeID) bool {
 }
 
 // limitsOf reports whether a release has the narrower meaning, and returns the identities that it must keep
-// because the operator was not shown them.
+// because the operator was not shown them as they are now.
 func (s *State) limitsOf(v *volume, c *Release) (inUse bool, unshown map[string]bool) {
 	unshown = map[string]bool{}
 	if c.Checked {
@@ -45,6 +62,11 @@ func (s *State) limitsOf(v *volume, c *Release) (inUse bool, unshown map[string]
 		}
 		for _, identity := range c.Shown {
 			delete(unshown, identity)
+		}
+	}
+	for _, e := range s.p.ClientTables[v.Name] {
+		if c.LastClient != 0 && e.newest() > c.LastClient && e.Identity != c.Owner {
+			unshown[e.Identity] = true
 		}
 	}
 	return c.InUse || c.Owner != "" || s.InUse(v.ID) || len(unshown) > 0, unshown
@@ -59,7 +81,7 @@ func (s *State) FitRelease(c *Release) error {
 		return nil
 	}
 	inUse, unshown := s.limitsOf(v, c)
-	c.InUse = false
+	c.InUse, c.LastClient = false, 0
 	mayBeSaved := func(e clientRecord) bool { return e.Guest || e.OnSocket }
 	hasSaved := s.p.Hashed[v.Name].len() > 0 || slices.ContainsFunc(s.p.ClientTables[v.Name], mayBeSaved)
 	owner := v.Ownership.Owner

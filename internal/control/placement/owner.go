@@ -73,6 +73,8 @@ type Release struct {
 	AllAnswered bool     `cbor:",omitempty"`
 	// From level 8, InUse means that the volume was in use when the operator was shown it. See forgetting.go.
 	InUse bool `cbor:",omitempty"`
+	// From level 8, LastClient, unless zero, is State.LastClient as the operator was shown it.
+	LastClient cluster.Generation `cbor:",omitempty"`
 }
 
 // Readmit lets an identity that is barred or outdated write again.

@@ -19,6 +19,14 @@ client listed in between (`placement/forgetting.go`). The command sends back the
 volume is in use while a writer has neither disconnected cleanly nor been released. A catalog now says when it names
 every outdated guest, and the restore's record outlasts the release of a volume in use unless it did.
 
+An independent tester (a model) then found a fifth history. A guest that the command had listed ran again during the
+question, and was saved. Its identity had been shown, so it was forgotten. The command now also sends back
+`last_client`, a generation that no client had passed, and the release keeps any client that has passed it since.
+A record's own generation would miss a guest that only reads, since a lost connection's record is merged into the earlier
+one. So from level 8 a record also keeps its newest generation. One mark for the whole volume was built first: any new
+connection made the release forget nobody. An existing test refused that, since the colleague whom the operator had
+meant to clear stayed read-only.
+
 **Options that lost.**
 
 - *A shared volume is in use while the release has anybody to take it from.* A guest that is kept counts as such a

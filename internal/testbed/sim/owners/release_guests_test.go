@@ -109,6 +109,44 @@ func TestAReleaseForgetsNoGuestThatWasSavedDuringItsQuestion(t *testing.T) {
 	})
 }
 
+// The operator's word was true of the guest that was shown, but not of its next run.
+func TestAReleaseForgetsNoListedGuestThatRanAgainDuringItsQuestion(t *testing.T) {
+	runs := map[string]func(*sim.Story){
+		"it writes":                     func(s *sim.Story) { savedGuest{}.resume(s, "second", '2') },
+		"it only reads, with its start": func(s *sim.Story) { s.Boot(s.Dial("w1", "g1"), "first").Disconnect(s.Context()) },
+	}
+	for name, run := range runs {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+				savedGuest{}.resume(s, "first", '1')
+				time.Sleep(time.Second)
+				shown := s.Volume()
+				run(s)
+				s.Must(releaseAsShown(s, shown))
+				s.TakeTurn('3')
+				expectGuestKeptOut(s, "third")
+				time.Sleep(time.Second)
+				s.Release(true)
+				s.Write(s.Boot(s.Dial("w1", "g1"), "fourth"), '4')
+			})
+		})
+	}
+}
+
+func TestLevel7RefusesAReleaseOfAGuestThatRanAgainDuringItsQuestion(t *testing.T) {
+	sim.TellOn(t, sim.Shapes[0].AtLevel(7), admin.NewVolume{}, func(s *sim.Story) {
+		savedGuest{}.resume(s, "first", '1')
+		time.Sleep(time.Second)
+		shown := s.Volume()
+		savedGuest{}.resume(s, "second", '2')
+		if err := releaseAsShown(s, shown); err == nil {
+			s.Error("the release was not refused")
+		}
+		s.TakeTurn('3')
+		expectGuestKeptOut(s, "third")
+	})
+}
+
 // A guest that crashed stays listed, and must not keep its shared volume in use for ever.
 func TestASecondReleaseForgetsASharedVolumesCrashedGuest(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
