@@ -242,6 +242,7 @@ func (h *hedger) replied(p *piece, call *hedgeCall, code wire.Code, header []byt
 	state.call, state.diverted = nil, false
 	if call.confirms {
 		won = won && call.attempt == p.attempt && wire.ParseReceipt(header).Since == state.term
+		p.parallel.unaided = p.parallel.unaided || !won // a drop renames the term, and then the confirmers may never answer
 		body = p.parallel.data.Retain()
 		defer body.Release()
 	}

@@ -3,10 +3,12 @@ package three
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
 	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
@@ -61,6 +63,39 @@ func TestAPausedServerCostsUnderAFrame(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The gateway has asked the paused copy to confirm some reads. Its earlier pauses keep it from seeming overdue there for 45 ms.
+func TestAReadWaitsForNoCopyThatHasBeenDropped(t *testing.T) {
+	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+		w, third := startWriters(s), s.Unit().Copies[2]
+		for range 8 {
+			resume := faults["paused"](s, third)
+			var reads sync.WaitGroup
+			for block := range int64(8) {
+				reads.Go(func() {
+					s.Must(w.c.Read(make([]byte, 4096), (100+block)*4096))
+					if u := s.Record(); u.AllCurrent() {
+						return
+					}
+					if late := time.Since(lastDecisionTime(s)); late > 5*time.Millisecond {
+						s.Errorf("a read ended %v after the drop", late)
+					}
+				})
+			}
+			time.Sleep(100 * time.Millisecond)
+			resume()
+			reads.Wait()
+			time.Sleep(100 * time.Millisecond)
+		}
+		w.end(50 * time.Millisecond)
+	})
+}
+
+func lastDecisionTime(s *sim.Story) (at time.Time) {
+	epoch := s.Record().Epoch
+	s.View(func(state *placement.State) { at = state.Decision(epoch).Time() })
+	return at
 }
 
 // The copy that hiccuped cannot count again without the paused one, so that one is dropped too.
