@@ -29,7 +29,7 @@ const (
 // spares is what a server keeps for all such units.
 type spares struct {
 	// usualChange is the median time in which their followers answer a change.
-	usualChange median.Shared
+	usualChange median.Steady
 	races       *rate.Limiter
 }
 
