@@ -52,7 +52,6 @@ func (l *Learner) standing() standing.State {
 		seen.Phase, seen.Silent = standing.Trailing, seen.Third && f.peer.Overdue()
 		seen.Trailed, seen.Lag, seen.Outrun = l.trailed, l.lag(), !l.need.IsEmpty()
 		seen.Unproven = len(l.flying) > 0 || l.clock < l.laggedUntil
-		seen.MarkedDown = p.Host.Node(f.id).Down // while that verdict lasts, one tick of silence would drop it again
 		seen.Called = f.id == p.rec.reserve() && p.callsReserve()
 	}
 	if !f.required && f.state == streaming {

@@ -108,8 +108,8 @@ type Learner struct {
 	Outrun bool
 	// Unproven means that some chunks have yet to land, or that it has not lived down a late answer.
 	Unproven bool
-	// MarkedDown is the log's verdict on its server, and Called means that it is a reserve for which clients wait.
-	MarkedDown, Called bool
+	// Called means that it is a reserve for which clients wait.
+	Called bool
 
 	// Required: OutOfPatience is as for a secondary. HoldsTooLong means that one write has waited for it as long as any may.
 	OutOfPatience, HoldsTooLong bool
@@ -142,7 +142,7 @@ func (l Learner) failed(p Patience) bool {
 func (l Learner) keepsUp(p Patience) bool {
 	switch {
 	case l.Third: // it is dropped as soon as it lags, so only its last answers matter
-		return !l.MarkedDown && !l.Silent && !l.Unproven && l.Lag <= p.Prompt()
+		return !l.Silent && !l.Unproven && l.Lag <= p.Prompt()
 	case l.Called:
 		return true
 	}

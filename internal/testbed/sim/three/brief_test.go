@@ -65,6 +65,38 @@ func TestAPausedServerCostsUnderAFrame(t *testing.T) {
 	}
 }
 
+// The verdict down outlasts a pause by seconds. The copy does not wait for that to be lifted.
+func TestACopyCountsAgainAsItWakesThoughItIsMarkedDown(t *testing.T) {
+	t.Parallel()
+	for place, role := range roles[:2] {
+		t.Run(role, func(t *testing.T) {
+			sim.TellOfThree(t, sim.Shapes[0], sim.Spread, func(s *sim.Story) {
+				w, server := startWritersEvery(s, sim.Spread.UnitSize/2), s.Unit().Copies[place]
+				down := func() (down bool) {
+					s.View(func(state *placement.State) { down = state.Named(server).Down })
+					return down
+				}
+				s.PauseFor(server, 700*time.Millisecond)
+				time.Sleep(100 * time.Millisecond)
+				if !down() {
+					s.Error("the server is not marked down")
+				}
+				counted := s.Record()
+				if !counted.AllCurrent() {
+					s.Errorf("100 ms after the pause, the unit is %+v", counted)
+				}
+				time.Sleep(500 * time.Millisecond)
+				if u := s.Record(); u.Epoch != counted.Epoch {
+					s.Errorf("the unit has changed again, to %+v", u)
+				}
+				w.end(frame)
+				s.Whole()
+				w.expectAcked()
+			})
+		})
+	}
+}
+
 // The gateway has asked the paused copy to confirm some reads. Its earlier pauses keep it from seeming overdue there for 45 ms.
 func TestAReadWaitsForNoCopyThatHasBeenDropped(t *testing.T) {
 	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
