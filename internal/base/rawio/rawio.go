@@ -24,7 +24,6 @@ func Peek(fd uintptr, p []byte) (int, syscall.Errno) {
 
 // Send writes a non-blocking socket, as cheaply.
 func Send(fd uintptr, p []byte) (int, syscall.Errno) {
-	stopIfResumed()
 	return call(unix.SYS_SENDTO, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p), 0, 0)
 }
 
@@ -38,7 +37,6 @@ func Writev(fd uintptr, vectors []unix.Iovec) (int, syscall.Errno) {
 	if len(vectors) == 1 {
 		return Send(fd, unsafe.Slice(vectors[0].Base, vectors[0].Len))
 	}
-	stopIfResumed()
 	return call(unix.SYS_WRITEV, fd, unsafe.Pointer(unsafe.SliceData(vectors)), len(vectors), 0, 0)
 }
 
