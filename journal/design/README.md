@@ -61,6 +61,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Incidents](incidents.md)
 - [The check from outside](independent-checks.md)
 - [A client that has seen every write asks no manager](informed-clients.md)
+- [Stopping a node that was resumed from a snapshot](vm-generations.md)
 - [An iSCSI target, and who an initiator is](iscsi.md)
 - [Joins share a ring and a delta](joins-share-a-ring-and-a-delta.md)
 - [Judging fences, releases and given-up writes exactly](judging-barriers-exactly.md)
