@@ -45,6 +45,12 @@ It refuses while a server with a current copy is out of reach, since the owner m
 It waits while a unit of a named server has no other current copy that answers and is in reach of a gateway. It refuses
 to put two copies of a unit in maintenance. With no name it covers every server, and checks nothing.`,
 
+	"causeway recover": `
+It waits until no further node has arrived for 10 s, lists the absent ones, checks the running nodes' disks against the log, and
+asks. Servers and gateways join only under a leader, so if a manager is absent it asks twice. It gives up only the nodes that it
+listed, and none if one of them is back. It fails if any unit is still unavailable afterwards.
+The cluster setting recover-after runs it unattended, but never with --force.`,
+
 	"causeway managers release": `
 It holds until the silent managers return, or the others restart.`,
 

@@ -158,9 +158,10 @@ func (a *app) nodeUndrain() *cobra.Command {
 
 func (a *app) nodeRemove() *cobra.Command {
 	var yes bool
-	return yesFlag(a.operate("remove NAME", "Take out a gateway, or a server that has been drained", cobra.ExactArgs(1),
+	var group serverGroup
+	cmd := a.operate("remove NAME", "Take out a gateway, or a server or machine that has been drained", nodeOrMachine,
 		func(ctx context.Context, c *admin.Client, args []string) error {
-			n, err := findNode(ctx, c, args[0])
+			nodes, err := group.nodesOr(ctx, c, args)
 			if err != nil {
 				return err
 			}
@@ -168,40 +169,68 @@ func (a *app) nodeRemove() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			remove, loss := c.Remove, admin.RemovalLoss(n, s)
-			if loss != "" {
-				if err := a.confirm(ctx, yes, loss); err != nil {
+			losses := slices.DeleteFunc(mapNodes(nodes, func(n admin.Node) string { return admin.RemovalLoss(n, s) }), func(l string) bool { return l == "" })
+			if len(losses) > 0 {
+				if err := a.confirm(ctx, yes, strings.Join(losses, "; and ")); err != nil {
 					return err
 				}
 			}
-			if yes || loss != "" {
-				remove = c.ForceRemove
+			done, err := forEachNode(nodes, "removed", func(n admin.Node) (admin.Done, error) {
+				if yes || admin.RemovalLoss(n, s) != "" {
+					return c.ForceRemove(ctx, n.Name)
+				}
+				return c.Remove(ctx, n.Name)
+			})
+			if len(nodes) > 1 {
+				return a.committed(done, err, "Removed %s. If they are to stay out, stop their processes, and revoke their credentials.", namesOf(nodes))
 			}
-			done, err := remove(ctx, n.Name)
-			return a.committed(done, err, "Removed %s. If it is to stay out, stop its process, and revoke its credential.", n.Name)
-		}), &yes)
+			return a.committed(done, err, "Removed %s. If it is to stay out, stop its process, and revoke its credential.", nodes[0].Name)
+		})
+	group.machineFlag(cmd)
+	return yesFlag(cmd, &yes)
 }
 
 func (a *app) nodeDiskLost() *cobra.Command {
 	var yes bool
-	return yesFlag(a.operate("disk-lost SERVER", "Declare a server's data gone, so that its copies are rebuilt at once", cobra.ExactArgs(1),
+	var group serverGroup
+	cmd := a.operate("disk-lost SERVER", "Declare a server's or a machine's data gone, so that its copies are rebuilt at once", nodeOrMachine,
 		func(ctx context.Context, c *admin.Client, args []string) error {
-			name := args[0]
-			n, err := findNode(ctx, c, name)
+			nodes, err := group.nodesOr(ctx, c, args)
 			if err != nil {
 				return err
 			}
-			risks, err := c.OnlyCopies(ctx, name)
-			if err != nil {
+			risks := map[string][]admin.Risk{}
+			var all []admin.Risk
+			for _, n := range nodes {
+				if risks[n.Name], err = c.OnlyCopies(ctx, n.Name); err != nil {
+					return err
+				}
+				all = append(all, risks[n.Name]...)
+			}
+			loss, disks := diskLoss(asOneNode(nodes, group.machine), all), "disk of "+nodes[0].Name+" is"
+			if len(nodes) > 1 {
+				loss, disks = fmt.Sprintf("%s has the servers %s: %s", group.machine, namesOf(nodes), loss), "disks of "+namesOf(nodes)+" are"
+			}
+			if err := a.confirm(ctx, yes, loss, riskLines(all)...); err != nil {
 				return err
 			}
-			loss := diskLoss(n, risks)
-			if err := a.confirm(ctx, yes, loss, riskLines(risks)...); err != nil {
-				return err
-			}
-			done, err := c.DiskLost(ctx, name, risks)
-			return a.committed(done, err, "The disk of %s is declared lost. Watch the rebuild with `causeway moves list`.", name)
-		}), &yes)
+			done, err := forEachNode(nodes, "declared lost", func(n admin.Node) (admin.Done, error) { return c.DiskLost(ctx, n.Name, risks[n.Name]) })
+			return a.committed(done, err, "The %s declared lost. Watch the rebuild with `causeway moves list`.", disks)
+		})
+	group.machineFlag(cmd)
+	return yesFlag(cmd, &yes)
+}
+
+// asOneNode adds up what diskLoss says of a machine's servers.
+func asOneNode(servers []admin.Node, machine string) admin.Node {
+	if len(servers) == 1 {
+		return servers[0]
+	}
+	sum := admin.Node{Name: machine}
+	for _, n := range servers {
+		sum.Copies, sum.Aside, sum.Unheard = sum.Copies+n.Copies, sum.Aside+n.Aside, sum.Unheard || n.Unheard
+	}
+	return sum
 }
 
 // diskLoss says what giving up a server's disk may cost.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -40,6 +41,44 @@ func (g *serverGroup) or(ctx context.Context, c *admin.Client, names []string) (
 		return nil, fmt.Errorf("no server is in a rack %q: `causeway node list` lists the racks", g.rack)
 	}
 	return nil, fmt.Errorf("no server is on a machine %q: `causeway node list` lists the machines", g.machine)
+}
+
+// nodesOr returns the records of the group's servers, or if no flag was given, of the names.
+func (g *serverGroup) nodesOr(ctx context.Context, c *admin.Client, names []string) (nodes []admin.Node, err error) {
+	if names, err = g.or(ctx, c, names); err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		n, err := findNode(ctx, c, name)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, n)
+	}
+	return nodes, nil
+}
+
+// forEachNode runs a command for one node after another. If one is refused, the error says which were done before it.
+func forEachNode(nodes []admin.Node, participle string, command func(admin.Node) (admin.Done, error)) (done admin.Done, err error) {
+	for i, n := range nodes {
+		if done, err = command(n); err != nil && i > 0 {
+			return done, fmt.Errorf("%w (already %s: %s)", err, participle, namesOf(nodes[:i]))
+		} else if err != nil {
+			return done, err
+		}
+	}
+	return done, nil
+}
+
+func mapNodes(nodes []admin.Node, f func(admin.Node) string) (texts []string) {
+	for _, n := range nodes {
+		texts = append(texts, f(n))
+	}
+	return texts
+}
+
+func namesOf(nodes []admin.Node) string {
+	return strings.Join(mapNodes(nodes, func(n admin.Node) string { return n.Name }), ", ")
 }
 
 // serversOrAll refuses an empty name, which a script's unset variable gives, and which would mean every server.

@@ -17,7 +17,7 @@ import (
 const MaxCooldown = 24 * time.Hour
 
 // Settings are the cluster-wide windows, thresholds and budgets. They live in
-// the log. None of them bears on whether an answer is right.
+// the log. None of them but RecoverAfter bears on whether an answer is right.
 type Settings struct {
 	// Window is how long a pattern must stand before it gets a verdict.
 	Window time.Duration
@@ -55,6 +55,11 @@ type Settings struct {
 	// With three, writes stay on two copies while a server is away. That is off because it takes half as much disk
 	// again, and misses its targets for stalls (journal/design/three-copies-timed.md). Turn it on only for tests.
 	Copies int `cbor:",omitempty"`
+	// RecoverAfter, from level 8, is how long absent nodes are awaited after a restart before the managers run `causeway recover`
+	// by themselves. It gains a cluster that serves after a power cut with nobody at the keyboard. It is off, or zero, because
+	// a reverted disk can then serve old data unasked. Turn it on where no machine is ever reverted or cloned, as on bare
+	// metal (journal/design/going-on-after-a-power-cut.md).
+	RecoverAfter time.Duration `cbor:",omitempty" json:",omitempty"`
 }
 
 // A disk that has lately been slow counts as stopped only once it has
@@ -184,6 +189,7 @@ func (s *Settings) fields() []field {
 		number("moves-rack", &s.MovesRack, 1, 10000, "the same for a rack"),
 		number("moves-cluster", &s.MovesCluster, 1, 10000, "moves that may run at once"),
 		s.copies(),
+		s.recoverAfter(),
 	}
 }
 
@@ -203,6 +209,33 @@ func (s *Settings) copyRateMachine() field {
 func (s *Settings) copies() field {
 	f := number("copies", &s.Copies, MinCopies, MaxCopies, "how many copies a new volume gets; three are not offered yet")
 	return zeroMeans(MinCopies, &s.Copies, f, strconv.Itoa)
+}
+
+func (s *Settings) recoverAfter() field {
+	const off = "off"
+	f := durationWithUnit("recover-after", &s.RecoverAfter, 10*time.Second, 24*time.Hour,
+		"how long nodes may stay away after a power cut before the managers go on without them; a reverted disk can then serve old data")
+	get, set, check := f.get, f.set, f.check
+	f.wants += ", or " + off
+	f.get = func() string {
+		if s.RecoverAfter == 0 {
+			return off
+		}
+		return get()
+	}
+	f.set = func(text string) bool {
+		if text == off {
+			s.RecoverAfter = 0
+		}
+		return text == off || set(text)
+	}
+	f.check = func(text string) error {
+		if strings.TrimSpace(text) == off {
+			return nil
+		}
+		return check(text)
+	}
+	return f
 }
 
 // zeroMeans is for a setting that earlier logs lack. It stores the default as zero.

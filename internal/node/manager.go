@@ -36,6 +36,6 @@ func (p *process) runManager(ctx context.Context) error {
 		}
 	}, api)
 	p.joined(m)
-	<-m.Done()
+	api.RecoverUnattended(ctx)
 	return m.Err()
 }

@@ -53,6 +53,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A server behind a full port](full-ports.md)
 - [Gateways, not servers, call the managers](gateways-make-the-rounds.md)
 - [Large work gives way](giving-way.md)
+- [Going on after a power cut, with one command](going-on-after-a-power-cut.md)
 - [Hedged reads](hedged-reads.md)
 - [Checking hot blocks: reduce first, then search](history-checker.md)
 - [Hot blocks](hot-blocks.md)

@@ -38,6 +38,7 @@ func (s *Service) handleCommands() {
 
 	handle(s, opSet, s.set)
 	s.handleLosses()
+	handle(s, opRecover, s.recoverWithout)
 	handle(s, opFinishRestore, s.finishRestore)
 	handle(s, opRestoreChallenge, s.restoreChallenge)
 	handle(s, opAddManager, s.addManager)

@@ -15,6 +15,7 @@ import (
 func (s *Service) handleQuestions() {
 	handle(s, opStatus, s.status)
 	s.handleMissing()
+	handle(s, opAbsentees, s.absentees)
 	handle(s, opIncidents, s.incidents)
 	handle(s, opCapacity, s.capacity)
 	handle(s, opTop, s.top)

@@ -50,6 +50,7 @@ func (s *Service) status(ctx context.Context, c Call, _ none) (Status, error) {
 		}
 		status.Managers = append(status.Managers, Manager{p.Name, p.Addr, state})
 	}
+	status.noteRecoveryOfManagers()
 	slices.SortFunc(status.Managers, func(a, b Manager) int { return compareNames(a.Name, b.Name) })
 	if c.unchecked {
 		return status.bare(), nil
@@ -82,6 +83,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 			ApprovedRacks: list(switches.ApprovedRacks), Managers: []Manager{},
 		}
 		status.Cluster = cluster.FormatID(e.State.Cluster())
+		status.noteRecovery(judged.Waits)
 		status.countNodes(e)
 		status.countMachines(e)
 		status.noteTrash(e.State)

@@ -223,6 +223,7 @@ func (n *Node) publish() {
 		Former:    n.roster.Former,
 		Waiting:   n.waiting(),
 		OtherLog:  n.hasOtherLog(),
+		LogLost:   n.recovery.damaged || n.last.Index == 0,
 		Stalled:   n.stalled(),
 		Undecided: n.timers.undecided > hungTicks,
 	}

@@ -84,6 +84,8 @@ type Status struct {
 	Waiting string
 	// OtherLog means that it waits because the leader has another cluster's log. No release ends that.
 	OtherLog bool `cbor:",omitempty"`
+	// LogLost means that its disk had no log, or a damaged one, and that it has yet to be sent another.
+	LogLost bool `cbor:",omitempty"`
 	// Stalled says why this manager's disk stores nothing, if so.
 	Stalled string
 	// Undecided is set on a leader that has committed none of its entries for seconds.

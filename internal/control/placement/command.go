@@ -262,6 +262,8 @@ type Confirmed struct {
 	Units  []Ref            // for DiskLost, from State.OnlyCopies
 	// KeepCopies, for DiskLost, quarantines the server's current copies. Entries before format 3 lack it.
 	KeepCopies bool `cbor:",omitempty"`
+	// Left, for DiskLost from level 8, lists in order the units that go on counting the server's copy: see txn.loseDisk.
+	Left []cluster.UnitID `cbor:",omitempty"`
 }
 
 // Switch turns something on or off.

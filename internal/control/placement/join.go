@@ -244,7 +244,10 @@ func (t *txn) loseDisk(n *Node, keep bool) (kept int) {
 		n.Declared, n.BackEarly = t.p.Epoch, false
 	}
 	for _, u := range t.Held(n.ID) {
-		if keep && !u.Degraded && u.Current(n.ID) {
+		if t.leavesUnit(u) {
+			t.touchNode(n)
+			n.Failed = true
+		} else if keep && !u.Degraded && u.Current(n.ID) {
 			t.quarantineDeclared(u, n.ID)
 			kept++
 		} else {
@@ -252,6 +255,17 @@ func (t *txn) loseDisk(n *Node, keep bool) (kept int) {
 		}
 	}
 	return kept
+}
+
+// leavesUnit reports whether a declaration leaves a unit as it is, since its other current copies are absent too. Dropping this one
+// would serve nothing, and would make the unit depend on which server returns. The server then counts as one whose disk has failed,
+// so its copy is compared when it returns, or can be given up by a second declaration.
+func (t *txn) leavesUnit(u *Unit) bool {
+	if t.cmd.Confirmed == nil || u.Degraded {
+		return false
+	}
+	_, left := slices.BinarySearch(t.cmd.Confirmed.Left, u.ID)
+	return left
 }
 
 // failDisk takes a stopped disk out of service. Its copies go on counting until

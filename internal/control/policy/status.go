@@ -31,7 +31,7 @@ type Verdict struct {
 	State verdict.State
 	// Volumes is as VolumesOf returns.
 	Volumes []string
-	// MovesIn is how long until its server's units move, or zero.
+	// MovesIn is how long until its server's units move. It is zero if that time has come, or if none of them could move.
 	MovesIn time.Duration
 }
 
@@ -58,6 +58,7 @@ type Move struct {
 func (b *Planner) Status() Status {
 	st := Status{Ready: b.result.Ready, Pending: b.result.Pending, Units: b.state.Counts(),
 		Fences: b.fences(), Moves: b.copying(), Waits: b.waits(), Notes: slices.Clone(b.notes)}
+	waiting := waitingUnits(st.Waits)
 	for _, standing := range b.state.Verdicts() {
 		v := Verdict{Standing: standing, Volumes: b.VolumesOf(standing)}
 		if f := b.standing(verdict.KeyOf(v.Verdict)); f != nil {
@@ -67,7 +68,9 @@ func (b *Planner) Status() Status {
 		case v.Kind == cluster.VerdictGateway:
 			st.Notes = b.noteUnfenced(st.Notes, v.Verdict)
 		case len(v.Servers) == 1 && (v.Kind == cluster.VerdictServer || v.Kind == cluster.VerdictDown || v.Kind == cluster.VerdictSlow):
-			v.MovesIn = b.movesIn[v.Servers[0]]
+			if in := b.movesIn[v.Servers[0]]; in > 0 && b.canMoveOff(v.Servers[0], waiting) {
+				v.MovesIn = in
+			}
 		}
 		st.Verdicts = append(st.Verdicts, v)
 	}

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,4 +40,28 @@ func TestPowerCutWithMachinesThatStayAway(t *testing.T) {
 	r.do(strings.TrimPrefix(s.Waits[0].Command, "causeway ") + " --yes")
 	r.must(r.connect(0, "a").Read(make([]byte, 16<<20), 0))
 	r.await("two copies of every unit", func(s admin.Status) bool { return !s.Stale && s.Units.Unavailable+s.Units.Degraded == 0 })
+}
+
+// The same, with a gateway too, and one command.
+func TestRecoverEndsAPowerCut(t *testing.T) {
+	r := newRig(t)
+	r.create(admin.NewVolume{Name: "a", Size: 16 << 20, UnitSize: 1 << 20})
+	written := stamp("before the cut", 16<<20)
+	c := r.connect(0, "a")
+	r.must(c.Write(written, 0))
+	dead := r.units("a")[0].Copies[0]
+	r.do("lab kill all")
+	r.do("lab start " + r.allBut("m3", "g2", dead))
+
+	var result struct {
+		GivenUp []string `json:"given_up"`
+	}
+	r.decode(r.causeway("recover", "--yes", "--json"), &result)
+	if want := []string{"m3", "g2", dead}; !slices.Equal(result.GivenUp, want) {
+		t.Errorf("it gave up %v, want %v", result.GivenUp, want)
+	}
+	got := make([]byte, len(written))
+	if r.must(r.connect(0, "a").Read(got, 0)); !bytes.Equal(got, written) {
+		t.Error("the volume lacks writes from before the cut")
+	}
 }

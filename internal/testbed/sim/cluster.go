@@ -185,10 +185,11 @@ func (c *Cluster) run(ctx context.Context, self cluster.Address, p *Process, lin
 			return err
 		}
 		defer m.Close()
+		service := admin.NewService(m, links, self.Name, admin.Options{OpenVolumes: true})
 		c.mu.Lock()
-		p.Manager, p.Service = m, admin.NewService(m, links, self.Name, admin.Options{OpenVolumes: true})
+		p.Manager, p.Service = m, service
 		c.mu.Unlock()
-		<-m.Done()
+		service.RecoverUnattended(ctx)
 		return m.Err()
 	case cluster.Server:
 		s, err := server.Start(ctx, server.Config{Link: links, Self: self, Managers: c.Managers, FS: fs, Log: log,
