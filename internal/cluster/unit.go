@@ -30,8 +30,9 @@ type Unit struct {
 	// Secondary is in another rack. Unless Degraded, it holds every
 	// acknowledged write. It is never zero.
 	Secondary NodeID
-	// Degraded is the approval for Primary to acknowledge writes alone.
+	// Degraded means that only Primary is current. Unless there is a Deputy, it is the approval to acknowledge writes alone.
 	Degraded bool
+	Deputy   *Deputy `cbor:",omitempty" json:",omitempty"`
 	// Further are the copies beyond two, each in a rack of its own. The first FurtherCurrent of them hold every
 	// acknowledged write, and none does while Degraded. The list is never changed in place. See copies.go.
 	Further        []NodeID `cbor:",omitempty" json:",omitempty"`

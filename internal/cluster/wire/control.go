@@ -198,7 +198,8 @@ type ChangeKind uint8
 // The changes. Each is a compare-and-swap on the unit's epoch.
 const (
 	// Degrade makes the asker, a current copy, the primary and the only
-	// current copy, with the claim's Head as the unit's Floor.
+	// current copy, with the claim's Head as the unit's Floor. If Partner is the unit's deputy, it dismisses that.
+	// From the copy for which a deputy was named, it is a relief.
 	Degrade ChangeKind = iota + 1
 	// Rejoin, from the primary, makes the stale secondary current.
 	Rejoin
@@ -256,6 +257,11 @@ type Claim struct {
 	Bytes int64         // copied for this Rejoin or FinishMove
 	// Lacks, with Rejoin or FinishMove, means that the new copy may be missing blocks. With SetAside, the copy may be incomplete.
 	Lacks bool `cbor:",omitempty"`
+	// The rest go with a Degrade, from level 8. Deputy is the server to name if one current copy is left.
+	Deputy cluster.NodeID `cbor:",omitempty" json:",omitempty"`
+	// Fence, with a relief, is the newest that the asker knows of the volume. Unrelieved, with a dismissal, is as in LogOpened.
+	Fence      cluster.Generation `cbor:",omitempty" json:",omitempty"`
+	Unrelieved cluster.Epoch      `cbor:",omitempty" json:",omitempty"`
 }
 
 // Changed answers Change with the committed records of the claimed units,

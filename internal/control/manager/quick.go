@@ -70,6 +70,8 @@ func (l *leader) staying(c placement.Change) map[cluster.UnitID][]cluster.NodeID
 			case u == nil:
 			case u.CanSpareOne():
 				staying[u.ID] = slices.DeleteFunc(u.OtherCurrent(c.From), func(id cluster.NodeID) bool { return id == c.Partner })
+			case c.Cause == wire.MissedPing && s.NamesDeputy(u, &c, &claim):
+				staying[u.ID] = []cluster.NodeID{claim.Deputy}
 			case c.Cause == wire.MissedPing && s.DroppedSince(u, time.Now().Add(-reserveLasts)):
 				staying[u.ID] = u.StaleCopies()
 			}

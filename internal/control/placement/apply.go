@@ -321,15 +321,19 @@ func (t *txn) touchNode(n *Node) {
 // who held it before or hold it after are told. The result is valid until the next edit.
 func (t *txn) edit(u *Unit, change func()) *Touched {
 	t.epoch()
-	before := append(holdersOf(&u.Unit), u.Retained()...)
+	before := audienceOf(&u.Unit)
 	was := *u
 	t.index.count(u, -1)
 	change()
 	u.reviewDropped(&was)
+	u.reviewDeputy(&was)
 	t.place(u, before)
 	t.open.noteUnsettled(&was.Unit, &u.Unit, before)
 	t.touched = append(t.touched, Touched{Unit: u.ID, Primary: u.Primary, Secondary: u.Secondary, Further: u.Further, FurtherCurrent: u.FurtherCurrent,
 		Degraded: u.Degraded, Lost: u.Lost, Target: u.Target, Leaving: u.Leaving, Paused: u.Paused})
+	if u.HasDeputy() {
+		t.touched[len(t.touched)-1].Deputy = u.Deputy.Server
+	}
 	return &t.touched[len(t.touched)-1]
 }
 
@@ -342,7 +346,7 @@ func (t *txn) place(u *Unit, formerHolders []cluster.NodeID) {
 	if c.byServer == nil {
 		c.byServer = map[cluster.NodeID][]cluster.UnitID{}
 	}
-	for _, id := range distinct(slices.Concat(holdersOf(&u.Unit), u.Retained(), formerHolders)) {
+	for _, id := range distinct(append(audienceOf(&u.Unit), formerHolders...)) {
 		c.byServer[id] = append(c.byServer[id], u.ID)
 	}
 }

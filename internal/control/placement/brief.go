@@ -8,18 +8,20 @@ import (
 	"causeway/internal/control/fact"
 )
 
-// Machines hiccup all day. A unit of three copies drops such a copy at once, and counts it again as it wakes.
-// Two copies stay current meanwhile, so people are told of the drop only if it lasts.
+// Machines hiccup all day. A unit drops such a copy at once, and counts it again as it wakes.
+// Two copies, or one and a deputy, take its writes meanwhile, so people are told of the drop only if it lasts.
 
 // briefDrop is the longest that such a copy is out.
 const briefDrop = 2 * time.Second
 
-// dropsLateCopy reports whether a decision only drops third copies that were late, and under no verdict.
+// dropsLateCopy reports whether a decision only drops copies that were late, under no verdict, and leaves two disks for the writes.
 func (d *Decision) dropsLateCopy() bool {
-	return d.Action == ActionDrop && d.Verdict == "" && !d.Fact.On
+	return (d.Action == ActionDrop || d.Fact.Kind == fact.DeputyNamed) && d.Verdict == "" && !d.Fact.On
 }
 
-func (d *Decision) countsThirdCopy() bool { return d.Fact.Kind == fact.SpareRejoined }
+func (d *Decision) countsThirdCopy() bool {
+	return d.Fact.Kind == fact.SpareRejoined || d.Fact.Kind == fact.DeputyEnded
+}
 
 // JustDropped reports whether a unit has only just dropped a late third copy, which will most likely count again in a moment.
 func (s *State) JustDropped(u *Unit, now time.Time) bool {

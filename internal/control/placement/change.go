@@ -30,12 +30,12 @@ func (t *txn) changes(changes []Change) {
 		kind    wire.ChangeKind
 		cause   wire.Cause
 		partner cluster.NodeID
-		spare   bool
+		effect  effect
 	}
 	var order []key
 	groups := map[key][]*Change{}
-	add := func(c Change, claims []wire.Claim, spare bool) {
-		k := key{c.Kind, c.Cause, c.Partner, spare}
+	add := func(c Change, claims []wire.Claim, e effect) {
+		k := key{c.Kind, c.Cause, c.Partner, e}
 		if groups[k] == nil {
 			order = append(order, k)
 		}
@@ -43,14 +43,14 @@ func (t *txn) changes(changes []Change) {
 		groups[k] = append(groups[k], &c)
 	}
 	for _, c := range changes {
-		others, spares := t.splitBySpare(&c)
-		add(c, others, false)
-		if len(spares) > 0 {
-			add(c, spares, true)
+		for e, claims := range t.splitByEffect(&c) {
+			if effect(e) == ordinary || len(claims) > 0 {
+				add(c, claims, effect(e))
+			}
 		}
 	}
 	for _, k := range order {
-		t.changeGroup(groups[k], k.spare)
+		t.changeGroup(groups[k], k.effect)
 	}
 
 	for _, c := range changes {
@@ -64,17 +64,41 @@ func (t *txn) changes(changes []Change) {
 	}
 }
 
-// splitBySpare sorts out the claims in which a copy goes or comes beside two that stay current. Those are no
-// approval to write alone, nor the end of one, and get decisions of their own.
-func (t *txn) splitBySpare(c *Change) (others, spares []wire.Claim) {
+// effect sorts out the claims that are no plain approval to write alone, nor the end of one. Each kind gets decisions of its own.
+type effect int
+
+const (
+	ordinary effect = iota
+	// onSpare is a copy that goes or comes beside two that stay current.
+	onSpare
+	// onDeputy is one that goes as a deputy is named, or comes while one is.
+	onDeputy
+	dismissal
+	relief
+	effects
+)
+
+func (t *txn) splitByEffect(c *Change) (claims [effects][]wire.Claim) {
 	for _, claim := range c.Claims {
-		if u := t.Unit(claim.Unit); u != nil && u.changesSpare(c.Kind) {
-			spares = append(spares, claim)
-		} else {
-			others = append(others, claim)
-		}
+		e := t.effectOf(c, &claim)
+		claims[e] = append(claims[e], claim)
 	}
-	return others, spares
+	return claims
+}
+
+func (t *txn) effectOf(c *Change, claim *wire.Claim) effect {
+	switch u := t.Unit(claim.Unit); {
+	case u == nil:
+	case u.changesSpare(c.Kind):
+		return onSpare
+	case u.relievedBy(c):
+		return relief
+	case c.Kind == wire.Degrade && u.HasDeputy():
+		return dismissal
+	case c.Kind == wire.Degrade && t.NamesDeputy(u, c, claim), c.Kind == wire.Rejoin && u.HasDeputy():
+		return onDeputy
+	}
+	return ordinary
 }
 
 func (u *Unit) changesSpare(kind wire.ChangeKind) bool {
@@ -87,7 +111,7 @@ func (u *Unit) changesSpare(kind wire.ChangeKind) bool {
 	return kind == wire.FinishMove && u.Cause == MoveAdd
 }
 
-func (t *txn) changeGroup(group []*Change, spare bool) {
+func (t *txn) changeGroup(group []*Change, e effect) {
 	if group[0].Kind == wire.SetAside {
 		for _, c := range group {
 			t.takeStrays(c)
@@ -103,7 +127,7 @@ func (t *txn) changeGroup(group []*Change, spare bool) {
 		}
 		before := len(t.touched)
 		for _, claim := range c.Claims {
-			if u := t.at(Ref{claim.Unit, claim.Epoch}); u != nil && !u.Lost {
+			if u := t.at(Ref{claim.Unit, claim.Epoch}); u != nil && (!u.Lost || u.relievedBy(c)) {
 				if c.Kind == wire.FinishMove && u.Cause == MoveEvacuate {
 					blame = cluster.VerdictServer
 				} else if c.Kind == wire.FinishMove && u.Cause == MoveRebuild {
@@ -137,7 +161,15 @@ func (t *txn) changeGroup(group []*Change, spare bool) {
 			d.Verdict = cluster.VerdictAmbiguous
 		}
 	}
-	switch {
+	switch spare := e == onSpare; {
+	case e == relief:
+		d.Action, d.Fact.Kind = ActionDegrade, fact.Relieved
+	case e == dismissal:
+		d.Action, d.Fact.Kind = ActionDegrade, fact.DeputyDismissed
+	case e == onDeputy && c.Kind == wire.Degrade:
+		d.Action, d.Fact.Kind, d.Fact.On = ActionDegrade, fact.DeputyNamed, c.Cause != wire.Unreachable
+	case e == onDeputy:
+		d.Action, d.Fact.Kind = ActionRejoin, fact.DeputyEnded
 	case spare && c.Kind == wire.Degrade:
 		d.Action, d.Fact.Kind, d.Fact.On = ActionDrop, fact.Dropped, c.Cause == wire.Differs
 	case spare && c.Kind == wire.FinishMove:
@@ -180,14 +212,12 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 		partner = partner5(c, u)
 	}
 	switch primary := c.From == u.Primary; {
-	case c.Kind == wire.Degrade && t.MayDrop(u, c.From, partner, c.Cause):
-		t.edit(u, func() {
-			u.Promote(c.From)
-			u.Drop(partner)
-			if u.Degraded {
-				raiseFloor()
-			}
-		})
+	case c.Kind == wire.Degrade:
+		named := *c
+		named.Partner = partner
+		if t.MayGrant(u, &named, &claim) {
+			t.degrade(u, &named, &claim)
+		}
 	case c.Kind == wire.Lead && !primary && u.Current(c.From) && u.CopyCount() > cluster.MinCopies:
 		t.edit(u, func() { u.Promote(c.From) })
 	case c.Kind == wire.Rejoin && primary && slices.Contains(u.StaleCopies(), partner):

@@ -109,6 +109,7 @@ type Touched struct {
 	Degraded, Lost     bool             `cbor:",omitempty"`
 	Target, Leaving    cluster.NodeID   `cbor:",omitempty"`
 	Paused             bool             `cbor:",omitempty"`
+	Deputy             cluster.NodeID   `cbor:",omitempty" json:",omitempty"`
 	// Started is set if a move started here, and Finished if one finished.
 	Started, Finished MoveCause `cbor:",omitempty"`
 }

@@ -238,6 +238,9 @@ func (s *State) everything(id cluster.NodeID, server bool) changed {
 		for unit := range s.index.server(id).dropped {
 			c.units = append(c.units, unit)
 		}
+		for unit := range s.index.server(id).deputyFor {
+			c.units = append(c.units, unit)
+		}
 		for _, v := range s.p.Volumes { // any of them may move here
 			c.fences = append(c.fences, v.ID)
 		}

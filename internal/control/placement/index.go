@@ -43,6 +43,8 @@ type serverIndex struct {
 	retained unitSet
 	// dropped has the units whose Dropped does.
 	dropped unitSet
+	// deputyFor has the units whose Deputy it is.
+	deputyFor unitSet
 	// partners counts the units shared with each other server. No count is zero.
 	partners map[cluster.NodeID]int
 }
@@ -62,7 +64,8 @@ func (x *index) lastAccepted() (last cluster.Epoch) {
 }
 
 func (x *index) addNode() {
-	x.servers = append(x.servers, serverIndex{held: unitSet{}, retained: unitSet{}, dropped: unitSet{}, partners: map[cluster.NodeID]int{}})
+	x.servers = append(x.servers, serverIndex{held: unitSet{}, retained: unitSet{}, dropped: unitSet{}, deputyFor: unitSet{},
+		partners: map[cluster.NodeID]int{}})
 }
 
 // count enters a unit (by = 1) or withdraws it (by = -1). A unit is withdrawn
@@ -101,6 +104,9 @@ func (x *index) count(u *Unit, by int) {
 	}
 	for _, id := range u.Dropped {
 		x.servers[id].dropped.count(u, by)
+	}
+	if u.HasDeputy() {
+		x.servers[u.Deputy.Server].deputyFor.count(u, by)
 	}
 	x.servers[u.Primary].Primaries += by
 	x.servers[u.Primary].Surplus += by * u.CopyCount()

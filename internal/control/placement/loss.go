@@ -310,6 +310,7 @@ func (t *txn) declareDiskLost(name string) error {
 	if only > 0 {
 		d.Details = append(d.Details, fact.Fact{Kind: fact.HadOnlyCopies, Count: only})
 	}
+	t.giveUpForDeputies(n.ID)
 	if kept := t.loseDisk(n, t.cmd.Confirmed != nil && t.cmd.Confirmed.KeepCopies); kept > 0 {
 		d.Details = append(d.Details, fact.Fact{Kind: fact.KeptInQuarantine, Count: kept})
 	}

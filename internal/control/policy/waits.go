@@ -78,6 +78,19 @@ func (b *Planner) addForAbsent(g waitGroups, u *placement.Unit, absent *placemen
 	return true
 }
 
+// addForDeputy adds a unit whose only current copy has restarted, and has yet to take its deputy's log.
+func (b *Planner) addForDeputy(g waitGroups, u *placement.Unit, primary *placement.Node) {
+	switch deputy := b.state.Node(u.Deputy.Server); {
+	case b.addForAbsent(g, u, deputy):
+	case b.inTouch(deputy, primary.ID):
+		g.addWhileHeard(u, primary, deputy)
+	default:
+		g.add(u, Wait{Server: primary.ID, For: deputy.ID, Offer: primary.ID},
+			"%s has restarted, and waits for its deputy %s to confirm that its disk is not old: bring %[2]s back, or accept %[1]s's copy.",
+			primary.Name, deputy.Name)
+	}
+}
+
 // addWhileHeard adds a wait that will end by itself, since what it waits for is reporting. No loss is worth accepting then.
 func (g waitGroups) addWhileHeard(u *placement.Unit, server, awaited *placement.Node) {
 	g.add(u, Wait{Server: server.ID, For: awaited.ID},
@@ -152,6 +165,8 @@ func (b *Planner) waits() []Wait {
 			case w.For == 0:
 				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept the loss.", n.Name)
+			case u.DeputyIs(w.For):
+				b.addForDeputy(groups, u, n)
 			case u.Degraded, b.addForAbsent(groups, u, b.state.Node(b.awaited(u, n.ID, w))):
 			case b.inTouch(b.state.Node(b.awaited(u, n.ID, w)), n.ID):
 				groups.addWhileHeard(u, n, b.state.Node(b.awaited(u, n.ID, w)))

@@ -1,0 +1,30 @@
+package cluster
+
+// DeputyLevel is the first at which the log names deputies.
+const DeputyLevel Level = 8
+
+// Deputy is a server that logs a unit's changes while the unit has one current copy, so that every write is still on two disks.
+// It is named by the entry that drops the unit's Secondary, and that copy and the log together have every acknowledged write.
+// A value is never changed once it is in a record. replica/deputy.go has the rules.
+type Deputy struct {
+	// Server is in another rack than the primary. Joined names the only one of its processes that takes changes.
+	Server NodeID
+	Joined Epoch
+	// Named is the epoch of that entry.
+	Named Epoch
+	// GivenUp is set once an operator has declared this server's disk lost. A restarted primary then does not wait for it.
+	GivenUp bool `cbor:",omitempty" json:",omitempty"`
+	// PrimaryGivenUp is the same for the primary's disk. The log then counts even if this server has restarted.
+	PrimaryGivenUp bool `cbor:",omitempty" json:",omitempty"`
+}
+
+// HasDeputy reports whether the unit's only current copy needs a deputy's consent, and so is not approved to write alone.
+func (u *Unit) HasDeputy() bool { return u.Deputy != nil }
+
+// DeputyIs reports whether a server is the unit's deputy.
+func (u *Unit) DeputyIs(id NodeID) bool { return u.Deputy != nil && u.Deputy.Server == id }
+
+// MayRelieve reports whether a server's stale copy may take the primary's place, once it has applied the deputy's log.
+func (u *Unit) MayRelieve(id NodeID) bool {
+	return u.Deputy != nil && id == u.Secondary && u.QuarantinedOn(id) == nil
+}

@@ -1,0 +1,87 @@
+package wire
+
+import "causeway/internal/cluster"
+
+// Calls to a unit's deputy, from level 8. It also answers KindConfirm.
+const (
+	KindOpenLog Kind = 53 // from the primary, with an OpenLog
+	KindLog     Kind = 54 // from the primary, with an Apply
+	KindTakeLog Kind = 55 // from a copy that lacks the log's changes, with a TakeLog
+)
+
+// A mark tells a copy's history, up to its head, from any other. It has the fields of a Receipt: see replica/catchup.go.
+
+// OpenLog starts a session with a deputy. The refusal Fenced means that a relief has shut the primary out of this epoch.
+// NoSpace and Denied mean that the deputy will take no more changes.
+type OpenLog struct {
+	Session Session
+	// Epoch is that of the primary's record, which is in Record.
+	Epoch  cluster.Epoch
+	Record *Signed
+	// From is the mark at which the log begins, unless it has begun already.
+	From Receipt
+}
+
+// LogOpened answers OpenLog, once all of the log is durable.
+type LogOpened struct {
+	// End is the mark after the log's last change.
+	End    Receipt
+	Record *Signed `cbor:",omitempty"` // with Stale, the newer record
+	// Unrelieved may go with a refusal. It is an epoch that the deputy had applied before it found that it had given no relief from this log.
+	Unrelieved cluster.Epoch `cbor:",omitempty"`
+	// NeverReverted is as in Opened.
+	NeverReverted bool `cbor:",omitempty"`
+}
+
+// TakeLog asks a deputy for the changes that follow a head. The reply is a LogPage, and its body is a run of LoggedChange.
+type TakeLog struct {
+	Unit cluster.UnitID
+	// Epoch and Record are the asker's, and Joined names its process.
+	Epoch  cluster.Epoch
+	Record *Signed
+	Joined cluster.Epoch
+	After  cluster.Head
+	// Shut has the deputy first end the primary's session, and take no other in this epoch.
+	Shut bool `cbor:",omitempty"`
+}
+
+// LogPage answers TakeLog.
+type LogPage struct {
+	// End is as in LogOpened. It is zero if the deputy has no log.
+	End Receipt
+	// Joined names the deputy's process.
+	Joined cluster.Epoch
+}
+
+// LoggedChange is a change as a deputy keeps it.
+type LoggedChange struct {
+	// Before is the mark that it follows, and Term the one that ordered it.
+	Before Receipt
+	Term   cluster.Epoch
+	Apply
+	Data []byte
+}
+
+// loggedFixed is the length of the fields that come before the Apply: Before, Term, and the lengths of the Apply and of Data.
+const loggedFixed = ReceiptSize + 16
+
+// AppendHeader encodes all of the change but its Data, which must follow.
+func (c *LoggedChange) AppendHeader(b []byte) []byte {
+	b = le.AppendUint64(c.Before.Append(b), uint64(c.Term))
+	b = le.AppendUint32(le.AppendUint32(b, uint32(ApplySize+len(c.Detail))), uint32(len(c.Data)))
+	return c.Append(b)
+}
+
+// Cut decodes the change at the start of b, and returns what follows it. Detail and Data alias b.
+func (c *LoggedChange) Cut(b []byte) (rest []byte, code Code) {
+	if len(b) < loggedFixed {
+		return nil, Invalid
+	}
+	c.Before, c.Term = ParseReceipt(b[:ReceiptSize]), cluster.Epoch(le.Uint64(b[ReceiptSize:]))
+	header, data := int64(le.Uint32(b[ReceiptSize+8:])), int64(le.Uint32(b[ReceiptSize+12:]))
+	if b = b[loggedFixed:]; int64(len(b)) < header+data {
+		return nil, Invalid
+	}
+	c.Data = b[header : header+data]
+	return b[header+data:], c.Parse(b[:header])
+}

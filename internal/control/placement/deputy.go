@@ -1,0 +1,117 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Why the log may make a stale copy the primary.
+//
+// The entry that leaves a unit one current copy may name a deputy. While the record names it, every acknowledged write is
+// on the copy that this entry dropped, or in the deputy's log. So that copy may relieve the primary, once it has taken the log and
+// the deputy has shut the primary out (replica/relief.go). No later entry names a deputy for it, since writes may have been missed by then.
+//
+// A relief and a dismissal are both a Degrade, and so a compare-and-swap. A lost end of the log (gap.go) may hold either, so:
+//
+//   - A relief waits until the primary has been heard, which may have dismissed the deputy and written alone.
+//   - A dismissal waits until the dropped copy has been heard, or the deputy has said that it gave no relief.
+//
+// model/deputy.pml checks these rules.
+
+// MayGrant reports whether the log would grant one claim of a Degrade.
+func (s *State) MayGrant(u *Unit, c *Change, claim *wire.Claim) bool {
+	switch {
+	case !u.HasDeputy():
+		return s.MayDrop(u, c.From, c.Partner, c.Cause)
+	case u.relievedBy(c):
+		// A release waits only for the current copies to hear of its fence.
+		return !s.isUnheard(u.Primary) && claim.Fence >= s.Ownership(u.ID.Volume()).Fence.Horizon
+	case c.From == u.Primary && u.DeputyIs(c.Partner):
+		return !u.Lost && (!s.Node(u.Secondary).MayBeAhead || claim.Unrelieved >= s.GapEnd())
+	}
+	return false
+}
+
+func (u *Unit) relievedBy(c *Change) bool {
+	return c.Kind == wire.Degrade && c.Partner == u.Primary && u.MayRelieve(c.From)
+}
+
+// NamesDeputy reports whether a claim of a Degrade would leave one current copy, and name its deputy.
+func (s *State) NamesDeputy(u *Unit, c *Change, claim *wire.Claim) bool {
+	n, asker := s.Node(claim.Deputy), s.Node(c.From)
+	if n == nil || asker == nil || s.Level() < cluster.DeputyLevel {
+		return false
+	}
+	leavesOne := u.CurrentCount() == cluster.MinCopies || u.relievedBy(c)
+	works := n.Role == cluster.Server && !n.Removed && !n.DiskLost
+	return leavesOne && works && n.ID != c.Partner && n.Rack != asker.Rack
+}
+
+// degrade grants a claim: it drops a copy, dismisses a deputy or relieves a primary.
+func (t *txn) degrade(u *Unit, c *Change, claim *wire.Claim) {
+	names := t.NamesDeputy(u, c, claim)
+	t.edit(u, func() {
+		switch {
+		case u.relievedBy(c):
+			t.relieve(u)
+		case !u.HasDeputy():
+			u.Promote(c.From)
+			u.Drop(c.Partner)
+		}
+		u.Deputy = nil
+		if names { // the claim's head may have writes that the dropped copy will never get, so it is no floor
+			u.Deputy = &cluster.Deputy{Server: claim.Deputy, Joined: t.Node(claim.Deputy).Joined, Named: t.p.Epoch}
+		} else if u.Degraded {
+			u.Floor = cluster.MaxHead(u.Floor, claim.Head)
+		}
+	})
+}
+
+// relieve runs inside edit. A disk that was declared lost is set aside, as a partner's is: see declared.go.
+func (t *txn) relieve(u *Unit) {
+	if u.Deputy.PrimaryGivenUp && u.QuarantinedOn(u.Primary) == nil {
+		u.Quarantined = append(slices.Clone(u.Quarantined), cluster.QuarantinedCopy{Server: u.Primary, Incomplete: u.Incomplete,
+			Declared: true, LostAt: t.presentLostAt(u, u.Primary)})
+	}
+	u.degradeOnto(u.Secondary)
+	u.Lost, u.Lacking, u.LostBoot = false, false, 0
+}
+
+// reviewDeputy ends the term of a deputy once an edit has changed which copies its log is between.
+func (u *Unit) reviewDeputy(before *Unit) {
+	if u.Deputy != before.Deputy {
+		return
+	}
+	samePair := u.Degraded && u.Primary == before.Primary && u.Secondary == before.Secondary
+	if !samePair || u.Accepted != before.Accepted {
+		u.Deputy = nil
+	}
+}
+
+// giveUpForDeputies notes an operator's word that a server's disk is lost, in the units where it is the deputy or has one.
+func (t *txn) giveUpForDeputies(id cluster.NodeID) {
+	for _, u := range slices.Concat(t.DeputyFor(id), t.Held(id)) {
+		if !u.HasDeputy() {
+			continue
+		}
+		d := *u.Deputy
+		d.GivenUp, d.PrimaryGivenUp = d.GivenUp || d.Server == id, d.PrimaryGivenUp || u.Primary == id
+		if d != *u.Deputy {
+			t.edit(u, func() { u.Deputy = &d })
+		}
+	}
+}
+
+// DeputyFor returns the units of which a server is the deputy, in the order of their IDs.
+func (s *State) DeputyFor(id cluster.NodeID) []*Unit { return s.index.server(id).deputyFor.sorted() }
+
+// audienceOf lists the servers that are told of a unit's record. It may repeat one.
+func audienceOf(u *cluster.Unit) []cluster.NodeID {
+	ids := append(holdersOf(u), u.Retained()...)
+	if u.HasDeputy() {
+		ids = append(ids, u.Deputy.Server)
+	}
+	return ids
+}
