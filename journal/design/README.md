@@ -62,7 +62,6 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Incidents](incidents.md)
 - [The check from outside](independent-checks.md)
 - [A client that has seen every write asks no manager](informed-clients.md)
-- [Stopping a node that was resumed from a snapshot](vm-generations.md)
 - [An iSCSI target, and who an initiator is](iscsi.md)
 - [Joins share a ring and a delta](joins-share-a-ring-and-a-delta.md)
 - [Judging fences, releases and given-up writes exactly](judging-barriers-exactly.md)
@@ -150,6 +149,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Three questions for many machines](three-questions-for-many-machines.md)
 - [The cipher and the block checksum in vector instructions](vector-cipher.md)
 - [Video from disk](video.md)
+- [Stopping a node that was resumed from a snapshot](vm-generations.md)
 - [Waiting is not failing](waiting-is-not-failing.md)
 - [What a restore believes](what-a-restore-believes.md)
 - [Wrong answers that no node can know to be wrong](what-no-node-can-know.md)

@@ -46,6 +46,11 @@ func (l *local) missedBy(mark wire.Receipt) (missed []tailChange, found bool) {
 	if mark.Head.Epoch < max(l.rec.Accepted, l.rec.Rollback.Epoch) {
 		return nil, false
 	}
+	return l.changesAfter(mark)
+}
+
+// changesAfter returns those since this copy had some mark, if the tail has them all.
+func (l *local) changesAfter(mark wire.Receipt) (missed []tailChange, found bool) {
 	if sameMark(mark, l.mark()) {
 		return nil, true
 	}
@@ -74,7 +79,7 @@ func (l *Learner) beginCatchUp(code wire.Code, reply *wire.Opened, newer bool) {
 	p, f := l.p, l.f
 	missed, found := p.local.missedBy(wire.Receipt{Head: reply.Head, Since: reply.Since, Tag: reply.Salt})
 	if code != wire.OK || !reply.Trusted || !found {
-		if !newer {
+		if !newer && code != wire.Fenced {
 			p.local.tail.giveUp(f.id)
 		}
 		p.drop(f)
@@ -89,7 +94,7 @@ func (l *Learner) beginCatchUp(code wire.Code, reply *wire.Opened, newer bool) {
 	l.sent += int64(bytes)
 	p.Host.NoteReplay(bytes)
 	f.replay(missed)
-	f.sendTerm(p.since)
+	f.sendTerm(p.since, 0)
 	l.replayEnd = f.sent
 }
 
@@ -109,16 +114,17 @@ func (l *Learner) forwardsAfterReplay(size int) bool {
 func (f *follower) replay(changes []tailChange) {
 	for i, c := range changes {
 		if i == 0 || c.term != changes[i-1].term {
-			f.sendTerm(c.term)
+			f.sendTerm(c.term, 0)
 		}
 		f.send(&c.msg, c.data, 0, nil)
 	}
 }
 
-func (f *follower) sendTerm(since cluster.Epoch) {
+// sendTerm names the term of the changes that follow. Its answer shows that the follower has the primary's ops up to op.
+func (f *follower) sendTerm(since cluster.Epoch, op opNumber) {
 	msg := wire.Apply{Op: wire.ApplyTerm, Head: cluster.Head{Epoch: since}}
 	if f.Host.Level() >= catchUpLevel {
 		msg.Version = uint64(f.joined)
 	}
-	f.send(&msg, buf.Buf{}, 0, nil)
+	f.send(&msg, buf.Buf{}, op, nil)
 }

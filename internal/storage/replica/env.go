@@ -101,6 +101,8 @@ type Peer interface {
 	SaysSlow() bool
 	// Space is what it last said of its space.
 	Space() Space
+	// Deputy returns a server that answers, and could be named if this one's copies were dropped. It is zero if there is none.
+	Deputy() cluster.NodeID
 }
 
 // Space says how full another server's disk is.

@@ -33,8 +33,9 @@ type follower struct {
 	// required means that the follower must have a write before it is acknowledged,
 	// and confirm a read before it is answered. That outlasts a session.
 	required bool
-	// learner is nil for a secondary.
+	// learner and deputy are both nil for a secondary.
 	learner *Learner
+	deputy  *deputyState
 	// lacks is set while the follower may be missing blocks.
 	lacks bool
 
@@ -43,6 +44,8 @@ type follower struct {
 	joined  cluster.Epoch // names the follower's process
 	openAt  time.Time     // no session opens before this
 	vouched bool          // one end was trusted when the session opened
+	// openedIn is the epoch in which it did.
+	openedIn cluster.Epoch
 
 	sent      uint64              // the last change's Index
 	unacked   fifo.Queue[unacked] // in order
@@ -62,6 +65,11 @@ type unacked struct {
 	waiter any
 	sentAt time.Duration // by a learner's clock
 }
+
+func (f *follower) isSecondary() bool { return f.learner == nil && f.deputy == nil }
+
+// hasCopy is false for a deputy, whose disk need have no space for the unit.
+func (f *follower) hasCopy() bool { return f.deputy == nil }
 
 // restarted reports whether the log has seen the follower's server start again since the session opened.
 func (f *follower) restarted() bool {
@@ -106,7 +114,7 @@ func (f *follower) close() {
 
 // open names a new session with a follower.
 func (p *primary) open(f *follower) Open {
-	f.state, f.sent, f.vouched = opening, 0, p.trust.trusted
+	f.state, f.sent, f.vouched, f.openedIn = opening, 0, p.trust.trusted, p.rec.Epoch
 	f.session = wire.Session{Unit: p.rec.ID, Joined: p.Joined, Count: p.Host.NewSession()}
 	return Open{f.id, wire.Open{Session: f.session, Epoch: p.rec.Epoch, Record: p.rec.Signed, Head: p.local.head, Term: p.since,
 		Trusted: p.trust.trusted, HasTail: p.rec.levelsCopies() && p.local.tail.changes.Len() > 0}}

@@ -38,7 +38,7 @@ func (r *Replica) awaitsHandover() bool {
 	if !e.rec.Current(old.primary.ID) || !r.trust.trusted || ails || e.due(r.handoverBy.Add(e.Host.Settings().StallAfter)) {
 		return false
 	}
-	r.log.propose(Topic{wire.Degrade, wire.Stalled, old.primary.ID}, wire.Claim{Head: r.local.durableHead})
+	r.log.propose(Topic{wire.Degrade, wire.Stalled, old.primary.ID}, r.local.claimToDrop(old.primary.ID, wire.Stalled))
 	return true
 }
 

@@ -40,7 +40,7 @@ func (r *Replica) mayNeedMerge(stale cluster.NodeID) bool {
 
 // RefusedForSpace is Refused for a follower that had no space for a change.
 func (r *Replica) RefusedForSpace(now time.Time, session wire.Session) {
-	if f := r.primary.in(session); f != nil {
+	if f := r.primary.in(session); f != nil && f.hasCopy() {
 		if r.clients.crowdedOut == nil {
 			r.clients.crowdedOut = map[cluster.NodeID]cluster.Epoch{}
 		}
@@ -84,7 +84,7 @@ func (r *Replica) HasSpaceToCopy(bytes int) bool {
 // MustClaim returns the sessions of the required followers that are to take a merge's space before it is ordered.
 func (r *Replica) MustClaim() (sessions []wire.Session) {
 	for _, f := range r.primary.followers {
-		if f.required && f.state == streaming && f.peer.Space().Full {
+		if f.required && f.hasCopy() && f.state == streaming && f.peer.Space().Full {
 			sessions = append(sessions, f.session)
 		}
 	}
@@ -97,7 +97,7 @@ func (r *Replica) SomeDiskIsFull() bool {
 }
 
 func (p *primary) anyRequired(is func(Space) bool) bool {
-	return slices.ContainsFunc(p.followers, func(f *follower) bool { return f.required && is(f.peer.Space()) })
+	return slices.ContainsFunc(p.followers, func(f *follower) bool { return f.required && f.hasCopy() && is(f.peer.Space()) })
 }
 
 // Views returns all that can be read of the unit: zero for the volume itself, and the snapshots that are not deleted.

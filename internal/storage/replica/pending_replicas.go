@@ -76,7 +76,11 @@ func (p *primary) awaitedPendingReplica() cluster.NodeID {
 // PendingReplicasAhead returns the pending replicas that this copy would wait for after a restart, given the log's word about each node.
 // The server's catalog keeps them, because a restore ends every mark, and the record may no longer name them.
 func (r *Replica) PendingReplicasAhead(node func(cluster.NodeID) *cluster.Node) []cluster.NodeID {
-	return r.local.pendingReplicasAhead(node)
+	ahead := r.local.pendingReplicasAhead(node)
+	if rec := r.env.rec; rec.HasDeputy() && rec.Current(r.env.Self) { // the dropped copy may have relieved this one
+		ahead = append(ahead, rec.lastDropped())
+	}
+	return ahead
 }
 
 func (l *local) pendingReplicasAhead(node func(cluster.NodeID) *cluster.Node) (ahead []cluster.NodeID) {
@@ -97,6 +101,9 @@ func (r *Replica) waitsFor() (wire.Wait, bool) {
 		return wait, true
 	}
 	e, pendingReplica := &r.env, r.primary.awaitedPendingReplica()
+	if pendingReplica == 0 && r.primary.awaitsDroppedCopy() {
+		pendingReplica = e.rec.lastDropped()
+	}
 	return wire.Wait{Unit: e.rec.ID, For: pendingReplica, PendingReplica: true}, pendingReplica != 0 && e.rec.Current(e.Self)
 }
 
@@ -106,6 +113,9 @@ func (r *Replica) Dependencies() []cluster.NodeID {
 	ids := slices.Concat(rec.InSync, rec.Stale, rec.Retained(), r.local.pendingReplicas.Servers)
 	if rec.Target != 0 {
 		ids = append(ids, rec.Target)
+	}
+	if rec.HasDeputy() {
+		ids = append(ids, rec.Deputy.Server)
 	}
 	return ids
 }

@@ -40,10 +40,10 @@ type primary struct {
 
 	term
 	followers []*follower
-	// complete is set while every secondary is among the followers, and no pending replica is awaited.
+	// complete is set while every secondary, and any deputy, is among the followers, and no pending replica is awaited.
 	// Without it nothing has enough consent.
 	complete bool
-	// alone is set while the primary uses its approval to acknowledge writes by itself.
+	// alone is set while the primary acts as the only current copy, with a deputy or an approval.
 	alone bool
 	// naming is the round that follows a drop. See limit.go.
 	naming naming
@@ -123,6 +123,7 @@ func (p *primary) reviewFollowers() {
 	}
 	for _, f := range slices.Clone(p.followers) {
 		switch current := p.rec.Current(f.id); {
+		case f.deputy != nil:
 		case current && f.required:
 			f.learner = nil
 		case current || f.learner == nil:
@@ -131,7 +132,8 @@ func (p *primary) reviewFollowers() {
 			f.learner.review()
 		}
 	}
-	if p.rec.Alone() {
+	if hasDeputy := p.reviewDeputy(); p.rec.Alone() {
+		p.alone = p.alone && hasDeputy
 		p.complete = p.alone
 		return
 	}
@@ -158,14 +160,18 @@ func (p *primary) reviewFollowers() {
 // goAlone starts to use an approval to write alone. It first
 // moves the head into the approval's epoch, above any write that a stale copy had in flight.
 func (p *primary) goAlone() {
-	if !p.rec.Alone() || p.alone || !p.trust.trusted || !p.mayGoAlone() {
+	deputy := p.deputy()
+	if !p.rec.Alone() || p.alone || !p.trust.trusted || !p.mayGoAlone() || p.rec.HasDeputy() && deputy == nil {
 		return
 	}
-	p.beginLog()
-	if p.enterEpoch() {
-		p.complete, p.alone = true, true
-		p.callUpReserve()
+	if p.beginLog(); !p.enterEpoch() {
+		return
 	}
+	p.complete, p.alone = true, true
+	if deputy != nil {
+		deputy.deputy.enteredAt = p.lastOrdered
+	}
+	p.callUpReserve()
 }
 
 // enterEpoch moves the head into the record's epoch, with a write of nothing. If it returns false, a tick follows.
@@ -204,9 +210,10 @@ func (p *primary) drop(f *follower) {
 	p.stalled = false
 }
 
+// follower returns the one for a server's copy, or nil. That server may be the deputy too.
 func (p *primary) follower(id cluster.NodeID) *follower {
 	for _, f := range p.followers {
-		if f.id == id {
+		if f.id == id && f.hasCopy() {
 			return f
 		}
 	}
@@ -265,11 +272,11 @@ func (p *primary) confirmRead() ReadNumber {
 	return p.lastRead
 }
 
-// required returns the secondaries' sessions, and whether any learner is required too. The primary must be in step.
+// required returns the secondaries' sessions, and whether any learner or deputy is required too. The primary must be in step.
 func (p *primary) required() (secondaries wire.Sessions, learners bool) {
 	n := 0
 	for _, f := range p.followers {
-		if f.learner == nil {
+		if f.isSecondary() {
 			secondaries[n], n = f.session, n+1
 		} else if f.required {
 			learners = true
@@ -282,6 +289,9 @@ func (p *primary) required() (secondaries wire.Sessions, learners bool) {
 func (p *primary) consent() (opNumber, ReadNumber) {
 	committed, confirmed := p.local.durable, ReadNumber(math.MaxUint64)
 	for _, f := range p.followers {
+		if f.awaitsEntry() {
+			return 0, 0
+		}
 		if f.required {
 			committed, confirmed = min(committed, f.acked), min(confirmed, f.confirmed)
 		}

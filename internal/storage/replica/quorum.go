@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"causeway/internal/cluster"
@@ -76,13 +77,15 @@ func (c *clients) askQuorum(committed opNumber) {
 		if q.op > committed {
 			break
 		}
-		head = q.head
+		if p.needsStandIn(q) {
+			head = q.head
+		}
 	}
 	question := p.quorum.asked
 	if head.Compare(cluster.MaxHead(question.Receipt.Head, p.quorum.keeps)) > 0 {
 		question.Receipt, p.offered = p.local.receiptFor(head, p.latest), head
 	}
-	if c.reads.Len() > 0 {
+	if slices.ContainsFunc(c.reads.All(), p.needsStandIn) {
 		question.reads = p.lastRead
 	}
 	if question != p.quorum.asked {

@@ -37,8 +37,22 @@ func (r *Record) hasSpare() bool { return len(r.InSync) > cluster.MinCopies }
 // ofThree reports whether the unit has more than two copies, current or stale.
 func (r *Record) ofThree() bool { return len(r.InSync)+len(r.Stale) > cluster.MinCopies }
 
-// MayDropQuickly reports whether two disks could still take the writes if one current copy were dropped. One may be a stale copy's.
-func (r *Record) MayDropQuickly() bool { return r.ofThree() && !r.Alone() }
+// MayDropQuickly reports whether two disks could still take the writes if one current copy were dropped. One may be a deputy's.
+func (r *Record) MayDropQuickly() bool { return !r.Alone() || r.HasDeputy() }
+
+// lastDropped returns the stale copy that was current last. That is the one for which any deputy was named.
+func (r *Record) lastDropped() cluster.NodeID { return r.Stale[0] }
+
+// MayRelieve is the Unit's, by the lists.
+func (r *Record) MayRelieve(id cluster.NodeID) bool {
+	return r.HasDeputy() && id == r.lastDropped() && r.QuarantinedOn(id) == nil
+}
+
+// dropsForHiccups reports whether a stale copy may have been dropped without probers, and so be back in a moment.
+func (r *Record) dropsForHiccups() bool { return r.ofThree() || r.HasDeputy() }
+
+// canSpare reports whether a server has a stale copy, without which the writes are on two disks all the same.
+func (r *Record) canSpare(id cluster.NodeID) bool { return r.stale(id) && r.MayDropQuickly() }
 
 // levelsCopies reports whether current copies bring each other level from their tails. It counts stale copies too,
 // and one that is being added, since a secondary hears late that the log has counted it.

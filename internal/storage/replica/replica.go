@@ -21,6 +21,7 @@ type Replica struct {
 	trust    trust      // whether the copy has every acknowledged write
 	compared comparison // the copies that have less than it
 	receiver receiver   // the session that the copy follows
+	relief   relief     // the deputy's log, as the copy takes it
 	primary  primary    // the sessions that it leads
 	clients  clients    // the gateways' requests
 	failover failover   // when to ask that another copy be dropped
@@ -46,10 +47,11 @@ func New(cfg Config, rec *Record) *Replica {
 	r.trust = trust{env: e, log: &r.log, local: &r.local, trusted: bornHere(e)}
 	r.compared = comparison{env: e, local: &r.local, trust: &r.trust}
 	r.receiver = receiver{env: e, local: &r.local, trust: &r.trust, comparison: &r.compared}
+	r.relief = relief{env: e, local: &r.local, trust: &r.trust, receiver: &r.receiver}
 	r.primary = primary{env: e, log: &r.log, local: &r.local, trust: &r.trust}
 	r.clients = clients{env: e, local: &r.local, trust: &r.trust, primary: &r.primary}
 	r.failover = failover{env: e, log: &r.log, local: &r.local, trust: &r.trust, comparison: &r.compared,
-		receiver: &r.receiver, primary: &r.primary}
+		receiver: &r.receiver, primary: &r.primary, relief: &r.relief}
 	return r
 }
 
@@ -72,9 +74,13 @@ func (r *Replica) Adopt(now time.Time, rec *Record) {
 	if rec != nil && rec.Epoch > r.env.rec.Epoch {
 		// The suspicions and pauses were all about the old record.
 		old := r.env.rec
-		r.env.rec = rec
+		r.env.rec, r.env.now = rec, now
 		r.local.awaitDropped(old)
-		r.trust.behind, r.failover.hints = nil, hints{}
+		r.trust.behind = nil
+		if justDropped := rec.MayRelieve(r.env.Self) && old.Primary == rec.Primary && !old.HasDeputy(); !justDropped {
+			r.failover.hints = hints{}
+		}
+		r.relief.forget()
 		r.compared.forget()
 		r.log.pauses = pauses{}
 		r.primary.retryNow()
@@ -109,7 +115,7 @@ func (r *Replica) Step(now time.Time) {
 // lead makes the copy primary, and brings its followers into line with the record.
 func (r *Replica) lead() {
 	if !r.primary.leading {
-		if r.awaitsHandover() {
+		if r.awaitsHandover() || !r.relief.takeToLead() {
 			return
 		}
 		r.receiver.close() // from here the old primary can get no consent

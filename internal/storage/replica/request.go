@@ -22,6 +22,8 @@ type Request struct {
 	Sending Sending
 	// Access, if set, is asked about a write each time that it is admitted.
 	Access Access
+	// Unguarded means that the gateway makes the request's rounds, or that it needs none.
+	Unguarded bool
 	// Wakes goes with a write, and changes whenever the server has been paused. See waking.go.
 	Wakes uint32
 	Result

@@ -71,7 +71,7 @@ func (p *primary) tickReserve() {
 // onOneDisk reports whether no other copy is sure to have the writes that are committed.
 func (p *primary) onOneDisk() bool {
 	caughtUp := func(f *follower) bool { return f.learner != nil && f.learner.caughtUp }
-	return p.alone && !slices.ContainsFunc(p.followers, caughtUp)
+	return p.alone && !p.rec.HasDeputy() && !slices.ContainsFunc(p.followers, caughtUp)
 }
 
 func (p *primary) awaitsReserve() bool {

@@ -147,6 +147,7 @@ func (p peer) Suspect() bool {
 func (p peer) Overdue() bool              { return p.Silent() >= replica.TickEvery }
 func (p peer) Gone() bool                 { return p.Silent() >= p.to.w.settings.SuspectAfter }
 func (p peer) Answers() bool              { return p.Silent() < replica.TickEvery }
+func (p peer) Deputy() cluster.NodeID     { return 0 }
 func (p peer) Convicted() bool            { return false }
 func (p peer) Back() bool                 { return p.from.suspected[p.to.id] && p.Silent() == 0 }
 func (p peer) BulkSilent() time.Duration  { return p.Silent() }

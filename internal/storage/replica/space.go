@@ -36,7 +36,7 @@ func (p *primary) checkSpace(q *Request, d demand) (code wire.Code, ask bool) {
 		return wire.NoSpace, false
 	}
 	for _, f := range p.followers {
-		if !f.required {
+		if !f.required || !f.hasCopy() {
 			continue
 		}
 		space := f.peer.Space()

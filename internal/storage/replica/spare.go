@@ -57,7 +57,7 @@ func (v *failover) dropOverdue(watched []cluster.NodeID) {
 		}
 		if !v.ails() {
 			v.primary.expectSecondDrop()
-			v.log.propose(Topic{wire.Degrade, cause, id}, wire.Claim{Head: v.local.durableHead})
+			v.log.propose(Topic{wire.Degrade, cause, id}, v.local.claimToDrop(id, cause))
 		}
 		return
 	}

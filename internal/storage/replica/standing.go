@@ -14,7 +14,7 @@ import (
 // pingRaceLevel is the first at which the leader knows wire.MissedPing.
 const pingRaceLevel cluster.Level = 8
 
-// standingOf judges a current copy of three that this one watches.
+// standingOf judges a current copy that this one watches.
 func (v *failover) standingOf(id cluster.NodeID) (standing.State, wire.Cause) {
 	if v.Host.Node(id) == nil || slices.Contains(v.trust.behind, id) { // causeToDrop sees to those
 		return standing.Current, 0
@@ -27,7 +27,7 @@ func (v *failover) standingOf(id cluster.NodeID) (standing.State, wire.Cause) {
 	c := standing.Counted{Spare: v.rec.hasSpare(), Behind: v.foundLate(id) || f != nil && f.lag.late}
 	if c.Silent = awaited && peer.Overdue(); c.Silent {
 		c.Suspect, c.LeaderRaces = peer.Suspect(), v.Host.Level() >= pingRaceLevel
-		c.ReserveAnswers = !c.Spare && v.reserveAnswers()
+		c.ReserveAnswers = v.deputyFor(id) != 0 || !c.Spare && v.rec.ofThree() && v.reserveAnswers()
 	}
 	return c.Judge()
 }
@@ -39,7 +39,7 @@ func (e *env) patience() standing.Patience {
 // standing judges a learner.
 func (l *Learner) standing() standing.State {
 	p, f := l.p, l.f
-	seen := standing.Learner{Third: p.rec.third(f.id), Silence: l.silence, Stuck: f.stall.stuck}
+	seen := standing.Learner{Third: p.rec.third(f.id), HasDeputy: p.rec.HasDeputy(), Silence: l.silence, Stuck: f.stall.stuck}
 	switch {
 	case f.state == closed || f.restarted() || !p.wantsFilled(f.id):
 		seen.Ended = true
@@ -62,5 +62,5 @@ func (l *Learner) standing() standing.State {
 
 // overdue reports whether clients wait for a silent learner, which the unit can spare.
 func (l *Learner) overdue() bool {
-	return l.p.rec.third(l.f.id) && l.f.required && l.f.owes(l.p.lastRead) && l.f.peer.Overdue()
+	return l.p.rec.canSpare(l.f.id) && l.f.required && l.f.owes(l.p.lastRead) && l.f.peer.Overdue()
 }

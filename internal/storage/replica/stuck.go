@@ -24,7 +24,7 @@ func (p *primary) tellStuck(diskWaited time.Duration) {
 	}
 	p.toldStuck = p.now
 	for _, f := range p.followers {
-		if f.learner == nil && f.state == streaming && f.unacked.Len() == 0 {
+		if f.isSecondary() && f.state == streaming && f.unacked.Len() == 0 {
 			p.out.push(Stuck{f.id, wire.Stuck{Session: f.session, For: waited}})
 		}
 	}

@@ -18,7 +18,7 @@ import (
 // A replay gives no consent. The session is opened again afterwards, and goes on only if the heads are then equal.
 //
 // A tail also serves a copy that has been dropped: see catchup.go. For that the primary of two copies keeps one too, and
-// for a while after a drop no change leaves it.
+// for a while after a drop no change leaves it. A deputy's log begins with it: see deputy_session.go.
 //
 // Tails are in memory, and may be forgotten at any time. That costs a resync, and never data.
 
@@ -86,7 +86,7 @@ func (l *local) remember(before cluster.Head, msg *wire.Apply, data buf.Buf) {
 
 // wanted reports whether another copy may come to need this one's changes.
 func (t *tail) wanted() bool {
-	mayDropPartner := t.isPrimary() && !t.rec.Alone() && t.Host.Level() >= catchUpLevel
+	mayDropPartner := t.isPrimary() && t.rec.MayDropQuickly() && t.Host.Level() >= catchUpLevel
 	return t.rec.levelsCopies() || mayDropPartner || len(t.awaited) > 0
 }
 
@@ -172,7 +172,7 @@ func (r *Replica) Sweep() {
 	var settled bool
 	switch {
 	case len(t.awaited) > 0:
-	case !t.rec.Current(t.Self) && following == nil || t.rec.Alone():
+	case !t.rec.Current(t.Self) && following == nil || !t.rec.MayDropQuickly():
 		settled = true
 	case p.leading:
 		committed, _ := p.consent()

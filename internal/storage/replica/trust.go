@@ -17,6 +17,7 @@ import (
 //
 //   - The head of a trusted copy, or else of every other current copy. The highest has
 //     all that the others have, so it is whole unless every disk is old.
+//   - The end of its deputy's log, if it has a deputy.
 //   - The floor in the record, and any that a manager has yet to put there. See Report and Floor.
 //   - Every receipt that it has been shown. A primary gives a receipt with each answer,
 //     and gateways keep the highest. An only copy also stores its receipts with two
@@ -39,6 +40,8 @@ type trust struct {
 	behind []cluster.NodeID
 	// shown is the highest head that a receipt or a late floor has shown to be needed.
 	shown cluster.Head
+	// metDeputy is set once a primary that has restarted has taken its deputy's log.
+	metDeputy bool
 	// gateways is how far the asking for their receipts has come, and round counts the times that it has begun.
 	gateways inquiry
 	round    int
@@ -82,7 +85,7 @@ func (t *trust) judge() {
 		t.judge()
 	case !t.rec.Alone():
 		t.judgeWithOthers()
-	case t.gateways == heard:
+	case t.gateways == heard && !t.awaitsDeputy():
 		t.judgeAlone()
 	}
 }
@@ -209,6 +212,10 @@ func (t *trust) waitsFor() (wire.Wait, bool) {
 	wait := wire.Wait{Unit: t.rec.ID}
 	if t.trusted || !t.rec.Current(t.Self) {
 		return wait, false
+	}
+	if t.awaitsDeputy() {
+		wait.For = t.rec.Deputy.Server
+		return wait, true
 	}
 	if (t.rec.Alone() || t.level.found) && t.gateways != heard {
 		wait.For = t.Self

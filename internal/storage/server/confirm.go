@@ -101,7 +101,12 @@ func (s *Server) handleConfirm(call *link.Request) {
 	var space [64]byte
 	reply := append(space[:0], s.flags()&^wire.FlagsWork|s.watchdog.work())
 	for rest := call.Header; len(rest) >= wire.SessionSize; rest = rest[wire.SessionSize:] {
-		reply = append(reply, s.sessionState(call.From, wire.ParseSession(rest)))
+		session := wire.ParseSession(rest)
+		state := s.sessionState(call.From, session)
+		if state == wire.SessionClosed && s.deputyFollows(call.From.Name, session) {
+			state = wire.SessionOpen
+		}
+		reply = append(reply, state)
 	}
 	call.Reply(wire.OK, reply, buf.Buf{})
 }

@@ -8,13 +8,14 @@ import (
 
 	"causeway/internal/base/words"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/deputylog"
 	"causeway/internal/storage/disk"
 	"causeway/internal/storage/store"
 )
 
 // ownName reports whether a server may overwrite, rename or delete a file of this name.
 func ownName(name string) bool {
-	return store.Owns(name) || isDamaged(name) || slices.Contains([]string{bootsFile, bootsCopy, catalogFile, probeFile, burstFile}, name)
+	return store.Owns(name) || deputylog.Owns(name) || isDamaged(name) || slices.Contains([]string{bootsFile, bootsCopy, catalogFile, probeFile, burstFile}, name)
 }
 
 // checkDirectory refuses a directory in which files have such names, unless some file shows by its content that a server wrote them.

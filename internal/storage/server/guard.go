@@ -38,6 +38,7 @@ func (u *unit) take(q *request) {
 	u.mu.Lock()
 	defer u.unlock()
 	q.guard = u.guardFor(q)
+	q.Unguarded = q.guard == noGuard{}
 	q.guard.admit(u, q)
 }
 

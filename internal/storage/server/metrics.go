@@ -13,7 +13,7 @@ type counters struct {
 	degradedWrites, duplicates             atomic.Uint64
 	stale, fenced                          atomic.Uint64
 	copiedBytes, replayedBytes             atomic.Uint64
-	scrubbedBytes                          atomic.Uint64
+	scrubbedBytes, deputyBytes             atomic.Uint64
 	repaired, unreadable, hedged           atomic.Uint64
 	quorumReads, managerConfirmed          atomic.Uint64
 }
@@ -68,6 +68,7 @@ func (s *Server) Collector() prometheus.Collector {
 	counter("fenced_refusals", "Requests refused from fenced gateways.", &c.fenced)
 	counter("copied_bytes", "Bytes sent for moves and resyncs.", &c.copiedBytes)
 	counter("replayed_bytes", "Of those, recent writes sent from memory to a copy that was briefly away.", &c.replayedBytes)
+	counter("deputy_bytes", "Bytes of writes logged as a deputy, while a copy was away.", &c.deputyBytes)
 	counter("scrubbed_bytes", "Bytes checked by the scrub.", &c.scrubbedBytes)
 	counter("repaired_blocks", "Bad blocks here that were rewritten from the other copy.", &c.repaired)
 	counter("unreadable_blocks", "Bad blocks found for which no current copy had good data.", &c.unreadable)
@@ -77,6 +78,7 @@ func (s *Server) Collector() prometheus.Collector {
 	counter("rounds", "Exchanges of receipts with the managers, for requests whose gateways made none.", &s.member.Rounds().Made)
 	counter("late_managers", "Times that requests began to go on without the managers.", &s.member.Rounds().FoundLate)
 	gauge("used_bytes", "Bytes stored.", func() int64 { return s.store.Usage().Used })
+	gauge("deputy_log_bytes", "Of those, bytes in the logs that it keeps as a deputy.", s.deputies.files.Bytes)
 	gauge("capacity_bytes", "Bytes that may be stored.", func() int64 { return s.store.Usage().Capacity })
 	gauge("tail_bytes", "Memory for recent writes that another copy may lack.", s.tails.bytes.Load)
 	return registry

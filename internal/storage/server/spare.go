@@ -13,7 +13,7 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// A unit of three copies drops a late one quickly (replica/spare.go). Each drop costs a resync, which adds load, so it must
+// A unit drops a late copy quickly (replica/spare.go). Each drop costs a resync, which adds load, so it must
 // not feed on overload. The patience therefore follows the median time of a change, which an overload moves and a hiccup
 // does not. None of this bears on safety. journal/design/quick-drops.md has the measurements.
 
@@ -37,9 +37,8 @@ func (sp *spares) init() { sp.races = rate.NewLimiter(raceRate, raceBurst) }
 
 // noteTook takes a follower's answer to a change that was sent at some time. The unit is locked.
 func (st *stream) noteTook(sent time.Duration) {
-	if s := st.u.s; st.u.replica.Record().CopyCount() > cluster.MinCopies {
-		s.spares.usualChange.Add(s.adviser.now() - sent)
-	}
+	s := st.u.s
+	s.spares.usualChange.Add(s.adviser.now() - sent)
 }
 
 // pingPatience is how long a server may leave a ping unanswered.

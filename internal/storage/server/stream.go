@@ -21,6 +21,8 @@ type stream struct {
 	session wire.Session
 	to      cluster.NodeID
 	peer    *partner
+	// kind is that of the calls which carry its changes.
+	kind wire.Kind
 	// onward and need are as of the last change that was answered. See noteTrip.
 	onward time.Duration
 	need   fair.Need
@@ -29,7 +31,7 @@ type stream struct {
 	cancel context.CancelFunc
 	closed bool
 	// unsent is its Open, while that waits its turn. opened is closed by the answer.
-	unsent *wire.Open
+	unsent *opening
 	opened chan struct{}
 
 	calls     fifo.Queue[call] // unanswered, in order
@@ -45,8 +47,15 @@ type call struct {
 	forwarded int
 }
 
-func (u *unit) addStream(open replica.Open) *stream {
-	st := &stream{u: u, session: open.Msg.Session, to: open.To, peer: u.s.partner(open.To)}
+// opening is the call that starts a session. answered runs with the unit locked, unless the session is over by then.
+type opening struct {
+	kind     wire.Kind
+	msg      any
+	answered func(r *replica.Replica, code wire.Code, header []byte)
+}
+
+func (u *unit) addStream(to cluster.NodeID, session wire.Session) *stream {
+	st := &stream{u: u, session: session, to: to, peer: u.s.partner(to), kind: wire.KindApply}
 	st.ctx, st.cancel = context.WithCancel(u.s.ctx)
 	u.streams = append(u.streams, st)
 	return st
@@ -58,8 +67,12 @@ func (u *unit) stream(session wire.Session) *stream {
 }
 
 func (u *unit) open(open replica.Open) {
-	st := u.addStream(open)
-	st.unsent, st.opened = &open.Msg, make(chan struct{})
+	st := u.addStream(open.To, open.Msg.Session)
+	u.openInLine(st, opening{wire.KindOpen, &open.Msg, st.copyOpened})
+}
+
+func (u *unit) openInLine(st *stream, o opening) {
+	st.unsent, st.opened = &o, make(chan struct{})
 	if u.replica.Awaited() {
 		st.sendOpen()
 		return
@@ -82,31 +95,41 @@ func (st *stream) openInTurn() {
 
 // sendOpen does nothing the second time.
 func (st *stream) sendOpen() {
-	u, msg := st.u, st.unsent
+	o := st.unsent
 	st.unsent = nil
-	if msg == nil || st.closed {
+	if o == nil || st.closed {
 		return
 	}
-	id := st.peer.main.Call(wire.KindOpen, wire.Marshal(msg), buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
+	id := st.peer.main.Call(o.kind, wire.Marshal(o.msg), buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
 		close(st.opened)
-		var reply wire.Opened
-		if len(header) > 0 && wire.Unmarshal(header, &reply) != nil {
-			code = wire.Invalid
-		}
-		u.do(func(r *replica.Replica) {
-			var newer *replica.Record
-			if st.closed {
-				return
-			} else if code == wire.OK {
-				st.answered(0)
-				st.peer.neverReverted.Store(reply.NeverReverted)
-			} else if code == wire.Stale {
-				newer = u.s.fromPartner(reply.Record, u.id, r.Record().Epoch)
+		st.u.do(func(r *replica.Replica) {
+			if !st.closed {
+				o.answered(r, code, header)
 			}
-			r.Opened(time.Now(), st.session, code, &reply, newer)
 		})
 	})
 	st.calls.Push(call{peer: st.peer.main, id: id})
+}
+
+func (st *stream) copyOpened(r *replica.Replica, code wire.Code, header []byte) {
+	var reply wire.Opened
+	if len(header) > 0 && wire.Unmarshal(header, &reply) != nil {
+		code = wire.Invalid
+	}
+	newer := st.noteOpened(code, reply.NeverReverted, reply.Record)
+	r.Opened(time.Now(), st.session, code, &reply, newer)
+}
+
+// noteOpened takes what any answer to an opening has. It returns the record in that, if it is news.
+func (st *stream) noteOpened(code wire.Code, neverReverted bool, signed *wire.Signed) *replica.Record {
+	switch u := st.u; code {
+	case wire.OK:
+		st.answered(0)
+		st.peer.neverReverted.Store(neverReverted)
+	case wire.Stale:
+		return u.s.fromPartner(signed, u.id, u.replica.Record().Epoch)
+	}
+	return nil
 }
 
 func (st *stream) send(change *replica.Send) {
@@ -119,7 +142,7 @@ func (st *stream) send(change *replica.Send) {
 	var header [wire.ApplySize]byte
 	change.Msg.Need = st.u.need
 	sent := st.u.s.adviser.now()
-	id := peer.Call(wire.KindApply, change.Msg.Append(header[:0]), change.Data, func(code wire.Code, reply []byte, _ buf.Buf) {
+	id := peer.Call(st.kind, change.Msg.Append(header[:0]), change.Data, func(code wire.Code, reply []byte, _ buf.Buf) {
 		u := st.u
 		u.mu.Lock()
 		defer u.unlock()

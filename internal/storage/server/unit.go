@@ -93,6 +93,10 @@ func (u *unit) perform(out replica.Output) {
 
 	case replica.Open:
 		u.open(out)
+	case replica.OpenLog:
+		u.openLog(out)
+	case replica.TakeLog:
+		u.takeLog(out)
 	case replica.Fill:
 		u.fill(out)
 	case *replica.Send:

@@ -95,7 +95,8 @@ type Learner struct {
 	// Ended means that its session has closed, its server has restarted, or it is no longer wanted.
 	Ended bool
 	// Third means that two other copies are current, and Silent that such a copy has missed a ping which somebody waits for.
-	Third, Silent bool
+	// HasDeputy means that the writes are on two disks without it too.
+	Third, HasDeputy, Silent bool
 	// Silence is the longest of its link's that it has not lived down.
 	Silence time.Duration
 
@@ -132,7 +133,7 @@ func (l Learner) Judge(p Patience) State {
 // time, or on a narrow link the backlog from before its catch-up point would have it fail each time.
 func (l Learner) failed(p Patience) bool {
 	if l.Phase == Required {
-		silent := l.Third && l.Silent || l.Suspect && !l.Draining || p.Falters(l.Silence)
+		silent := (l.Third || l.HasDeputy) && l.Silent || l.Suspect && !l.Draining || p.Falters(l.Silence)
 		return silent || l.OutOfPatience || l.HoldsTooLong
 	}
 	outrun := l.Phase == Trailing && l.Outrun // its job has ended, so it must begin again

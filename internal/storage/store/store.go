@@ -21,6 +21,9 @@ import (
 // Store is safe for concurrent use. What it reports is durable: it includes
 // each op that is Done, and perhaps some whose Done is about to run.
 type Store struct {
+	// beside is as in CountBeside.
+	beside atomic.Int64
+
 	allowed atomic.Uint32 // the format: see Allow
 	format  atomic.Uint32 // that the durable manifest has
 
@@ -108,7 +111,7 @@ func (s *Store) failure() error {
 
 // Usage is cheap enough to call for each write.
 func (s *Store) Usage() Usage {
-	u := s.space.usage(s.index.used())
+	u := s.space.usage(s.index.used() + s.beside.Load())
 	u.Failed = s.failure() != nil
 	return u
 }

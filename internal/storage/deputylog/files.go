@@ -1,0 +1,191 @@
+package deputylog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"sync"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/disk"
+)
+
+// segmentSize is the length from which a file takes no more entries.
+const segmentSize = 4 << 20
+
+// Config is what Open needs.
+type Config struct {
+	FS  disk.FS
+	Log *slog.Logger
+	// Fits reports whether files that take some bytes may grow by more. Resized is told of each change in what they take.
+	Fits    func(bytes, more int64) bool
+	Resized func(bytes int64)
+}
+
+// Files is all of a server's logs. It is safe for concurrent use.
+type Files struct {
+	cfg  Config
+	wake chan struct{}
+
+	mu sync.Mutex
+	// found has the logs of earlier processes, until they are claimed or forgotten.
+	found map[Name]*Log
+	// last takes new entries. It is nil if a new file must begin.
+	last       *segment
+	nextNumber uint64
+	bytes      int64
+	next       batch
+	// spare is the memory of a write that has ended, or nil.
+	spare []byte
+
+	reliefMu sync.Mutex
+	// relieved is the epoch in reliefsFile.
+	relieved cluster.Epoch
+}
+
+// segment is one file.
+type segment struct {
+	number uint64
+	// size includes what is yet to be written. users counts the logs that have entries here.
+	size  int64
+	users int
+	// Only the writer uses these. The file is open until a later one is written, and failed once a write or a sync has.
+	file   disk.File
+	failed bool
+}
+
+// Open reads what earlier processes have left. The caller then calls Run.
+func Open(cfg Config) (*Files, error) {
+	f := &Files{cfg: cfg, wake: make(chan struct{}, 1), found: map[Name]*Log{}}
+	names, err := cfg.FS.List()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if number, is := segmentNumber(name); is {
+			f.nextNumber = number + 1
+			err = errors.Join(err, f.load(&segment{number: number}))
+		}
+	}
+	cfg.Resized(f.bytes)
+	return f, errors.Join(err, f.loadReliefs())
+}
+
+// load adds a file's entries to the logs that they continue. So a log ends before its first damaged entry.
+func (f *Files) load(s *segment) error {
+	name := segmentName(s.number)
+	data, err := disk.ReadFile(f.cfg.FS, name)
+	if err != nil {
+		f.cfg.Log.Warn("cannot read a deputy's log, and goes on without it", "file", name, "error", err)
+		data = nil
+	}
+	s.size, s.users = int64(len(data)), 1
+	f.bytes += s.size
+	for offset := 0; ; {
+		e, version, sound := parseEntry(data[offset:])
+		if !sound {
+			break
+		}
+		if version != FormatVersion {
+			return errVersion(name, int(version))
+		}
+		size := headerSize + len(e.change)
+		l := f.found[e.Name]
+		if l == nil && len(e.change) == 0 {
+			l = &Log{files: f, name: e.Name, closed: true}
+			f.found[e.Name] = l
+		}
+		if l != nil && (len(l.places) == 0 || e.mark.Head.Seq == l.end.Head.Seq+1) {
+			l.add(place{s, uint32(offset), uint32(size)}, e.mark)
+			l.durable, l.durableEnd = len(l.places), l.end
+		}
+		offset += size
+	}
+	f.release(s)
+	return nil
+}
+
+func errVersion(file string, version int) error {
+	return fmt.Errorf("%s has format %d, which this release cannot read: run the release that wrote it", file, version)
+}
+
+// loadReliefs takes a damaged file to cover every epoch.
+func (f *Files) loadReliefs() error {
+	data, err := disk.ReadFile(f.cfg.FS, reliefsFile)
+	var saved reliefs
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil || !wire.UnmarshalFile(data, &saved):
+		f.relieved = math.MaxUint64
+	case saved.Version != FormatVersion:
+		return errVersion(reliefsFile, saved.Version)
+	default:
+		f.relieved = saved.Highest
+	}
+	return nil
+}
+
+// NoteRelief durably records that a relief is given from a log. It waits for the disk.
+func (f *Files) NoteRelief(name Name) error {
+	f.reliefMu.Lock()
+	defer f.reliefMu.Unlock()
+	if name.Named <= f.relieved {
+		return nil
+	}
+	if err := disk.WriteFile(f.cfg.FS, reliefsFile, wire.MarshalFile(reliefs{FormatVersion, name.Named})); err != nil {
+		return err
+	}
+	f.relieved = name.Named
+	return nil
+}
+
+// MayHaveRelieved is false only if NoteRelief has not been called for a log on this disk. It may wait for such a call.
+func (f *Files) MayHaveRelieved(name Name) bool {
+	f.reliefMu.Lock()
+	defer f.reliefMu.Unlock()
+	return name.Named <= f.relieved
+}
+
+// Claim returns the log of a name. It is one that an earlier process has left, or else has yet to begin.
+func (f *Files) Claim(name Name) *Log {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	l := f.found[name]
+	if l == nil {
+		return &Log{files: f, name: name}
+	}
+	delete(f.found, name)
+	return l
+}
+
+// ForgetUnclaimed drops the logs of earlier processes that nobody has claimed.
+func (f *Files) ForgetUnclaimed() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, l := range f.found {
+		l.drop()
+	}
+	clear(f.found)
+}
+
+// Bytes returns what the files take.
+func (f *Files) Bytes() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.bytes
+}
+
+// release has a file removed if its last user is going.
+func (f *Files) release(s *segment) {
+	if s.users--; s.users > 0 {
+		return
+	}
+	if s == f.last {
+		f.last = nil
+	}
+	f.next.unused = append(f.next.unused, s)
+	f.signal()
+}

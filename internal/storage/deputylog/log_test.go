@@ -1,0 +1,216 @@
+package deputylog_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/deputylog"
+	"causeway/internal/storage/disk"
+)
+
+// process is a server's Files, running on a disk.
+type process struct {
+	*testing.T
+	*deputylog.Files
+	disk *disk.Mem
+}
+
+func start(t *testing.T, d *disk.Mem, limit int64) process {
+	t.Helper()
+	files, err := deputylog.Open(deputylog.Config{FS: d, Log: slog.New(slog.DiscardHandler),
+		Fits: func(bytes, more int64) bool { return bytes+more <= limit }, Resized: func(int64) {}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	t.Cleanup(cancel)
+	go files.Run(ctx)
+	return process{t, files, d}
+}
+
+func markAt(seq uint64) wire.Receipt {
+	return wire.Receipt{Head: cluster.Head{Epoch: 3, Seq: seq}, Since: 3, Tag: seq + 100}
+}
+
+// changeAt has a size and a content that follow from its place.
+func changeAt(name deputylog.Name, seq uint64) *wire.LoggedChange {
+	size := []int{0, 4096, 64 << 10, 1 << 20}[(seq*7+uint64(name.Unit))%11%4]
+	return &wire.LoggedChange{Before: markAt(seq - 1), Term: 3, Data: bytes.Repeat([]byte{byte(seq) + byte(name.Unit)}, size),
+		Apply: wire.Apply{Op: wire.ApplyWrite, Head: markAt(seq).Head, Offset: int64(seq)}}
+}
+
+const first = 10
+
+func (p process) begin(unit cluster.UnitID) *deputylog.Log {
+	l := p.Claim(deputylog.Name{Unit: unit, Named: 5})
+	if !l.Append(markAt(first), nil) {
+		p.Fatal("the log did not begin")
+	}
+	return l
+}
+
+func appendNext(l *deputylog.Log) bool {
+	end, _ := l.End()
+	return l.Append(markAt(end.Head.Seq+1), changeAt(l.Name(), end.Head.Seq+1))
+}
+
+func synced(l *deputylog.Log) bool {
+	done := make(chan bool, 1)
+	l.Sync(func(durable bool) { done <- durable })
+	return <-done
+}
+
+// readAll checks every change after a place, and returns the last one's.
+func (p process) readAll(l *deputylog.Log, seq uint64) uint64 {
+	p.Helper()
+	for {
+		page, end, err := l.Read(cluster.Head{Seq: seq}, 256<<10)
+		if err != nil || len(page) > 256<<10+2<<20 {
+			p.Fatalf("a page has %d bytes: %v", len(page), err)
+		}
+		if len(page) == 0 {
+			if end != markAt(seq) {
+				p.Fatalf("the changes end at %d, and the log at %v", seq, end)
+			}
+			return seq
+		}
+		for len(page) > 0 {
+			var got wire.LoggedChange
+			var code wire.Code
+			page, code = got.Cut(page)
+			seq++
+			if want := changeAt(l.Name(), seq); code != wire.OK || got.Before != want.Before || got.Head != want.Head || !bytes.Equal(got.Data, want.Data) {
+				p.Fatalf("change %d is %+v (%v)", seq, got.Apply, code)
+			}
+		}
+	}
+}
+
+func (p process) expectNoFiles() {
+	p.Helper()
+	synctest.Wait()
+	if names, err := p.disk.List(); err != nil || len(names) > 0 || p.Bytes() != 0 {
+		p.Fatalf("%v are left, and %d bytes are counted (%v)", names, p.Bytes(), err)
+	}
+}
+
+func TestAPowerCutKeepsEveryChangeThatWasSynced(t *testing.T) {
+	for seed := range uint64(12) {
+		synctest.Test(t, func(t *testing.T) {
+			random, p := rand.New(rand.NewPCG(seed, 0)), start(t, disk.NewMem(seed), 1<<30)
+			logs, durable := []*deputylog.Log{p.begin(1), p.begin(2), p.begin(3)}, map[cluster.UnitID]uint64{}
+			for step := range 60 {
+				l := logs[random.IntN(len(logs))]
+				appendNext(l)
+				if end, _ := l.End(); random.IntN(3) == 0 && synced(l) {
+					durable[l.Name().Unit] = end.Head.Seq
+				}
+				if step == 30 {
+					logs[2].Drop()
+					logs = logs[:2]
+				}
+			}
+			next := start(t, p.disk.Crash(), 1<<30)
+			for _, l := range logs {
+				found := next.Claim(l.Name())
+				if got := next.readAll(found, first); got < durable[l.Name().Unit] {
+					t.Errorf("seed %d: the log ends at %d, and was synced up to %d", seed, got, durable[l.Name().Unit])
+				}
+				if appendNext(found) {
+					t.Error("an earlier process's log took a change")
+				}
+				found.Drop()
+			}
+			next.ForgetUnclaimed()
+			next.expectNoFiles()
+		})
+	}
+}
+
+func TestALogThatFindsNoSpaceTakesNoMoreAndKeepsWhatItHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := start(t, disk.NewMem(1), 6<<20)
+		l := p.begin(1)
+		for appendNext(l) {
+		}
+		end, _ := l.End()
+		if p.Bytes() > 6<<20 || !l.Closed() || l.Append(markAt(end.Head.Seq+1), &wire.LoggedChange{}) || !synced(l) {
+			t.Fatalf("the files take %d bytes, and the log is closed: %v", p.Bytes(), l.Closed())
+		}
+		if got := p.readAll(l, first+2); got != end.Head.Seq {
+			t.Errorf("read up to %d of %d", got, end.Head.Seq)
+		}
+		if changes, _, _ := l.Read(cluster.Head{Seq: first - 1}, 1<<20); len(changes) > 0 {
+			t.Error("a head from before the log got changes")
+		}
+		l.Drop()
+		p.expectNoFiles()
+	})
+}
+
+func TestAFailedSyncEndsALogButNotTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := start(t, disk.NewMem(1), 1<<30)
+		l := p.begin(1)
+		appendNext(l)
+		synced(l)
+		p.disk.FailSyncs(errors.New("the disk says no"))
+		appendNext(l)
+		if synced(l) {
+			t.Fatal("a change was called durable")
+		}
+		p.disk.FailSyncs(nil)
+		if appendNext(l) || synced(l) || p.readAll(l, first) != first+1 {
+			t.Error("the log went on past a change that it may have lost")
+		}
+		if other := p.begin(2); !appendNext(other) || !synced(other) {
+			t.Error("a new log does not work")
+		}
+	})
+}
+
+func TestADamagedChangeIsNeverGiven(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := start(t, disk.NewMem(1), 1<<30)
+		l := p.begin(1)
+		for range 30 {
+			appendNext(l)
+		}
+		synced(l)
+		names, _ := p.disk.List()
+		p.disk.FlipBit(names[0], 2<<20)
+		if _, _, err := l.Read(cluster.Head{Seq: first}, 1<<30); !errors.Is(err, deputylog.ErrDamaged) {
+			t.Errorf("the read gave %v", err)
+		}
+		next := start(t, p.disk.Crash(), 1<<30)
+		if got := next.readAll(next.Claim(l.Name()), first); len(names) < 2 || got <= first || got >= first+30 {
+			t.Errorf("after a restart, the log in %v ends at %d", names, got)
+		}
+	})
+}
+
+func TestAReliefIsRememberedThroughAPowerCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, name := start(t, disk.NewMem(1), 1<<30), deputylog.Name{Unit: 1, Named: 5}
+		if p.MayHaveRelieved(name) || p.NoteRelief(name) != nil {
+			t.Fatal("a new disk knows of a relief, or cannot note one")
+		}
+		crashed, later := p.disk.Crash(), deputylog.Name{Unit: 1, Named: 6}
+		if next := start(t, crashed, 1<<30); !next.MayHaveRelieved(name) || next.MayHaveRelieved(later) {
+			t.Error("the next process remembers something else")
+		}
+		names, _ := crashed.List()
+		crashed.FlipBit(names[0], 3)
+		if !start(t, crashed, 1<<30).MayHaveRelieved(later) || slices.ContainsFunc(names, func(n string) bool { return !deputylog.Owns(n) }) {
+			t.Errorf("a damaged file among %v ruled a relief out", names)
+		}
+	})
+}

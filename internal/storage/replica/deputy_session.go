@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// This file is the primary's end of its session with a deputy (deputy.go). The deputy is a required follower, like a secondary.
+//
+// Its consent counts only once its log has the change that moved the head into the epoch which named it. So a log without
+// that change shows that the primary has answered nothing since, and the dropped copy needs nothing from it.
+
+// OpenLog is an Output. It starts a session with a deputy, and the answer goes to LogOpened.
+type OpenLog struct {
+	To  cluster.NodeID
+	Msg wire.OpenLog
+}
+
+func (OpenLog) output() {}
+
+// deputyState is what a primary keeps for its deputy, beside what it keeps for any follower.
+type deputyState struct {
+	named cluster.Epoch
+	// enteredAt is an op by which the head had reached that epoch.
+	enteredAt opNumber
+	// unfit is set once the deputy can take no more changes.
+	unfit bool
+	// shutIn is the last epoch in which it has shut this primary out, and unrelieved is as in its last wire.LogOpened.
+	shutIn, unrelieved cluster.Epoch
+}
+
+// deputy returns nil if the primary has none among its followers.
+func (p *primary) deputy() *follower {
+	for _, f := range p.followers {
+		if f.deputy != nil {
+			return f
+		}
+	}
+	return nil
+}
+
+// reviewDeputy has the followers include the record's deputy, and no other. It reports false if it cannot yet.
+func (p *primary) reviewDeputy() bool {
+	named, f := p.rec.Deputy, p.deputy()
+	if f != nil && (named == nil || named.Named != f.deputy.named) {
+		p.drop(f)
+		f = nil
+	}
+	if named == nil {
+		return true
+	}
+	if f == nil {
+		if f = p.add(named.Server); f == nil {
+			return false
+		}
+		f.required, f.deputy, p.alone = true, &deputyState{named: named.Named}, false
+	}
+	p.keepLogOpen(f)
+	return true
+}
+
+// keepLogOpen goes on asking a deputy that is unfit, since its dismissal may need a later word that it has given no relief.
+func (p *primary) keepLogOpen(f *follower) {
+	if f.restarted() {
+		f.close()
+	}
+	if f.deputy.shutIn == p.rec.Epoch && p.trust.trusted { // the relief has yet to win, and may not
+		p.log.propose(Topic{Kind: wire.Renew}, wire.Claim{Head: p.rec.Floor})
+	}
+	if f.state != closed || !p.trust.trusted || !p.due(f.openAt) {
+		return
+	}
+	// Until the log has begun, nothing but this disk has what the term inherited.
+	if p.wantTick(); p.local.durable < p.ready {
+		return
+	}
+	open := p.open(f)
+	f.joined = p.rec.Deputy.Joined
+	p.out.push(OpenLog{f.id, wire.OpenLog{Session: f.session, Epoch: open.Msg.Epoch, Record: open.Msg.Record, From: p.local.tailStart()}})
+}
+
+// tailStart returns the mark before the oldest change that the tail has.
+func (l *local) tailStart() wire.Receipt {
+	if l.tail.changes.Len() == 0 {
+		return l.mark()
+	}
+	return l.tail.changes.Peek().before
+}
+
+// LogOpened takes the answer to an OpenLog, and the record in it if that is the log's.
+func (r *Replica) LogOpened(now time.Time, session wire.Session, code wire.Code, reply *wire.LogOpened, rec *Record) {
+	p := &r.primary
+	f := p.in(session)
+	if f == nil {
+		return
+	}
+	f.deputy.unrelieved = reply.Unrelieved
+	if code != wire.OK || !p.bringLevel(f, reply.End) {
+		f.close()
+		f.openAt = now.Add(reopenSoon)
+	}
+	switch {
+	case code == wire.Fenced:
+		f.deputy.shutIn = f.openedIn
+	case f.state == closed && (code == wire.OK || code == wire.NoSpace || code == wire.Denied):
+		f.deputy.unfit, f.openAt = true, now.Add(reopenLater)
+	}
+	r.Adopt(now, rec)
+}
+
+// bringLevel sends a deputy the changes after the end of its log. It reports false if the
+// tail lacks any of those, or any write in flight, which would then be acknowledged on one disk.
+func (p *primary) bringLevel(f *follower, end wire.Receipt) bool {
+	missed, found := p.local.changesAfter(end)
+	if !found || end.Head.Epoch < f.deputy.named && len(missed) < int(p.unagreed()) {
+		return false
+	}
+	f.state, f.deputy.unfit = streaming, false
+	f.replay(missed)
+	if len(missed) == 0 {
+		f.acked = p.local.submitted
+	}
+	f.sendTerm(p.since, p.local.submitted)
+	if f.confirmed < p.lastRead {
+		f.confirm(p.lastRead)
+	}
+	return true
+}
+
+// awaitsEntry reports whether a follower is a deputy whose consent does not count yet.
+func (f *follower) awaitsEntry() bool { return f.deputy != nil && f.acked < f.deputy.enteredAt }
+
+// isUnfit reports whether the deputy will take no more changes.
+func (p *primary) isUnfit(deputy *follower) bool {
+	node := p.Host.Node(deputy.id)
+	return deputy.deputy.unfit || node.Joined > p.rec.Deputy.Joined || node.Removed || p.rec.Deputy.GivenUp
+}
+
+// awaitsDroppedCopy reports whether the primary must dismiss its deputy, and may not:
+// the dropped copy may have relieved it in a lost end of the log. See placement/deputy.go.
+func (p *primary) awaitsDroppedCopy() bool {
+	f := p.deputy()
+	if f == nil || f.deputy.unrelieved != 0 || !p.isUnfit(f) && !p.Host.Node(f.id).Down {
+		return false
+	}
+	dropped := p.Host.Node(p.rec.lastDropped())
+	return dropped != nil && dropped.MayBeAhead
+}
+
+// claimToDrop names a deputy if one copy would be left, unless the dropped copy's history is known to be of no use.
+func (l *local) claimToDrop(id cluster.NodeID, cause wire.Cause) wire.Claim {
+	claim := wire.Claim{Head: l.durableHead}
+	if cause != wire.Differs && cause != wire.NoRoom {
+		claim.Deputy = l.deputyFor(id)
+	}
+	return claim
+}
+
+// deputyFor returns the server that could be named if a copy were dropped now, or zero.
+func (e *env) deputyFor(id cluster.NodeID) cluster.NodeID {
+	if e.rec.hasSpare() || e.Host.Level() < cluster.DeputyLevel {
+		return 0
+	}
+	return e.Host.Peer(id).Deputy()
+}
+
+// watchDeputy asks the log to dismiss a deputy, on the evidence that it needs to leave one copy of two.
+func (v *failover) watchDeputy() {
+	f := v.primary.deputy()
+	if f == nil || !v.trust.trusted {
+		return
+	}
+	cause := wire.Differs
+	if !v.primary.isUnfit(f) {
+		cause = v.causeToDrop(f.id, f)
+	}
+	if cause == 0 && f.stall.awaitedFor >= v.primary.longestHeld() { // its server's other work says nothing of its log
+		cause = wire.Stalled
+	}
+	if cause != 0 && !v.ails() {
+		v.log.propose(Topic{wire.Degrade, cause, f.id}, wire.Claim{Head: v.local.durableHead, Unrelieved: f.deputy.unrelieved})
+	}
+}

@@ -1,0 +1,274 @@
+package replica
+
+import (
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
+
+// Two copies take a deputy's log (deputy.go). The dropped one does so to relieve a primary that has failed.
+// And a primary that has restarted does so before it leads, as it would compare itself with a partner.
+//
+// # Why a copy that relieves has every acknowledged write
+//
+// It applies a change only if its own mark is the one that the change follows: head, term and salt. So it stays a prefix of the
+// primary's history, as in a catch-up (catchup.go), and a copy that has forked gets nothing. Once the deputy has shut the primary
+// out, the log's end is final in this epoch. The copy is whole if it has reached that end. It is also whole if it is
+// trusted and the log has no change from the epoch that named the deputy, since the primary has then answered nothing.
+//
+// The request may commit at any time in this epoch. So the copy takes no session until the next, which a primary that lives asks for.
+// It obeys the rules of any drop too: see limit.go.
+//
+// A deputy that has restarted may be on an old disk. Its log counts only once an operator has given the primary's disk
+// up, and the copy then checks itself like any restarted one (trust.go).
+
+// TakeLog is an Output. The caller asks the deputy, and gives the answer to LogTaken, however that ends.
+type TakeLog struct {
+	To  cluster.NodeID
+	Msg wire.TakeLog
+	// attempt tells the answer to this request from those to earlier ones.
+	attempt int
+}
+
+func (TakeLog) output() {}
+
+// longestReliefPause bounds the pause after a relief that was not granted. Each costs a primary that lives an entry of the log.
+const longestReliefPause = 4 * time.Second
+
+// taking is how far a copy has come with the log, in this epoch and since its last session.
+type taking uint8
+
+const (
+	// behindLog lasts until the copy has all that the deputy had at its last answer.
+	behindLog taking = iota
+	levelWithLog
+	// whole means that the deputy has since shut the primary out, and the copy has all that it needs.
+	whole
+	// apartFromLog means that the log is of no use to this copy.
+	apartFromLog
+)
+
+// relief takes the deputy's log.
+type relief struct {
+	*env
+	local    *local
+	trust    *trust
+	receiver *receiver
+
+	state taking
+	// asking is set while the answer to the last attempt is awaited.
+	asking  bool
+	attempt int
+	// restarted is set if the deputy's answer came from another process than the record names.
+	restarted bool
+	// shut is set once the deputy has been asked to shut the primary out. pause follows an epoch in which it was.
+	shut      bool
+	pause     time.Duration
+	notBefore time.Time
+}
+
+// forget runs when the copy takes a newer record, or a session.
+func (t *relief) forget() {
+	t.state, t.asking, t.notBefore = behindLog, false, time.Time{}
+	if !t.rec.MayRelieve(t.Self) {
+		t.pause = 0
+	} else if t.shut {
+		t.pause = min(max(2*t.pause, reopenSoon), longestReliefPause)
+		t.notBefore = t.now.Add(t.pause)
+	}
+	t.shut = false
+}
+
+// takeToRelieve runs at each step while there is cause to relieve the primary. It reports whether the log may be asked.
+func (t *relief) takeToRelieve() bool {
+	mayBeHalfFilled := !t.trust.trusted && t.local.head == cluster.Head{}
+	switch {
+	case mayBeHalfFilled:
+	case t.state == behindLog:
+		t.ask(false)
+	case t.state == levelWithLog && t.restarted && !t.rec.Deputy.PrimaryGivenUp:
+	case t.state == levelWithLog && !t.Host.HearsLeader(): // with none, a primary that is shut out could not go on either
+		t.wantTick()
+	case t.state == levelWithLog:
+		t.ask(true)
+	case t.state == whole:
+		return t.stored()
+	}
+	return false
+}
+
+// takeToLead runs at each step of a primary that has yet to lead, and reports whether it may.
+func (t *relief) takeToLead() bool {
+	if !t.trust.awaitsDeputy() {
+		return true
+	}
+	if t.state == behindLog {
+		t.ask(false)
+	} else if t.stored() {
+		t.trust.metDeputy = true
+		t.trust.judge()
+	}
+	return t.trust.metDeputy
+}
+
+// stored reports whether all that has been taken is on disk. A step follows each page's sync.
+func (t *relief) stored() bool {
+	if t.local.durable < t.local.submitted {
+		t.wantTick()
+	}
+	return t.local.durable == t.local.submitted
+}
+
+func (t *relief) ask(shut bool) {
+	deputy := t.Host.Node(t.rec.Deputy.Server)
+	if t.asking || deputy == nil || deputy.Removed || !t.due(t.notBefore) || !shut && !t.stored() {
+		return
+	}
+	t.receiver.close()
+	t.asking, t.attempt, t.shut = true, t.attempt+1, t.shut || shut
+	t.out.push(TakeLog{deputy.ID, wire.TakeLog{Unit: t.rec.ID, Epoch: t.rec.Epoch, Record: t.rec.Signed, Joined: t.Joined,
+		After: t.local.head, Shut: shut}, t.attempt})
+}
+
+// LogTaken ends a TakeLog.
+func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wire.LogPage, changes []byte) {
+	t := &r.relief
+	if !t.asking || asked.attempt != t.attempt || t.dropped {
+		return
+	}
+	t.asking = false
+	var applied int
+	if code == wire.OK {
+		applied, code = t.applyAll(changes)
+	}
+	switch code {
+	case wire.OK:
+		t.weigh(page, asked.Msg.Shut, applied > 0)
+	case wire.Corrupt:
+		t.state = apartFromLog
+	case wire.Busy:
+		t.notBefore = now.Add(reopenSoon)
+	default:
+		t.notBefore = now.Add(reopenLater)
+	}
+	r.Step(now)
+}
+
+// applyAll applies a page's changes, up to the first that does not follow the copy's mark.
+func (t *relief) applyAll(changes []byte) (applied int, code wire.Code) {
+	for rest := changes; len(rest) > 0 && code == wire.OK; applied++ {
+		var c wire.LoggedChange
+		if rest, code = c.Cut(rest); code != wire.OK || !isOrdered(c.Op) {
+			return applied, wire.Corrupt
+		}
+		if !sameMark(c.Before, t.local.mark()) {
+			break
+		}
+		code = t.apply(&c)
+	}
+	if applied > 0 {
+		_ = t.local.barrier(then{out: WantStep{}}) // if refused, a tick does as well
+	}
+	return applied, code
+}
+
+// apply copies the data, so that the tail does not keep a whole page for one change.
+func (t *relief) apply(logged *wire.LoggedChange) wire.Code {
+	c := Change{Apply: logged.Apply, Data: buf.Get(len(logged.Data))}
+	copy(c.Data.B, logged.Data)
+	t.out.release(c.Data)
+	var op store.Op
+	before := t.local.head
+	t.local.writingTerm, t.local.tookLast = logged.Term, false // writes were acknowledged without this copy
+	code := t.receiver.toOp(&c, &op)
+	if code == wire.OK {
+		code = t.local.submit(&op, then{})
+	}
+	if code == wire.OK {
+		t.local.remember(before, &c.Apply, c.Data)
+	}
+	t.local.tookLast = false
+	return code
+}
+
+// weigh takes what the deputy has said of its log, once the page's changes have been applied.
+func (t *relief) weigh(page wire.LogPage, shut, advanced bool) {
+	t.restarted = page.Joined != t.rec.Deputy.Joined
+	answered := page.End.Head.Epoch >= t.rec.Deputy.Named // the primary may have
+	level := answered && t.local.includes(page.End) || !answered && t.trust.trusted && !t.restarted
+	switch {
+	case level && shut:
+		t.becomeWhole()
+	case level:
+		t.state = levelWithLog
+	case !advanced:
+		t.state = apartFromLog
+		if answered && t.isPrimary() {
+			t.trust.shown = cluster.MaxHead(t.trust.shown, page.End.Head)
+		}
+	}
+}
+
+func (t *relief) becomeWhole() {
+	if t.local.head.Compare(t.trust.needed()) < 0 || t.restarted && !t.rec.Deputy.PrimaryGivenUp {
+		t.state = apartFromLog
+		return
+	}
+	t.state, t.local.tookLast = whole, false
+	t.trust.trusted, t.trust.gateways = !t.restarted, unasked
+}
+
+// includes reports whether the copy's history has passed through a mark. One term follows one history.
+func (l *local) includes(mark wire.Receipt) bool {
+	own := l.mark()
+	return sameMark(own, mark) || own.Since == mark.Since && own.Head.Compare(mark.Head) > 0 && !l.salts.contradict(mark)
+}
+
+// awaitsDeputy reports whether a primary that has restarted has yet to hear from its deputy.
+func (t *trust) awaitsDeputy() bool {
+	d := t.rec.Deputy
+	if d == nil || t.trusted || t.metDeputy || !t.isPrimary() || d.Named > t.Joined || d.GivenUp {
+		return false
+	}
+	node := t.Host.Node(d.Server)
+	return node == nil || !node.Removed
+}
+
+// watchToRelieve runs at each step of the copy that a deputy was named for.
+func (v *failover) watchToRelieve() {
+	id := v.rec.Primary
+	quick, slow := v.causesToRelieve(id)
+	if quick == 0 && slow == 0 || v.ails() || !v.relief.takeToRelieve() {
+		return
+	}
+	for _, cause := range []wire.Cause{quick, slow} {
+		if cause != 0 {
+			claim := v.local.claimToDrop(id, cause)
+			claim.Fence = v.fence().Horizon
+			v.log.propose(Topic{wire.Degrade, cause, id}, claim)
+		}
+	}
+}
+
+// causesToRelieve returns a cause that needs no probers, and one that may. A primary that is only slow is left alone.
+func (v *failover) causesToRelieve(id cluster.NodeID) (quick, slow wire.Cause) {
+	node, awaited := v.Host.Node(id), !v.due(v.silentUntil)
+	switch {
+	case node == nil:
+		return 0, 0
+	case v.rec.Lost || v.rec.Lacking || node.Failed:
+		return 0, wire.Differs
+	case !awaited && !node.Down:
+		return 0, 0
+	}
+	if awaited && v.Host.Peer(id).Overdue() && v.deputyFor(id) != 0 {
+		quick = wire.MissedPing
+	}
+	if cause := v.causeToDrop(id, nil); cause == wire.Unreachable || cause == wire.Stalled {
+		slow = cause
+	}
+	return quick, slow
+}

@@ -1,0 +1,152 @@
+package server
+
+import (
+	"maps"
+	"math"
+	"sync"
+
+	"causeway/internal/cluster"
+	"causeway/internal/storage/deputylog"
+	"causeway/internal/storage/replica"
+)
+
+// The logs of all the units that a server is the deputy of take at most maxLogs, and a logsShare of its capacity.
+const maxLogs, logsShare = 1 << 30, 16
+
+// deputies is this server's part in the units whose records name it as their deputy. replica/deputy.go has the rules.
+type deputies struct {
+	files *deputylog.Files
+
+	mu     sync.Mutex // taken before a deputy's
+	byUnit map[cluster.UnitID]*deputy
+	// No record up to applied is news. ended has the later epochs of those that have ended a deputy's term.
+	// Without these, a late call could bring a deputy back that had forgotten whom it shut out.
+	applied cluster.Epoch
+	ended   map[cluster.UnitID]cluster.Epoch
+}
+
+// deputy runs a replica.Deputy.
+type deputy struct {
+	log *deputylog.Log
+
+	mu sync.Mutex
+	// rules is nil once the term is over. epoch is that of its record.
+	rules *replica.Deputy
+	epoch cluster.Epoch
+}
+
+func (s *Server) openDeputyLogs() (err error) {
+	ds := &s.deputies
+	ds.byUnit, ds.ended = map[cluster.UnitID]*deputy{}, map[cluster.UnitID]cluster.Epoch{}
+	ds.files, err = deputylog.Open(deputylog.Config{FS: s.fs, Log: s.log, Fits: s.logsFit, Resized: s.store.CountBeside})
+	if err == nil {
+		s.spawn(func() { ds.files.Run(s.ctx) })
+	}
+	return err
+}
+
+// logsFit keeps a margin's distance from a full disk, so that the logs cost the server's own units no write.
+func (s *Server) logsFit(bytes, more int64) bool {
+	u := s.store.Usage()
+	return !u.Failed && !u.Full && bytes+more <= min(maxLogs, u.Capacity/logsShare) && u.Used+more+2*u.Margin <= u.Capacity
+}
+
+// adoptAsDeputy takes a record that is known to come from the log.
+func (s *Server) adoptAsDeputy(rec *replica.Record) {
+	ds := &s.deputies
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	d, named := ds.byUnit[rec.ID], rec.DeputyIs(s.id)
+	switch {
+	case d == nil && (!named || rec.Epoch <= max(ds.applied, ds.ended[rec.ID])):
+		return
+	case d == nil:
+	case rec.Epoch <= d.epoch:
+		return
+	case named && rec.Deputy.Named == d.log.Name().Named:
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.epoch = rec.Epoch
+		d.rules.Adopt(rec)
+		return
+	default:
+		ds.end(rec.ID)
+		ds.ended[rec.ID] = rec.Epoch
+	}
+	if named {
+		log := ds.files.Claim(deputylog.Name{Unit: rec.ID, Named: rec.Deputy.Named})
+		ds.byUnit[rec.ID] = &deputy{log: log, rules: replica.NewDeputy(s.joined, host{s}.Node, log, rec), epoch: rec.Epoch}
+	}
+}
+
+// end gives up a log that the managers' log no longer counts on. ds.mu is held.
+func (ds *deputies) end(id cluster.UnitID) {
+	d := ds.byUnit[id]
+	delete(ds.byUnit, id)
+	d.stop()
+	d.log.Drop()
+}
+
+func (d *deputy) stop() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.rules = nil
+}
+
+// apply takes a delta whose records have been adopted.
+func (ds *deputies) apply(delta *cluster.Delta) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	ds.applied = max(ds.applied, delta.Epoch)
+	maps.DeleteFunc(ds.ended, func(_ cluster.UnitID, e cluster.Epoch) bool { return e <= delta.Epoch })
+	if !delta.Full && len(delta.DeletedVolumes) == 0 {
+		return
+	}
+	listed, deleted := map[cluster.UnitID]bool{}, map[cluster.VolumeID]bool{}
+	for _, rec := range delta.Units {
+		listed[rec.ID] = true
+	}
+	for _, id := range delta.DeletedVolumes {
+		deleted[id] = true
+	}
+	for id, d := range ds.byUnit {
+		if deleted[id.Volume()] || delta.Full && !listed[id] && d.epoch <= delta.Epoch {
+			ds.end(id)
+		}
+	}
+	ds.files.ForgetUnclaimed()
+}
+
+// retire ends every session, and leaves the logs as they are.
+func (ds *deputies) retire() {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	for _, d := range ds.byUnit {
+		d.stop()
+	}
+	clear(ds.byUnit)
+	ds.applied = math.MaxUint64
+}
+
+// with calls f, which must not wait, with a unit's deputy locked. It reports false if this server is not that.
+func (ds *deputies) with(id cluster.UnitID, f func(*deputy)) bool {
+	ds.mu.Lock()
+	d := ds.byUnit[id]
+	ds.mu.Unlock()
+	if d == nil {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.rules != nil {
+		f(d)
+	}
+	return d.rules != nil
+}
+
+// appliedEpoch returns that of the last delta.
+func (ds *deputies) appliedEpoch() cluster.Epoch {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	return ds.applied
+}

@@ -1,0 +1,176 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/deputylog"
+	"causeway/internal/storage/replica"
+	"causeway/internal/transport/fair"
+	"causeway/internal/transport/link"
+)
+
+// This file has both ends of the calls to a deputy.
+
+// logPage is about the most that one answer carries of a log, so that clients' requests do not wait long behind it.
+const logPage = 256 << 10
+
+// takeLogWait is how long a copy waits for one page before it asks again.
+const takeLogWait = 5 * time.Second
+
+// adoptFromCaller takes the record in a call to a deputy. It returns the caller, or nil if a later process has joined in its name.
+func (s *Server) adoptFromCaller(call *link.Request, joined cluster.Epoch, id cluster.UnitID, signed *wire.Signed) *cluster.Node {
+	caller := s.member.View().Named(call.From.Name)
+	if caller == nil || joined < caller.Joined {
+		return nil
+	}
+	var known cluster.Epoch
+	s.deputies.with(id, func(d *deputy) { known = d.epoch })
+	if rec := s.fromPartner(signed, id, known); rec != nil {
+		s.adopt(rec)
+	}
+	return caller
+}
+
+func (s *Server) handleOpenLog(call *link.Request) {
+	var msg wire.OpenLog
+	if wire.Unmarshal(call.Header, &msg) != nil {
+		call.Reply(wire.Invalid, nil, buf.Buf{})
+		return
+	}
+	caller := s.adoptFromCaller(call, msg.Session.Joined, msg.Session.Unit, msg.Record)
+	answered := caller != nil && s.deputies.with(msg.Session.Unit, func(d *deputy) {
+		reply, code := d.rules.Open(caller.ID, &msg)
+		reply.NeverReverted = s.neverPutBack
+		switch code {
+		case wire.OK:
+			d.log.Sync(func(durable bool) { call.Reply(codeOfSync(durable), wire.Marshal(&reply), buf.Buf{}) })
+		case wire.Denied, wire.NoSpace:
+			go func() { call.Reply(code, wire.Marshal(&wire.LogOpened{Unrelieved: s.unrelieved(d.log)}), buf.Buf{}) }()
+		default:
+			call.Reply(code, wire.Marshal(&reply), buf.Buf{})
+		}
+	})
+	if !answered {
+		call.Reply(wire.Busy, nil, buf.Buf{})
+	}
+}
+
+func codeOfSync(durable bool) wire.Code {
+	if durable {
+		return wire.OK
+	}
+	return wire.NoSpace
+}
+
+// unrelieved returns wire.LogOpened.Unrelieved. A disk that lacks the log may lack the record of a relief too.
+func (s *Server) unrelieved(log *deputylog.Log) cluster.Epoch {
+	applied := s.deputies.appliedEpoch()
+	if _, begun := log.End(); !begun || s.deputies.files.MayHaveRelieved(log.Name()) {
+		return 0
+	}
+	return applied
+}
+
+func (s *Server) handleLog(call *link.Request) {
+	var change wire.Apply
+	code := change.Parse(call.Header)
+	if code != wire.OK {
+		call.Reply(code, nil, buf.Buf{})
+		return
+	}
+	s.adviser.arrive(call, fair.Demand{Need: change.Need})
+	s.clientLoad.note(call.Arrived)
+	s.noteSize(int64(len(call.Body.B)))
+	code = wire.NoSession
+	s.deputies.with(change.Session.Unit, func(d *deputy) {
+		if code = d.rules.Apply(call.From.Name, &change, call.Body.B); code == wire.OK {
+			s.counts.deputyBytes.Add(uint64(len(call.Body.B)))
+			d.log.Sync(func(durable bool) { s.acknowledge(call, codeOfSync(durable)) })
+		}
+	})
+	if code != wire.OK {
+		s.acknowledge(call, code)
+	}
+}
+
+// deputyFollows reports whether the caller's session with this deputy is open at this moment.
+func (s *Server) deputyFollows(from string, session wire.Session) (follows bool) {
+	s.deputies.with(session.Unit, func(d *deputy) { follows = d.rules.Follows(from, session) })
+	return follows
+}
+
+func (s *Server) handleTakeLog(call *link.Request) {
+	var q wire.TakeLog
+	if wire.Unmarshal(call.Header, &q) != nil {
+		call.Reply(wire.Invalid, nil, buf.Buf{})
+		return
+	}
+	code := wire.Busy
+	if caller := s.adoptFromCaller(call, q.Joined, q.Unit, q.Record); caller != nil {
+		s.deputies.with(q.Unit, func(d *deputy) {
+			if code = d.rules.Give(caller.ID, &q); code == wire.OK {
+				call.Expect(logPage + cluster.ChunkSize)
+				d.log.Sync(func(bool) { s.spawn(func() { s.giveLog(call, &q, d.log) }) }) // what is not durable by then never was acknowledged
+			}
+		})
+	}
+	if code != wire.OK {
+		call.Reply(code, nil, buf.Buf{})
+	}
+}
+
+func (s *Server) giveLog(call *link.Request, q *wire.TakeLog, log *deputylog.Log) {
+	changes, end, err := log.Read(q.After, logPage)
+	if err == nil && q.Shut {
+		err = s.deputies.files.NoteRelief(log.Name())
+	}
+	if err != nil {
+		s.log.Warn("cannot give a deputy's log", "unit", q.Unit, "error", err)
+		call.Reply(wire.NotFound, nil, buf.Buf{})
+		return
+	}
+	call.Reply(wire.OK, wire.Marshal(&wire.LogPage{End: end, Joined: s.joined}), buf.Buf{B: changes})
+}
+
+// openLog carries out a replica.OpenLog. The unit is locked.
+func (u *unit) openLog(open replica.OpenLog) {
+	st := u.addStream(open.To, open.Msg.Session)
+	st.kind = wire.KindLog
+	u.openInLine(st, opening{wire.KindOpenLog, &open.Msg, st.logOpened})
+}
+
+func (st *stream) logOpened(r *replica.Replica, code wire.Code, header []byte) {
+	var reply wire.LogOpened
+	if len(header) > 0 && wire.Unmarshal(header, &reply) != nil {
+		code = wire.Invalid
+	}
+	if code == wire.NoSpace {
+		st.peer.standIn.noteFull()
+	}
+	newer := st.noteOpened(code, reply.NeverReverted, reply.Record)
+	r.LogOpened(time.Now(), st.session, code, &reply, newer)
+}
+
+// takeLog carries out a replica.TakeLog. The unit is locked.
+func (u *unit) takeLog(q replica.TakeLog) {
+	s, deputy := u.s, u.s.partner(q.To).main
+	ctx, cancel := context.WithTimeout(s.ctx, takeLogWait)
+	id := deputy.Call(wire.KindTakeLog, wire.Marshal(&q.Msg), buf.Buf{}, func(code wire.Code, header []byte, changes buf.Buf) {
+		defer cancel()
+		var page wire.LogPage
+		if code == wire.OK && wire.Unmarshal(header, &page) != nil {
+			code = wire.Invalid
+		}
+		s.counts.copiedBytes.Add(uint64(len(changes.B)))
+		u.do(func(r *replica.Replica) { r.LogTaken(time.Now(), q, code, page, changes.B) })
+	})
+	s.spawn(func() {
+		if <-ctx.Done(); deputy.Cancel(id) && s.ctx.Err() == nil {
+			u.do(func(r *replica.Replica) { r.LogTaken(time.Now(), q, wire.TimedOut, wire.LogPage{}, nil) })
+		}
+	})
+}

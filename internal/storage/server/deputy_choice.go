@@ -1,0 +1,115 @@
+package server
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
+	"causeway/internal/transport/timing"
+)
+
+// The server that asks for a drop chooses the deputy, since it knows who answers it now. A verdict outlasts its fault.
+// All the units that a pair shares get the same one, and each pair draws its own. Safety does not rest on the choice.
+
+// namesDeputies is off until faults have been aimed at reliefs. It spares a paused server's units 280 ms (journal/design/the-deputy.md).
+const namesDeputies = false
+
+const (
+	// choiceLasts is how long a choice holds while its server answers.
+	choiceLasts = time.Second
+	// fullLasts is how long a server whose logs have no space is passed over.
+	fullLasts = 10 * time.Second
+)
+
+// standIn is what a server keeps about deputies for each partner.
+type standIn struct {
+	s *Server
+
+	mu sync.Mutex
+	// chosen would take this partner's place, as of chosenAt. It is nil if no server could.
+	chosen   *partner
+	chosenAt time.Time
+	// fullAt is when this partner, as a deputy, last had no space.
+	fullAt atomic.Pointer[time.Time]
+}
+
+func (si *standIn) noteFull() { si.fullAt.Store(new(time.Now())) }
+
+// Deputy implements replica.Peer. The chosen server is probed, so that its silence is soon known.
+func (p *partner) Deputy() cluster.NodeID {
+	si := &p.standIn
+	si.mu.Lock()
+	defer si.mu.Unlock()
+	age := time.Since(si.chosenAt)
+	if age >= choiceLasts || si.chosen == nil && age >= timing.Tick || si.chosen != nil && !si.chosen.mayDeputize() {
+		si.chosen, si.chosenAt = si.s.chooseDeputy(p.id), time.Now()
+	}
+	if si.chosen == nil {
+		return 0
+	}
+	si.chosen.main.Probe()
+	return si.chosen.id
+}
+
+func (p *partner) mayDeputize() bool {
+	fullAt := p.standIn.fullAt.Load()
+	return !p.Overdue() && !p.Space().Full && !p.SaysSlow() && (fullAt == nil || time.Since(*fullAt) >= fullLasts)
+}
+
+// chooseDeputy prefers a third rack, since the absent server's may be going too. It then prefers a server that needs no handshake.
+func (s *Server) chooseDeputy(absent cluster.NodeID) *partner {
+	view := s.member.View()
+	if !namesDeputies {
+		return nil
+	}
+	ownRack, absentRack := view.Node(s.id).Rack, view.Node(absent).Rack
+	var best cluster.NodeID
+	var bestScore float64
+	for _, n := range view.Nodes() {
+		if n.Role != cluster.Server || n.Rack == ownRack || n.ID == absent || n.Removed || n.Failed || n.Slow || n.Draining {
+			continue
+		}
+		score, p := 1+rand.Float64(), s.knownPartner(n.ID)
+		if p != nil && !p.mayDeputize() || n.Down && (p == nil || !p.Back()) {
+			continue
+		}
+		if n.Rack != absentRack {
+			score += 2
+		}
+		if p != nil && p.main.Cell() == cluster.Up {
+			score++
+		}
+		if score > bestScore {
+			best, bestScore = n.ID, score
+		}
+	}
+	if best == 0 {
+		return nil
+	}
+	return s.partner(best)
+}
+
+// knownPartner returns nil unless this server has had to do with the other.
+func (s *Server) knownPartner(id cluster.NodeID) *partner {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.partners[id]
+}
+
+// chooseAfresh replaces the deputies in a request, which may have been held for long.
+func (s *Server) chooseAfresh(t replica.Topic, claims []wire.Claim) {
+	if !slices.ContainsFunc(claims, func(c wire.Claim) bool { return c.Deputy != 0 }) {
+		return
+	}
+	deputy := s.partner(t.Partner).Deputy()
+	for i := range claims {
+		if claims[i].Deputy != 0 {
+			claims[i].Deputy = deputy
+		}
+	}
+}
