@@ -28,7 +28,7 @@ type Registry interface {
 }
 
 // Writer is a client that may write: one NBD connection to a gateway, or one
-// program's connections to an attach. placement.Ownership has the rules.
+// program's connections to an attach. owners.Ownership has the rules.
 type Writer struct {
 	*pipeline
 	volume   cluster.Volume

@@ -8,6 +8,7 @@ import (
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
+	"causeway/internal/control/owners"
 	"causeway/internal/control/placement"
 )
 
@@ -81,7 +82,7 @@ func (s *Service) uninformed(id cluster.VolumeID, epoch cluster.Epoch) []string 
 	return s.manager.UninformedServers(id, epoch)
 }
 
-func writtenByAttach(o placement.Ownership) bool {
+func writtenByAttach(o owners.Ownership) bool {
 	return o.Owner != nil && o.Owner.Attach || slices.ContainsFunc(o.Writers, func(w cluster.Writer) bool { return w.Attach })
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/owners"
 	"causeway/internal/control/placement"
 	"causeway/internal/control/policy"
 )
@@ -92,7 +93,7 @@ func (s *Service) readmit(ctx context.Context, c Call, q readmission) (Volume, e
 		return Volume{}, errorf(Refused, "%s still has volume %s open from before another client wrote, and would write from that cache: "+
 			"unmount and disconnect it there first", q.Identity, q.Name)
 	}
-	return s.commitVolume(ctx, c, placement.Command{Readmit: &placement.Readmit{Name: q.Name, Identity: q.Identity}})
+	return s.commitVolume(ctx, c, placement.Command{Readmit: &owners.Readmit{Name: q.Name, Identity: q.Identity}})
 }
 
 func (s *Service) handleOwners() {

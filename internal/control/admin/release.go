@@ -8,6 +8,7 @@ import (
 
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/control/owners"
 	"causeway/internal/control/placement"
 )
 
@@ -76,7 +77,7 @@ func (c *Client) Unfenced(ctx context.Context, volume string) ([]string, error) 
 }
 
 func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume, error) {
-	cmd := placement.Command{Release: &placement.Release{
+	cmd := placement.Command{Release: &owners.Release{
 		Name: r.Name, Owner: r.Owner, NoBar: r.NoBar, Checked: r.Shown != nil, Shown: r.Shown,
 		InUse: r.InUse, LastClient: r.LastClient,
 	}}
@@ -118,7 +119,7 @@ func (s *Service) connectedPrincipals(ctx context.Context, volume string) (princ
 }
 
 // releasedPrincipals names the credentials that a release takes a volume from. It says nothing of other readers.
-func releasedPrincipals(before placement.Ownership) []string {
+func releasedPrincipals(before owners.Ownership) []string {
 	identities := each(before.Writers, func(w cluster.Writer) string { return w.Identity })
 	if before.Owner != nil {
 		identities = append(identities, before.Owner.Identity)
@@ -159,7 +160,7 @@ func (s *Service) lackingFence(ctx context.Context, id cluster.VolumeID) []strin
 }
 
 // ownership returns a zero ID if there is no such volume.
-func (s *Service) ownership(volume string) (id cluster.VolumeID, o placement.Ownership) {
+func (s *Service) ownership(volume string) (id cluster.VolumeID, o owners.Ownership) {
 	s.manager.View(func(state *placement.State) {
 		if v := state.VolumeNamed(volume); v != nil {
 			id, o = v.ID, state.Ownership(v.ID)

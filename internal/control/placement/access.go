@@ -133,7 +133,7 @@ func (e *AccessEdit) apply(volume cluster.Volume) (cluster.GivenLists, error) {
 // connectedWriters returns the owner's identity, or those of a shared volume's writers, if they are connected.
 func (s *State) connectedWriters(v *volume) (identities []string) {
 	for _, w := range s.Writers(v.ID) {
-		if s.Connected(w) && (v.Shared || w.Identity == v.Ownership.ownerName()) {
+		if s.Connected(w) && (v.Shared || w.Identity == v.Ownership.OwnerName()) {
 			identities = append(identities, w.Identity)
 		}
 	}

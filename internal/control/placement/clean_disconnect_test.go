@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 func asSystemInitiator(q *wire.Register) { q.Reinstates, q.Boot = true, 1 }
@@ -25,7 +26,7 @@ func TestNoGoodbyeEndsACache(t *testing.T) {
 		f.mustTurn("10.0.0.3", asUntagged) // it has never had the volume
 		f.mountMany(asTool)
 		f.expect(identity+" after many more", f.turn(identity, shape), wire.Interrupted)
-		f.must(Command{Readmit: &Readmit{Name: "v", Identity: identity}})
+		f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: identity}})
 		f.mustTurn(identity, shape)
 	}
 }
@@ -71,18 +72,18 @@ func TestTagsThatLeftASharedVolumeAreOutdatedByOtherDataUnderItsName(t *testing.
 		"unsharing":  func(f *fixture) { f.must(Command{SetShared: &SetShared{Name: "v"}}) },
 	} {
 		f := withVolume(t, true, 1)
-		const tags = 3 * keptByName
+		const tags = 3 * owners.KeptByName
 		for i := range 2 * tags {
 			f.mustTurn(fmt.Sprint("/", i%tags), asTool)
 		}
-		if r := f.p.ClientTables["v"]; len(r) > keptByName {
+		if r := f.p.ClientTables["v"]; len(r) > owners.KeptByName {
 			t.Fatalf("%d tags are kept by name", len(r))
 		}
 		change(f)
 		for i := range tags {
 			f.expect(fmt.Sprint(name, ", tag ", i), f.turn(fmt.Sprint("/", i), asTool), wire.Interrupted)
 		}
-		f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/0"}})
+		f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/0"}})
 		f.mustTurn("/0", asTool)
 		f.mustTurn("/new", asTool)
 	}
@@ -101,17 +102,17 @@ func TestAnOutdatedTagIsRefusedUnderAnyCertificate(t *testing.T) {
 		f.expect("on another host", f.turn("host3/vm", asRun(4)), wire.Interrupted)
 		f.expect("with no certificate", f.turn("/vm", asRun(5)), wire.Interrupted)
 		f.expect("without /own", f.turn("host2/vm", asTool), wire.Interrupted)
-		f.must(Command{Readmit: &Readmit{Name: "v", Identity: "host3/vm"}})
+		f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "host3/vm"}})
 		f.mustTurn("host3/vm", asRun(6))
 	}
 }
 
 func TestAViewerThatKeepsLosingItsSessionTakesLittleRoom(t *testing.T) {
 	f := withVolume(t, false, 1)
-	for range 5 * maxViewerSessions {
+	for range 5 * owners.MaxViewerSessions {
 		f.arrive("/iscsi", func(q *wire.Register) { q.Lists = wire.ListViewer })
 	}
-	if r := f.p.ClientTables["v"]; len(r) > maxViewerSessions {
+	if r := f.p.ClientTables["v"]; len(r) > owners.MaxViewerSessions {
 		t.Errorf("it has %d visits", len(r))
 	}
 	f.expect("its return", f.turn("/iscsi", asSystemInitiator), wire.Interrupted)

@@ -10,6 +10,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 // plain is one connection of a plain client to the volume that was called "v" when it began.
@@ -73,7 +74,7 @@ func TestALostConnectionReturnsOnlyIfNoOtherHasWritten(t *testing.T) {
 			f.expect("a return with nobody between", f.session("a"), 0)
 			f.expect("another's turn", f.session("b"), 0)
 			f.expect("a return after its goodbye", f.session("a"), wire.Interrupted)
-			f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+			f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 
 			lose(f, f.connect("a"))
 			f.connect("a").end(true) // a look from the same host proves nothing
@@ -83,7 +84,7 @@ func TestALostConnectionReturnsOnlyIfNoOtherHasWritten(t *testing.T) {
 				t.Fatalf("the outdated are %q", got)
 			}
 			f.expect("a new tag", f.session("a/1"), 0)
-			f.must(Command{Readmit: &Readmit{"v", "a"}})
+			f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "a"}})
 			f.expect("a return once readmitted", f.session("a"), 0)
 		})
 	}
@@ -97,7 +98,7 @@ func TestAnOutdatedUntaggedConnectionShutsItsIdentityOutUntilItIsReadmitted(t *t
 	f.expect("the same, while the viewer is silent", f.session("a"), wire.Interrupted)
 	viewer.end(true)
 	f.expect("the same, after its goodbye", f.session("a"), wire.Interrupted)
-	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "a"}})
+	f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "a"}})
 	f.expect("the same, once readmitted", f.session("a"), 0)
 }
 
@@ -139,7 +140,7 @@ func TestTheRosterOutlastsItsVolume(t *testing.T) {
 		}
 		for round := range 2 {
 			if round > 0 {
-				f.must(Command{Readmit: &Readmit{Name: "v", Identity: "a"}})
+				f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "a"}})
 			}
 			fio := f.connect("a")
 			f.expect("one machine's run", fio.write(), 0)
@@ -149,9 +150,9 @@ func TestTheRosterOutlastsItsVolume(t *testing.T) {
 		}
 		f.expect("the new volume's owner", f.session("b"), 0)
 		f.expect("the old one's", f.session("a"), wire.Interrupted)
-		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+		f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 		f.expect("the same, once that is cleared", f.session("a"), 0)
-		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+		f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 		if len(f.p.ClientTables) != 0 {
 			t.Fatalf("clients that were all released left %+v", f.p.ClientTables)
 		}
@@ -187,11 +188,11 @@ func TestAReleaseBarsACertificateWithItsTagsOrATagAlone(t *testing.T) {
 	for owner, sibling := range map[string]wire.Refusal{"host/1": wire.Barred, "/1": 0} {
 		f := withVolume(t, false, 1)
 		f.expect("the first write", f.connect(owner).write(), 0)
-		f.must(Command{Release: &Release{Name: "v"}})
+		f.must(Command{Release: &owners.Release{Name: "v"}})
 		f.expect("its return", f.session(owner), wire.Barred)
 		f.expect("another tag", f.session(owner+"2"), sibling)
 		f.expect("a certificate that is called like the tag", f.session("1"), 0)
-		f.must(Command{Readmit: &Readmit{"v", owner}})
+		f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: owner}})
 		f.expect("its return once readmitted", f.session(owner), 0)
 	}
 }
@@ -200,13 +201,13 @@ func TestAFullRosterRefusesAndForgetsNobody(t *testing.T) {
 	f := withVolume(t, false, 1)
 	f.connect("a").end(false)
 	f.expect("another's turn", f.session("b"), 0)
-	for i := range maxClientRecords - 1 {
-		f.p.ClientTables["v"] = append(f.p.ClientTables["v"], clientRecord{Writer: cluster.Writer{Identity: fmt.Sprint(i)}, Volume: 1, Lost: true})
+	for i := range owners.MaxClientRecords - 1 {
+		f.p.ClientTables["v"] = append(f.p.ClientTables["v"], owners.ClientRecord{Writer: cluster.Writer{Identity: fmt.Sprint(i)}, Volume: 1, Lost: true})
 	}
 	f.expect("one more", f.session("c"), wire.Crowded)
 	f.expect("the oldest", f.session("a"), wire.Interrupted)
 
-	for i := range maxOrphanClientTables {
+	for i := range owners.MaxOrphanClientTables {
 		f.p.ClientTables[fmt.Sprint(i)] = f.p.ClientTables["v"][:1]
 	}
 	if err := f.Apply(&Command{TrashVolume: &TrashVolume{Name: "v"}}).Err; err == nil {
@@ -297,7 +298,7 @@ func TestNoGuestWritesFromAnOutdatedCache(t *testing.T) {
 			case step == 9:
 				f.must(f.start("g1", ""))
 			case step == 10:
-				f.must(Command{Release: &Release{Name: "v"}})
+				f.must(Command{Release: &owners.Release{Name: "v"}})
 			case step == 11:
 				f.must(Command{TrashVolume: &TrashVolume{Name: "v", Force: true, Now: true}})
 				f.must(create("v", 1))

@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 	"causeway/internal/control/snapshots"
 )
 
@@ -74,8 +75,8 @@ type Command struct {
 	Undelete     *Undelete       `cbor:",omitempty"`
 	EmptyTrash   []cluster.Epoch `cbor:",omitempty"` // the epochs of the deletions
 	DeleteVolume string          `cbor:",omitempty"` // at once, even if open; only logs before format 3 have it
-	Release      *Release        `cbor:",omitempty"`
-	Readmit      *Readmit        `cbor:",omitempty"`
+	Release      *owners.Release `cbor:",omitempty"`
+	Readmit      *owners.Readmit `cbor:",omitempty"`
 	Drain        *Switch         `cbor:",omitempty"` // a server or gateway
 	DrainAll     *DrainAll       `cbor:",omitempty"`
 	Maintenance  *Switch         `cbor:",omitempty"` // the cluster; only logs before format 6 name a server

@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 func TestARestoreLeavesAVolumeToAGuestThatOnceCrashedAndNotToItsOldRun(t *testing.T) {
@@ -59,7 +60,7 @@ func TestARestoreKeepsTheReadmissionOfARunThatItsBackupHasAsOutdated(t *testing.
 	f.freeze(1)
 	f.mustTurn("/other", asTool)
 	backup := f.Snapshot()
-	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/vm"}})
+	f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/vm"}})
 	f.expect("its write", f.arrive("/vm", asRun(1)).write(), 0)
 	f.restore(backup, f.writtenBy(f.disks(), 1))
 	f.expect("its return", f.arrive("/vm", asRun(1)).write(), 0)
@@ -85,7 +86,7 @@ func TestARestoreLeavesAVolumeToAGuestAndNotToTheToolThatItOutdated(t *testing.T
 				f.mustTurn("/vm", asRun(start+2))
 				f.expect("the tool, after the guest's write", f.arrive("/vm", asTool).answer.Refusal, wire.Unlisted)
 			}
-			f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/vm"}})
+			f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/vm"}})
 			f.mustTurn("/vm", asTool)
 			f.expect("the guest, after the tool's write", f.arrive("/vm", asRun(4)).answer.Refusal, wire.Interrupted)
 		})

@@ -170,10 +170,10 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 
 func (s *State) description(v *volume) cluster.Description {
 	o := &v.Ownership
-	d := cluster.Description{Volume: v.Volume, Owner: o.Owner, Barred: o.Barred, Accounted: o.accounted(), Dates: v.Dates, Series: v.Series}
+	d := cluster.Description{Volume: v.Volume, Owner: o.Owner, Barred: o.Barred, Accounted: o.Accounted(), Dates: v.Dates, Series: v.Series}
 	d.FormerNames, d.Retired = v.FormerNames, v.Retired
-	d.LastWriter, d.GuestsOnly = s.lastWriterOf(v)
-	d.Clients, d.Snapshots = s.describeClients(v), cluster.Snapshots(v.Snapshots)
+	d.LastWriter, d.GuestsOnly = s.LastWriterOf(v.owned())
+	d.Clients, d.Snapshots = s.DescribeClients(v.owned()), cluster.Snapshots(v.Snapshots)
 	if v.Trash != nil {
 		d.InTrash, d.Trashed, d.TrashedAt = true, v.Trash.Epoch, v.Trash.Wall
 	}

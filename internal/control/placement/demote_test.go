@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/owners"
 )
 
 // An owner from before format 5 has no Caller.
@@ -18,7 +19,7 @@ func TestANarrowerReaderMayCutOffAnOwnerFromBeforeTheUpgrade(t *testing.T) {
 		{"10.1.0.1", "10.1.0.0/16", true},
 		{"10.1.0.1", "10.2.0.0/16", false},
 	} {
-		v := &volume{Volume: *lists("10.0.0.0/8"), Ownership: Ownership{Owner: &cluster.Writer{Identity: c.identity}}}
+		v := &volume{Volume: *lists("10.0.0.0/8"), Record: owners.Record{Ownership: owners.Ownership{Owner: &cluster.Writer{Identity: c.identity}}}}
 		v.ID = 1
 		s := New()
 		s.volumes[v.ID] = v

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 // joinShared opens whichever shared volume is called v now.
@@ -48,16 +49,16 @@ func TestNoAddressIsReadmittedWhileAClientThatARestoreForgotMayTakeIt(t *testing
 	f.untaggedAt("10.0.0.1").end(false)
 	f.mustTurn("/other", asTool)
 	f.restore(backup, f.writtenBy(f.disks(), 1))
-	f.refuse(Command{Readmit: &Readmit{Name: "v", Identity: "10.0.0.2"}}, "could return at any address")
+	f.refuse(Command{Readmit: &owners.Readmit{Name: "v", Identity: "10.0.0.2"}}, "could return at any address")
 	f.expect("the outdated client, at that address", f.untaggedAt("10.0.0.2").answer.Refusal, wire.Unlisted)
-	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/tag"}})
+	f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/tag"}})
 	f.mustTurn("/tag", asTool)
-	f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+	f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 	f.expect("a client with no tag, once all have unmounted", f.untaggedAt("10.0.0.2").write(), 0)
 }
 
 func TestARestoreKeepsASharedVolumesOutdatedClientsAndNoOthersOut(t *testing.T) {
-	readmit, release := Command{Readmit: &Readmit{Name: "v", Identity: "/x"}}, Command{Release: &Release{Name: "v", NoBar: true}}
+	readmit, release := Command{Readmit: &owners.Readmit{Name: "v", Identity: "/x"}}, Command{Release: &owners.Release{Name: "v", NoBar: true}}
 	for name, c := range map[string]struct {
 		before []Command
 		want   wire.Refusal
@@ -101,9 +102,9 @@ func TestSharingANameAfterARestoreLetsNoForgottenClientIn(t *testing.T) {
 			if _, restricted := f.Vouched(f.VolumeNamed("v").ID); !restricted {
 				t.Error("the volume is not shown as restricted")
 			}
-			f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/y"}})
+			f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/y"}})
 			f.expect("a readmitted client", f.joinShared("/y").answer.Refusal, 0)
-			f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+			f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 			f.expect("anybody, after the release", f.joinShared("/z").answer.Refusal, 0)
 		})
 	}

@@ -60,7 +60,7 @@ func (t *txn) upgradeEarlyFormats() {
 	if t.p.Format < 6 && !t.before(6) {
 		t.p.Format = 6
 		t.p.Choices = nil
-		t.dropGuesses()
+		t.owners().DropGuesses()
 		t.liftCopyRates()
 	}
 	if skips5 {
@@ -70,8 +70,8 @@ func (t *txn) upgradeEarlyFormats() {
 
 func (t *txn) upgradeTo5() {
 	t.respellSerials()
-	t.listSharedWriters()
-	t.markUntagged()
+
+	t.owners().MarkUntagged()
 	t.inferDestroyed()
 	t.dateVolumes()
 	t.markBackEarly()

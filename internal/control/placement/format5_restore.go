@@ -130,7 +130,7 @@ func (t *txn) rebuild5(c *Rebuild) error {
 		t.separateMachines(nil)
 		r.doubtClients()
 		for _, v := range t.p.Volumes {
-			t.fenceAll(v) // the lost log may have had writers that nothing remembers
+			t.owners().FenceAll(v.owned()) // the lost log may have had writers that nothing remembers
 		}
 	}
 	r.noteSwitches()

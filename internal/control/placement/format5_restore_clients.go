@@ -8,6 +8,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
 	"causeway/internal/control/fact"
+	"causeway/internal/control/owners"
 )
 
 // doubtClients works out, for the volumes and for the names that have none now, who wrote last.
@@ -15,15 +16,15 @@ func (r *restoration5) doubtClients() {
 	if r.before(5) {
 		return
 	}
-	all := map[string]*unlisted{}
+	all := map[string]*owners.Unlisted{}
 	for _, u := range r.p.Unlisted {
-		all[u.Name] = &unlisted{Name: u.Name}
+		all[u.Name] = &owners.Unlisted{Name: u.Name}
 	}
 	for _, name := range r.catalog.Vacated {
-		all[name] = &unlisted{Name: name}
+		all[name] = &owners.Unlisted{Name: name}
 	}
 	for _, v := range slices.Concat(r.backup.p.Volumes, r.p.Volumes) {
-		all[v.Name] = &unlisted{Name: v.Name}
+		all[v.Name] = &owners.Unlisted{Name: v.Name}
 	}
 	for _, v := range r.p.Volumes {
 		u := r.lastWriter(v)
@@ -32,18 +33,18 @@ func (r *restoration5) doubtClients() {
 		}
 		all[v.Name] = u
 		r.recallClients(v, u)
-		// Whatever the backup's client table holds against the last writer has since been cleared: see lastWriterOf.
+		// Whatever the backup's client table holds against the last writer has since been cleared: see LastWriterOf.
 		// What the description lists has not. That is an earlier run, which may only be frozen, or a client that is no guest.
-		r.editClientTable(v.Name, func(records clientTable) clientTable {
-			return records.forget(func(e clientRecord) bool {
-				return u.Last != "" && e.Identity == u.Last && e.outdatedOn(v.ID) && !slices.Contains(r.sharing[v.ID].Clients.Listed, e.remembered())
+		r.owners().EditClientTable(v.Name, func(records owners.ClientTable) owners.ClientTable {
+			return records.Forget(func(e owners.ClientRecord) bool {
+				return u.Last != "" && e.Identity == u.Last && e.OutdatedOn(v.ID) && !slices.Contains(r.sharing[v.ID].Clients.Listed, e.Remembered())
 			})
 		})
 		if r.sharing[v.ID].GuestsOnly && u.Last != "" { // as if one of its guests had been the first to write
-			u.First, u.Last = &firstWriter{Identity: u.Last}, ""
+			u.First, u.Last = &owners.FirstWriter{Identity: u.Last}, ""
 		}
 	}
-	r.p.Unlisted = slices.SortedFunc(maps.Values(all), func(a, b *unlisted) int { return strings.Compare(a.Name, b.Name) })
+	r.p.Unlisted = slices.SortedFunc(maps.Values(all), func(a, b *owners.Unlisted) int { return strings.Compare(a.Name, b.Name) })
 	if slices.ContainsFunc(r.p.Volumes, func(v *volume) bool { _, restricted := r.Vouched(v.ID); return restricted }) {
 		r.note(fact.Fact{Kind: fact.ClientsUnknown})
 	}
@@ -51,8 +52,8 @@ func (r *restoration5) doubtClients() {
 
 // lastWriter checks a volume's recorded writer against its copies. A generation there that the records
 // do not account for may be that of a later writer, of which no catalog had yet heard.
-func (r *restoration5) lastWriter(v *volume) *unlisted {
-	o, u := &v.Ownership, &unlisted{Name: v.Name, Written: v.LastWriter != ""}
+func (r *restoration5) lastWriter(v *volume) *owners.Unlisted {
+	o, u := &v.Ownership, &owners.Unlisted{Name: v.Name, Written: v.LastWriter != ""}
 	var highest, unaccounted cluster.Generation
 	for _, unit := range v.Records {
 		for _, c := range r.copies[unit.ID] {
@@ -87,7 +88,7 @@ func clientsOfBoth5(ours, theirs cluster.Clients) cluster.Description {
 }
 
 // recallClients brings the backup's client table up to date with a volume's description.
-func (r *restoration5) recallClients(v *volume, u *unlisted) {
+func (r *restoration5) recallClients(v *volume, u *owners.Unlisted) {
 	d := r.sharing[v.ID].Clients
 	complete := d.Complete && r.sharing[v.ID].Shared == v.Shared
 	u.GuestsListed = complete && !v.Shared
@@ -101,16 +102,16 @@ func (r *restoration5) recallClients(v *volume, u *unlisted) {
 	for _, c := range d.Listed {
 		described[c], guests[c.Identity] = true, guests[c.Identity] || c.Guest
 	}
-	r.editClientTable(v.Name, func(records clientTable) clientTable {
-		records = records.forget(func(e clientRecord) bool { // it has since been readmitted, or the description has it as it is now
-			return v.Shared && complete && !described[e.remembered()] && (v.outdates(e) || e.Guest && guests[e.Identity])
+	r.owners().EditClientTable(v.Name, func(records owners.ClientTable) owners.ClientTable {
+		records = records.Forget(func(e owners.ClientRecord) bool { // it has since been readmitted, or the description has it as it is now
+			return v.Shared && complete && !described[e.Remembered()] && (v.owned().Outdates(e) || e.Guest && guests[e.Identity])
 		})
 		for _, e := range records {
-			delete(described, e.remembered())
+			delete(described, e.Remembered())
 		}
 		for _, c := range d.Listed {
 			if described[c] {
-				records = append(records, lostRecord(c))
+				records = append(records, owners.LostRecord(c))
 			}
 			delete(described, c)
 		}

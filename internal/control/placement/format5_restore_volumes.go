@@ -9,6 +9,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/fact"
+	"causeway/internal/control/owners"
 )
 
 // reborn reports whether a unit was made after the log lost its end. The lost
@@ -259,7 +260,7 @@ func (r *restoration5) dated(d wire.Described) wire.Described {
 		return d
 	}
 	if d.Dates.Handed == 0 && d.Dates.Unseen == nil {
-		d.Dates, d.LastWriter = datedAt(d.At), (&Ownership{Owner: d.Owner}).ownerName()
+		d.Dates, d.LastWriter = datedAt(d.At), (&owners.Ownership{Owner: d.Owner}).OwnerName()
 	}
 	if d.Owner != nil {
 		d.Accounted = max(d.Accounted, d.Owner.Generation)
@@ -357,7 +358,7 @@ func (r *restoration5) noteUnseen(v *volume, highest cluster.Generation) {
 // recallVolumes starts each volume from what the backup knows of it.
 func (r *restoration5) recallVolumes() {
 	for _, v := range r.backup.p.Volumes {
-		r.accounted[v.ID], r.describedAt[v.ID] = v.Ownership.accounted(), cmp.Or(r.backup.p.Forked, r.backup.p.Epoch)
+		r.accounted[v.ID], r.describedAt[v.ID] = v.Ownership.Accounted(), cmp.Or(r.backup.p.Forked, r.backup.p.Epoch)
 		if !r.before(5) {
 			r.sharing[v.ID] = r.description(v)
 			v.LastWriter = r.sharing[v.ID].LastWriter

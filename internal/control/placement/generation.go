@@ -30,7 +30,7 @@ func (t *txn) overtake(g cluster.Generation) error {
 		t.p.Generation = g + MinSkip // past any that a lost history gave to writers which have yet to write
 		for _, v := range t.p.Volumes {
 			if v.Shared && v.Ownership.Fence.Horizon != 0 { // made-up writers may have filled its units' tables
-				t.raiseFence(v, false)
+				t.owners().RaiseFence(v.owned(), false)
 			}
 		}
 		t.close()

@@ -7,11 +7,12 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 // mountMany has more tags take a turn than the client table keeps by name.
 func (f *fixture) mountMany(shape func(*wire.Register)) {
-	for i := range 3 * keptByName {
+	for i := range 3 * owners.KeptByName {
 		f.mustTurn(fmt.Sprint("/", i), shape)
 	}
 }
@@ -21,7 +22,7 @@ func TestOldTagsAreKeptAsHashesAndStayOutdated(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := withVolume(t, false, 1)
 			f.mountMany(shape)
-			if got := len(f.p.ClientTables["v"]); got != keptByName+1 {
+			if got := len(f.p.ClientTables["v"]); got != owners.KeptByName+1 {
 				t.Errorf("the roster has %d visits", got)
 			}
 			snapshot := f.Snapshot()
@@ -32,15 +33,15 @@ func TestOldTagsAreKeptAsHashesAndStayOutdated(t *testing.T) {
 			f.must(destroy("v"))
 			f.must(create("v", 1))
 			f.expect("an owner that crashes", f.arrive("/crashed", asTool).write(), 0)
-			f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+			f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 			f.expect("the oldest tag", f.turn("/0", shape), wire.Interrupted)
-			f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/0"}})
+			f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/0"}})
 			if name == "runs" {
 				shape = asRun(8)
 			}
 			f.mustTurn("/0", shape)
 			f.expect("the next oldest", f.turn("/1", shape), wire.Interrupted)
-			f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+			f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 			f.mustTurn("/1", shape)
 		})
 	}
@@ -48,10 +49,10 @@ func TestOldTagsAreKeptAsHashesAndStayOutdated(t *testing.T) {
 
 func TestAGuestBootsAnyNumberOfTimesAndNoEarlierRunReturns(t *testing.T) {
 	f := withVolume(t, false, 1)
-	for start := range cluster.Nonce(3 * keptByName) {
+	for start := range cluster.Nonce(3 * owners.KeptByName) {
 		f.mustTurn("/vm", asRun(start+1))
 	}
-	for start := range cluster.Nonce(3*keptByName - 1) {
+	for start := range cluster.Nonce(3*owners.KeptByName - 1) {
 		f.expect("an earlier run", f.turn("/vm", asRun(start+1)), wire.Interrupted)
 	}
 	if outdated := f.ListedClients(1).Outdated; len(outdated) > 0 {
@@ -63,13 +64,15 @@ func TestAtTheBoundOfHashesOnlyNewTagsAreRefused(t *testing.T) {
 	f := withVolume(t, false, 1)
 	f.mountMany(asTool)
 	f.mustTurn("/last", asTool)
-	for i := uint64(0); len(f.p.Hashed["v"].Tags) < maxHashed; i++ {
-		(&txn{State: f.State}).hash("v", 1<<64-maxHashed+i)
+	hashed := f.p.Hashed["v"]
+	for i := uint64(0); len(hashed.Tags) < owners.MaxHashed; i++ {
+		hashed.Tags = append(hashed.Tags, 1<<64-owners.MaxHashed+i)
 	}
+	f.p.Hashed["v"] = hashed
 	f.expect("a new tag", f.turn("/new", asTool), wire.Crowded)
 	f.expect("the oldest", f.turn("/0", asTool), wire.Interrupted)
 	f.mustTurn("/last", asTool)
-	f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+	f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 	f.mustTurn("/new", asTool)
 }
 
@@ -77,7 +80,7 @@ func TestARestoreLetsInNoTagThatWasHashedAfterItsBackup(t *testing.T) {
 	for _, shared := range []bool{false, true} {
 		f := withVolume(t, false, 1)
 		backup := f.Snapshot()
-		for start := range cluster.Nonce(2 * keptByName) {
+		for start := range cluster.Nonce(2 * owners.KeptByName) {
 			f.mustTurn("/vm", asRun(start+1))
 		}
 		f.must(Command{SetShared: &SetShared{Name: "v", Shared: shared}})
@@ -116,7 +119,7 @@ func TestARestoreLetsInNoHashedClientThatHasTheLastWritersTag(t *testing.T) {
 			f.mustTurn("/vm", asTool)
 		}},
 		"a tool, after a guest": {asTool, func(f *fixture) {
-			for start := range cluster.Nonce(3 * keptByName) {
+			for start := range cluster.Nonce(3 * owners.KeptByName) {
 				f.mustTurn("/vm", asRun(start+1))
 			}
 		}},
@@ -134,7 +137,7 @@ func TestARestoreLeavesAVolumeToItsGuestHoweverManyBootsItsBackupLacks(t *testin
 	f := withVolume(t, false, 1)
 	backup := f.Snapshot()
 	f.mountMany(asRun(1))
-	if got := len(f.p.Hashed["v"].Tags); got >= 2*keptByName {
+	if got := len(f.p.Hashed["v"].Tags); got >= 2*owners.KeptByName {
 		t.Errorf("those boots take %d hashes", got)
 	}
 	f.mustTurn("/last", asRun(1))

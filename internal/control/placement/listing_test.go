@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 // listTag registers a tag of a process on an attach's socket.
@@ -28,14 +29,14 @@ func TestAfterARestoreNoSocketTakesAnUnknownTag(t *testing.T) {
 		f.mustTurn("last", asUntagged)
 		f.restore(backup, f.writtenBy(f.disks(), 1))
 		f.expect(host, f.arrive(host, asProcess).listTag("vm"), wire.Unlisted)
-		f.must(Command{Readmit: &Readmit{Name: "v", Identity: host + "/vm"}})
+		f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: host + "/vm"}})
 		f.expect("once it is readmitted", f.arrive(host, asProcess).listTag("vm"), 0)
 	}
 }
 
 func TestARenameOutdatesNoSharerUnderTheNewName(t *testing.T) {
 	f := withVolume(t, true, 1)
-	for i := range 2 * keptByName {
+	for i := range 2 * owners.KeptByName {
 		f.mustTurn(fmt.Sprint("/", i), asTool)
 	}
 	f.must(Command{RenameVolume: &RenameVolume{Name: "v", To: "w", ID: 1}})
@@ -71,7 +72,7 @@ func TestAReadmissionShutsNoLaterMountOut(t *testing.T) {
 	f.mustTurn("/desk", asMount(1))
 	f.mustTurn("host/desk", asMount(2))
 	f.mustTurn("/a", asTool)
-	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "host/desk"}})
+	f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "host/desk"}})
 	f.mustTurn("/b", asTool)
 	f.mustTurn("host/desk", asMount(3))
 }
@@ -107,14 +108,14 @@ func TestAReleaseForgetsNoCacheThatIsConnected(t *testing.T) {
 		f.expect("the owner", f.arrive(owner, kind).write(), 0)
 		f.arrive("/viewer", asViewer)
 		f.arrive("/gone", asViewer).end(false)
-		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+		f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 		guest.exit()
 
 		f.expect("the resumed guest", f.arrive("host", asListedProcess).listTag("vm"), wire.Interrupted)
 		f.expect("the viewer's return", f.turn("/viewer", asSystemInitiator), wire.Interrupted)
 		f.expect("a viewer that had no connection", f.turn("/gone", asSystemInitiator), 0)
-		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
-		f.must(Command{Release: &Release{Name: "v", NoBar: true}}) // of the free volume
+		f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
+		f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}}) // of the free volume
 		f.expect("a tag that had none", f.arrive("away", asListedProcess).listTag("saved"), 0)
 	}
 }

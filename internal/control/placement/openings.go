@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 // An attach that falls silent may only be asleep, and gateways forget its last word when they restart. So from level 7 they pass each
@@ -69,12 +70,12 @@ func (v *volume) noteOpening(next opening) {
 	if slices.ContainsFunc(v.Openings, succeeded) {
 		return
 	}
-	full := len(v.Openings) >= maxClientRecords
+	full := len(v.Openings) >= owners.MaxClientRecords
 	v.Openings = slices.DeleteFunc(v.Openings, func(o opening) bool {
 		spent := !o.Open() && (full || next.Heard-o.Heard > int64(wire.LastWordKept))
 		return spent || next.Follows(o.LastWord)
 	})
-	if len(v.Openings) < maxClientRecords {
+	if len(v.Openings) < owners.MaxClientRecords {
 		v.Openings = append(v.Openings, next)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 // mustAtLevel6 applies one command as a cluster does that is still at level 6.
@@ -39,7 +40,7 @@ func eachNamesake(t *testing.T, test func(f *fixture, backup []byte, makeAgain C
 		"outdated": func(f *fixture, c *plain) { c.end(false); f.expect("a later write", f.turn("/other", asTool), 0) },
 		"barred": func(f *fixture, c *plain) {
 			f.expect("its write", c.write(), 0)
-			f.must(Command{Release: &Release{Name: "v"}})
+			f.must(Command{Release: &owners.Release{Name: "v"}})
 		},
 	}
 	for client, shape := range clients {
@@ -68,7 +69,7 @@ func TestANewVolumeOutdatesTheClientsOfItsName(t *testing.T) {
 		f.must(makeAgain)
 		f.expect("the old client", f.turn("/old", old), wire.Interrupted)
 		f.expect("a new client", f.arrive("/new", asTool).answer.Refusal, 0)
-		f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/old"}})
+		f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/old"}})
 		f.expect("the old client, once readmitted", f.turn("/old", old), 0)
 	})
 }
@@ -80,7 +81,7 @@ func TestARestoreKeepsOldClientsOffAVolumeThatNobodyHasWritten(t *testing.T) {
 			f.restore(backup, f.disks())
 			f.expect("the old client", f.turn("/old", old), wire.Unlisted)
 		}
-		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+		f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 		f.expect("the old client, once released", f.turn("/old", old), 0)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/cluster/writers"
+	"causeway/internal/control/owners"
 )
 
 // client is a writer on volume 1, through the fixture's first gateway.
@@ -106,15 +107,15 @@ func TestReleaseBarsTheOwnerAtTheCostOfOneRecord(t *testing.T) {
 	owner.register()
 	f.expect("the first write", owner.own(), 0)
 	before := f.Epoch()
-	f.refuse(Command{Release: &Release{Name: "v", Owner: "b"}}, "changed hands")
-	f.must(Command{Release: &Release{Name: "v", Owner: "a"}})
+	f.refuse(Command{Release: &owners.Release{Name: "v", Owner: "b"}}, "changed hands")
+	f.must(Command{Release: &owners.Release{Name: "v", Owner: "a"}})
 	d, news := f.Delta(1, before)
 	if fence := d.Fences[1]; !news || len(d.Units) != 0 || !fence.Refuses(owner.Generation) {
 		t.Fatalf("a server is told %+v", d)
 	}
 	f.expect("a reconnection", f.client("a").register().Refusal, wire.Barred)
-	f.refuse(Command{Readmit: &Readmit{"v", "b"}}, "not barred")
-	f.must(Command{Readmit: &Readmit{"v", "a"}})
+	f.refuse(Command{Readmit: &owners.Readmit{Name: "v", Identity: "b"}}, "not barred")
+	f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "a"}})
 	f.expect("the old connection", owner.own(), wire.Outdated)
 	f.expect("a new one", f.client("a").register().Refusal, 0)
 }
@@ -145,8 +146,8 @@ func TestNobodyWritesAfterAnotherOwner(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		f := withVolume(t, false, 1)
 		var clients []*client
-		var owners []cluster.Writer
-		since := map[*client]int{} // how many of owners it may have seen
+		var past []cluster.Writer
+		since := map[*client]int{} // how many of past it may have seen
 		for range 60 {
 			if rapid.IntRange(0, 3).Draw(r, "new") == 0 || len(clients) == 0 {
 				clients = append(clients, f.client(rapid.SampledFrom([]string{"a", "b"}).Draw(r, "identity")))
@@ -155,23 +156,23 @@ func TestNobodyWritesAfterAnotherOwner(t *testing.T) {
 			switch rapid.IntRange(0, 9).Draw(r, "step") {
 			case 0, 1, 2:
 				if fresh := c.Generation == 0; c.register(rapid.SampledFrom(clients).Draw(r, "fenced").Generation).Generation != 0 && fresh {
-					since[c] = len(owners)
+					since[c] = len(past)
 				}
 			case 3, 4, 5, 6:
 				if c.Generation == 0 || c.own() != 0 {
 					break
 				}
 				fence := f.Ownership(1).Fence
-				for i, o := range owners {
+				for i, o := range past {
 					if i >= since[c] && !o.Is(c.Writer) || o.Generation != c.Generation && !fence.Refuses(o.Generation) {
 						r.Fatalf("%+v writes after %+v", c.Writer, o)
 					}
 				}
-				owners = append(owners, c.Writer)
+				past = append(past, c.Writer)
 			case 7, 8:
 				c.leave(rapid.Bool().Draw(r, "orderly"), rapid.Bool().Draw(r, "drained"))
 			default:
-				f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+				f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 			}
 		}
 		restored := New()

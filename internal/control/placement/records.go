@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/owners"
 	"causeway/internal/control/snapshots"
 )
 
@@ -179,15 +180,11 @@ type Load struct {
 
 type volume struct {
 	cluster.Volume
-	Series    cluster.Series `cbor:",omitempty"`
-	Records   []*Unit
-	Ownership Ownership
+	Series  cluster.Series `cbor:",omitempty"`
+	Records []*Unit
+	owners.Record
 	// Openings are explained in openings.go.
 	Openings []opening `cbor:",omitempty" json:",omitempty"`
-	// Arrivals are explained in arrivals.go.
-	Arrivals []arrival `cbor:",omitempty" json:",omitempty"`
-	// LastWriter is the identity of the last owner, if it is known that the data under this name has not changed since.
-	LastWriter string `cbor:",omitempty"`
 	// FormerNames lists, in order, the names that renames took from it while they had clients.
 	FormerNames []string `cbor:",omitempty" json:",omitempty"`
 	// Retired is explained in restore_readers.go.

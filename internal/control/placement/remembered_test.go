@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 // arrive registers a client of whichever volume is called v now, after shape has made it what it is.
@@ -50,7 +51,7 @@ func (f *fixture) freeze(start cluster.Nonce) {
 	c := f.arrive("/vm", asRun(start))
 	f.expect("the frozen run's write", c.write(), 0)
 	c.end(false)
-	f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+	f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 }
 
 func TestAWriteAfterARestoreOutdatesTheOtherClientsOfItsIdentity(t *testing.T) {
@@ -78,7 +79,7 @@ func TestAWriteAfterARestoreOutdatesTheOtherClientsOfItsIdentity(t *testing.T) {
 			if f.arrive(c.identity, c.returns).answer.Refusal == 0 {
 				t.Errorf("%s may write after %d restores", name, restores)
 			}
-			f.must(Command{Readmit: &Readmit{Name: "v", Identity: c.identity}})
+			f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: c.identity}})
 			if name == "a frozen run" { // its next run has taken its place, so the guest comes back only with a new start
 				f.expect(name+", readmitted", f.arrive(c.identity, c.returns).answer.Refusal, wire.Interrupted)
 				f.mustTurn(c.identity, asRun(3))
@@ -137,8 +138,8 @@ func TestARestoreKeepsAnOldRunOutOfASharedVolumeAndNoOther(t *testing.T) {
 
 func TestARestoreKeepsAReadmissionToASharedVolume(t *testing.T) {
 	for name, clear := range map[string]Command{
-		"readmit": {Readmit: &Readmit{Name: "v", Identity: "/vm"}},
-		"release": {Release: &Release{Name: "v", NoBar: true}},
+		"readmit": {Readmit: &owners.Readmit{Name: "v", Identity: "/vm"}},
+		"release": {Release: &owners.Release{Name: "v", NoBar: true}},
 	} {
 		f := withVolume(t, false, 1)
 		f.mustTurn("/vm", asRun(1))
@@ -159,7 +160,7 @@ func TestASecondRestoreKeepsAReadmissionForAsLongAsTheVolumeIsShared(t *testing.
 		backup := f.Snapshot()
 		f.restore(backup, f.disks())
 		f.must(Command{SetShared: &SetShared{Name: "v", Shared: true}})
-		f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/x"}})
+		f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/x"}})
 		f.arrive("/x", asTool)
 		f.restore(backup, f.disks())
 		f.must(Command{SetShared: &SetShared{Name: "v", Shared: shared}})
@@ -177,7 +178,7 @@ func TestAnAddressThatAnEarlierReleaseOutdatedIsListedAndCanBeReadmitted(t *test
 	f.must(f.start("g1", ""))
 	f.expect("a client at a new address", f.arrive("10.0.0.3", asUntagged).answer.Refusal, wire.Untagged)
 	for _, identity := range f.ListedClients(1).Outdated {
-		f.must(Command{Readmit: &Readmit{Name: "v", Identity: identity}})
+		f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: identity}})
 	}
 	f.expect("a tool after the step", f.turn("10.0.0.2", asUntagged), 0)
 }
@@ -195,12 +196,12 @@ func TestAReleaseStopsTheSharersThatARestoreForgot(t *testing.T) {
 			}).answer.Refusal
 		}
 		f.restore(backup, f.disks())
-		f.must(Command{Release: &Release{Name: "v"}})
+		f.must(Command{Release: &owners.Release{Name: "v"}})
 		f.expect(name+" after the release", returns(), wire.Unlisted)
 		f.expect("a new socket", f.arrive("other", asProcess).answer.Refusal, 0)
 		f.restore(backup, f.disks())
 		f.expect(name+" after a second restore", returns(), wire.Unlisted)
-		f.must(Command{Readmit: &Readmit{Name: "v", Identity: "ws"}})
+		f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "ws"}})
 		f.expect(name+", readmitted", returns(), 0)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/pmezard/go-difflib/difflib"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/owners"
 )
 
 // recordedLog is a history that a release went through. See testdata/record-logs.
@@ -119,7 +120,7 @@ func TestAnOldEntryIsJudgedAsTheLastReleaseJudgedIt(t *testing.T) {
 	f.must(create("a", 1))
 	f.volumeNames["a"].Ownership.Barred = []string{"10.0.0.9"}
 	trashFor := Command{Set: map[string]string{"trash-for": "30d"}}
-	readmit := Command{Readmit: &Readmit{Name: "a", Identity: "10.0.0.9/32"}}
+	readmit := Command{Readmit: &owners.Readmit{Name: "a", Identity: "10.0.0.9/32"}}
 	for _, c := range []struct {
 		command  Command
 		formats  []byte // of its own entry, and then of the releases that followed

@@ -9,12 +9,8 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
 	"causeway/internal/control/fact"
+	"causeway/internal/control/owners"
 )
-
-// hasClients reports whether a client may return by a name, with what it cached under that.
-func (s *State) hasClients(name string) bool {
-	return len(s.p.ClientTables[name]) > 0 || len(s.p.Hashed[name].Tags) > 0 || s.unlistedOn(name) != nil
-}
 
 // vacated returns, for the catalogs, the names that have clients and no volume. Nothing else would tell a restore of those.
 func (s *State) vacated() []string {
@@ -43,16 +39,16 @@ func (s *State) vacated() []string {
 
 // doubtClients works out, for the volumes and for the names that have none now, who wrote last.
 func (r *restoration) doubtClients() {
-	all := map[string]*unlisted{}
+	all := map[string]*owners.Unlisted{}
 	for _, u := range r.p.Unlisted {
-		all[u.Name] = &unlisted{Name: u.Name}
+		all[u.Name] = &owners.Unlisted{Name: u.Name}
 	}
 	for _, vacated := range r.catalog.Vacated {
 		name, _, _ := cluster.SplitExport(vacated)
-		all[name] = &unlisted{Name: name}
+		all[name] = &owners.Unlisted{Name: name}
 	}
 	for _, v := range slices.Concat(r.backup.p.Volumes, r.p.Volumes) {
-		all[v.Name] = &unlisted{Name: v.Name}
+		all[v.Name] = &owners.Unlisted{Name: v.Name}
 	}
 	for _, v := range r.p.Volumes {
 		u := r.lastWriter(v)
@@ -60,21 +56,21 @@ func (r *restoration) doubtClients() {
 			continue // if it leaves the trash, nobody is vouched for
 		}
 		all[v.Name] = u
-		r.recallClients(v, u)
-		// Whatever the backup's client table holds against the last writer has since been cleared: see lastWriterOf.
+		r.owners().RecallClients(v.owned(), u, r.sharing[v.ID], r.redefined[v.ID])
+		// Whatever the backup's client table holds against the last writer has since been cleared: see LastWriterOf.
 		// What the description lists has not. That is an earlier run, which may only be frozen, or a client that is no guest.
-		r.editClientTable(v.Name, func(records clientTable) clientTable {
-			return records.forget(func(e clientRecord) bool {
-				return u.Last != "" && e.Identity == u.Last && e.outdatedOn(v.ID) && !slices.Contains(r.sharing[v.ID].Clients.Listed, e.remembered())
+		r.owners().EditClientTable(v.Name, func(records owners.ClientTable) owners.ClientTable {
+			return records.Forget(func(e owners.ClientRecord) bool {
+				return u.Last != "" && e.Identity == u.Last && e.OutdatedOn(v.ID) && !slices.Contains(r.sharing[v.ID].Clients.Listed, e.Remembered())
 			})
 		})
 		if r.sharing[v.ID].GuestsOnly && u.Last != "" { // as if one of its guests had been the first to write
-			u.First, u.Last = &firstWriter{Identity: u.Last}, ""
+			u.First, u.Last = &owners.FirstWriter{Identity: u.Last}, ""
 		}
 	}
 	for _, v := range r.p.Volumes {
-		for _, name := range v.FormerNames { // as with clientRecord.Renamed
-			all[name] = cmp.Or(all[name], &unlisted{Name: name})
+		for _, name := range v.FormerNames { // as with ClientRecord.Renamed
+			all[name] = cmp.Or(all[name], &owners.Unlisted{Name: name})
 			all[name].Written = true
 		}
 	}
@@ -83,7 +79,7 @@ func (r *restoration) doubtClients() {
 	for name, u := range all {
 		u.Snapshots = r.snapshotNames[name]
 	}
-	r.p.Unlisted = slices.SortedFunc(maps.Values(all), func(a, b *unlisted) int { return strings.Compare(a.Name, b.Name) })
+	r.p.Unlisted = slices.SortedFunc(maps.Values(all), func(a, b *owners.Unlisted) int { return strings.Compare(a.Name, b.Name) })
 	for name, v := range r.volumeNames {
 		v.Retired = r.retired(name, v)
 	}
@@ -94,8 +90,8 @@ func (r *restoration) doubtClients() {
 
 // lastWriter checks a volume's recorded writer against its copies. A generation there that the records
 // do not account for may be that of a later writer, of which no catalog had yet heard.
-func (r *restoration) lastWriter(v *volume) *unlisted {
-	o, u := &v.Ownership, &unlisted{Name: v.Name, Written: v.LastWriter != "" || v.Inherited > 0}
+func (r *restoration) lastWriter(v *volume) *owners.Unlisted {
+	o, u := &v.Ownership, &owners.Unlisted{Name: v.Name, Written: v.LastWriter != "" || v.Inherited > 0}
 	var highest, unaccounted cluster.Generation
 	for _, unit := range v.Records {
 		for _, c := range r.copies[unit.ID] {

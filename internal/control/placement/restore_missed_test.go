@@ -82,7 +82,7 @@ func TestARenameThatASecondRestoreTakesOutdatesTheClientsOfBothNames(t *testing.
 	again := f.missOnOneServer(Command{RenameVolume: &RenameVolume{Name: "v", To: "w", ID: 1}})
 	decision := again(f.disks())
 	vouched, restricted := f.Vouched(1)
-	if f.VolumeNamed("w") == nil || !restricted || len(vouched) > 0 || !f.unlistedOn("v").Written || !hasDetail(decision, fact.MissedRename) {
+	if f.VolumeNamed("w") == nil || !restricted || len(vouched) > 0 || !f.UnlistedOn("v").Written || !hasDetail(decision, fact.MissedRename) {
 		t.Errorf("the volume is %s, restricted (%v) to %v, and the restore says %+v", f.Volume(1).Name, restricted, vouched, decision.Details)
 	}
 }

@@ -188,7 +188,7 @@ func (r *restoration) rebuild(servers []Inventory, q RestoreRequest, backupForma
 	r.doubtClients()
 	r.migrateFrom(backupFormat)
 	for _, v := range r.p.Volumes {
-		r.fenceAll(v) // the lost log may have had writers that nothing remembers
+		r.owners().FenceAll(v.owned()) // the lost log may have had writers that nothing remembers
 	}
 	r.noteSwitches()
 	r.decide(Decision{Action: ActionRestore, Servers: r.Names(gone), Details: r.notes,

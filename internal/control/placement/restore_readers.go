@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 // No catalog lists snapshots' readers, so after a restore anybody may have been reading any snapshot that it knows of.
@@ -14,11 +15,8 @@ import (
 // A snapshot may also have come and gone since the backup. So a name that has outlived its snapshot, and has a reader, is retired,
 // and the catalogs keep it: in the description of the volume that now has the volume's name, or else among the vacated names.
 
-const (
-	// maxRetired bounds the retired names under one volume's name. More are summed up as anySnapshot.
-	maxRetired  = 64
-	anySnapshot = ""
-)
+// maxRetired bounds the retired names under one volume's name. More are summed up as owners.AnySnapshot.
+const maxRetired = 64
 
 // retired returns the retired names under a volume's name. bearer has that name now, and may be nil.
 func (s *State) retired(name string, bearer *volume) (names []string) {
@@ -37,14 +35,14 @@ func (s *State) retired(name string, bearer *volume) (names []string) {
 			add(wire.NamedSnapshot{Name: snapshot, ID: e.Snapshot})
 		}
 	}
-	if u := s.unlistedOn(name); u != nil {
+	if u := s.UnlistedOn(name); u != nil {
 		for _, was := range u.Snapshots {
 			add(was)
 		}
 	}
 	names = distinct(names)
 	if len(names) > maxRetired {
-		return []string{anySnapshot}
+		return []string{owners.AnySnapshot}
 	}
 	return names
 }
@@ -106,24 +104,4 @@ func (r *restoration) recallSnapshotNames() {
 		r.snapshotNames[u.Name] = slices.Clone(u.Snapshots)
 	}
 	r.noteSnapshotNames()
-}
-
-// refusesReader reports whether an identity may have been reading another snapshot of a name before the restore.
-func (u *unlisted) refusesReader(identity string, reads cluster.Snapshot) bool {
-	if u == nil || slices.Contains(u.Readers, identity) || slices.Contains(u.Readers, cluster.Principal(identity)) {
-		return false
-	}
-	return slices.ContainsFunc(u.Snapshots, func(was wire.NamedSnapshot) bool {
-		namesake := was.Name == reads.Name || was.Name == anySnapshot && len(reads.Periods) == 0
-		return namesake && was.ID != reads.ID
-	})
-}
-
-// readmitReader reports whether the identity was in doubt.
-func (u *unlisted) readmitReader(identity string) bool {
-	if u == nil || len(u.Snapshots) == 0 || slices.Contains(u.Readers, identity) {
-		return false
-	}
-	u.Readers = append(slices.Clone(u.Readers), identity)
-	return true
 }

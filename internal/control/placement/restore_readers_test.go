@@ -8,6 +8,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 	"causeway/internal/control/snapshots"
 )
 
@@ -30,10 +31,10 @@ func TestAReaderThatARestoreForgotIsGivenNoOtherSnapshot(t *testing.T) {
 			}
 		}
 		f.expect("its return", f.readNightly("/copy"), wire.Retaken)
-		f.must(Command{Readmit: &Readmit{Name: "v", Identity: "host"}})
+		f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "host"}})
 		f.expect("a tag of a host that is readmitted", f.readNightly("host/new"), 0)
 		f.expect("its return after that", f.readNightly("/copy"), wire.Retaken)
-		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+		f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 		f.expect("a read after a release", f.readNightly("/new"), 0)
 	}
 }
@@ -71,7 +72,7 @@ func TestAReaderOfASnapshotThatARestoreNeverKnewIsGivenNoOther(t *testing.T) {
 				}
 			}
 			f.expect("its return", f.readNightly("/copy"), wire.Retaken)
-			f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/copy"}})
+			f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/copy"}})
 			f.expect("a read once it is readmitted", f.readNightly("/copy"), 0)
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/fact"
+	"causeway/internal/control/owners"
 )
 
 // A restore without some disk may go by an old description of a volume, and the log then repeats that at ever later
@@ -25,8 +26,8 @@ func (t *txn) date(v *volume, action Action) {
 	switch now := t.epoch().epoch; action {
 	case ActionCreate:
 		v.Dates = datedAt(now)
-		if v.Shared && t.unlistedOn(v.Name) != nil {
-			t.forgetWriter(v)
+		if v.Shared && t.UnlistedOn(v.Name) != nil {
+			t.owners().ForgetWriter(v.owned())
 		}
 	case ActionAccess:
 		v.Dates.Listed = now
@@ -35,7 +36,7 @@ func (t *txn) date(v *volume, action Action) {
 	case ActionShare, ActionUndelete:
 		v.Dates.Defined = now
 		if action == ActionShare || !t.returnsAsShared(v) {
-			t.forgetWriter(v)
+			t.owners().ForgetWriter(v.owned())
 		}
 	}
 }
@@ -43,7 +44,7 @@ func (t *txn) date(v *volume, action Action) {
 // returnsAsShared reports whether a volume that leaves the trash is to the clients that a restore forgot what it was
 // before: shared, and with the only data that their name has had. Whatever else comes under a name ends its Spared.
 func (t *txn) returnsAsShared(v *volume) bool {
-	u := t.unlistedOn(v.Name)
+	u := t.UnlistedOn(v.Name)
 	return !t.before(7) && v.Shared && u != nil && u.Spared == v.ID && v.Swapped < t.p.Restored
 }
 
@@ -61,14 +62,14 @@ func datedAt(e cluster.Epoch) cluster.Dates { return cluster.Dates{Defined: e, L
 // dateVolumes gives the volumes of an earlier release what it did not keep.
 func (t *txn) dateVolumes() {
 	for _, v := range t.p.Volumes {
-		v.Dates, v.LastWriter = datedAt(t.p.Epoch), v.Ownership.ownerName()
+		v.Dates, v.LastWriter = datedAt(t.p.Epoch), v.Ownership.OwnerName()
 	}
 }
 
 // dated does the same for a description, and makes its Accounted cover its owner.
 func (r *restoration) dated(d wire.Described) wire.Described {
 	if d.Dates.Handed == 0 && d.Dates.Unseen == nil {
-		d.Dates, d.LastWriter = datedAt(d.At), (&Ownership{Owner: d.Owner}).ownerName()
+		d.Dates, d.LastWriter = datedAt(d.At), (&owners.Ownership{Owner: d.Owner}).OwnerName()
 	}
 	if d.Owner != nil {
 		d.Accounted = max(d.Accounted, d.Owner.Generation)
@@ -165,7 +166,7 @@ func (r *restoration) disown(d wire.Described) {
 	}
 	v.Ownership.Owner, v.LastWriter, v.Dates.Handed = nil, "", r.p.Restored
 	v.Ownership.Barred = distinct(slices.Concat(v.Ownership.Barred, d.Barred))
-	r.sharing[v.ID] = clientsOfBoth(r.sharing[v.ID].Clients, d.Clients)
+	r.sharing[v.ID] = owners.ClientsOfBoth(r.sharing[v.ID].Clients, d.Clients)
 }
 
 func (r *restoration) catchUpSize(v *volume, d wire.Described) {
@@ -189,7 +190,7 @@ func (r *restoration) noteUnseen(v *volume, highest cluster.Generation) {
 // recallVolumes starts each volume from what the backup knows of it.
 func (r *restoration) recallVolumes() {
 	for _, v := range r.backup.p.Volumes {
-		r.accounted[v.ID], r.describedAt[v.ID] = v.Ownership.accounted(), r.line.backupEpoch()
+		r.accounted[v.ID], r.describedAt[v.ID] = v.Ownership.Accounted(), r.line.backupEpoch()
 		r.sharing[v.ID] = r.description(v)
 		v.LastWriter = r.sharing[v.ID].LastWriter
 	}

@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 // holders names the servers of v's first unit.
@@ -58,7 +59,7 @@ func TestASecondRestoreKeepsABarThatOnlyTheReturnedDisksKnow(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			restoreAroundAbsence(t, func(f *fixture) disks {
 				f.expect("a's write", f.connect("/a").write(), 0)
-				f.must(Command{Release: &Release{Name: "v"}})
+				f.must(Command{Release: &owners.Release{Name: "v"}})
 				b := f.connect("/b")
 				f.expect("b's write", b.write(), 0)
 				return f.writtenBy(f.disks(), b.Writer.Generation)
@@ -112,7 +113,7 @@ func TestDataThatChangesWithoutAnOwnerOutdatesTheLastWriter(t *testing.T) {
 				f.expect("a's write to the older volume", f.session("/a"), 0)
 				f.must(trash("v"))
 				f.must(create("v", 1))
-				f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/a"}})
+				f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/a"}})
 				f.expect("a's write", f.session("/a"), 0)
 				for _, c := range change[:restoreAt] {
 					f.must(c)
@@ -132,7 +133,7 @@ func TestARestoreKeepsTheReadmissionOfTheLastWriter(t *testing.T) {
 	f.connect("/a").end(false)
 	f.expect("b's write", f.session("/b"), 0)
 	backup := f.Snapshot()
-	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/a"}})
+	f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/a"}})
 	f.expect("a's write", f.session("/a"), 0)
 	f.restore(backup, f.writtenBy(f.disks(), 1))
 	f.expect("a's return", f.session("/a"), 0)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 	"causeway/internal/testbed/known"
 )
 
@@ -21,7 +22,7 @@ func TestAReleaseAfterARestoreKeepsAnOutdatedGuest(t *testing.T) {
 			for range restores {
 				f.restore(backup, f.writtenBy(f.disks(), 1))
 			}
-			f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+			f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 			f.mustTurn(next, asRun(3))
 			f.expect("the run that was outdated by "+name, f.arrive("/vm", asRun(1)).answer.Refusal, wire.Interrupted)
 		}
@@ -74,7 +75,7 @@ func TestARestoreVouchesForNoIdentityWhoseToolItRefuses(t *testing.T) {
 	if all, restricted := f.Vouched(1); len(all) > 0 || !restricted || f.VouchedGuest(1) != "/vm" {
 		t.Errorf("it vouches for %q and the guest of %q, and restricted is %t", all, f.VouchedGuest(1), restricted)
 	}
-	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/vm"}})
+	f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/vm"}})
 	if all, _ := f.Vouched(1); !slices.Equal(all, []string{"/vm"}) || f.VouchedGuest(1) != "" {
 		t.Errorf("after a readmission it vouches for %q and the guest of %q", all, f.VouchedGuest(1))
 	}
@@ -87,7 +88,7 @@ func TestAReleaseFromAnOwnerKeepsAGuestThatARestoreCouldNotName(t *testing.T) {
 		f := withVolume(t, false, 1)
 		backup := f.Snapshot()
 		f.mustTurn("/vm", asRun(1))
-		for i := range keptByName + 2 {
+		for i := range owners.KeptByName + 2 {
 			f.mustTurn(fmt.Sprint("/job", i), asTool)
 		}
 		owner := f.arrive("/hung", asTool)
@@ -96,10 +97,10 @@ func TestAReleaseFromAnOwnerKeepsAGuestThatARestoreCouldNotName(t *testing.T) {
 		for range restores {
 			f.restore(backup, f.writtenBy(f.disks(), 1))
 		}
-		release := Command{Release: &Release{Name: "v", Owner: "/hung", NoBar: true}}
+		release := Command{Release: &owners.Release{Name: "v", Owner: "/hung", NoBar: true}}
 		f.must(release)
 		f.expect("the saved guest", f.arrive("/vm", asRun(2)).answer.Refusal, wire.Unlisted)
-		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+		f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 		f.expect("the guest, after a release of the idle volume", f.arrive("/vm", asRun(3)).answer.Refusal, 0)
 	}
 }
@@ -110,7 +111,7 @@ func releaseHiddenGuestAtLevel7(t *testing.T, untagged bool) wire.Refusal {
 	f.p.Format = 7
 	backup := f.Snapshot()
 	f.mustTurn("/vm", asRun(1))
-	for i := range keptByName + 2 {
+	for i := range owners.KeptByName + 2 {
 		f.mustTurn(fmt.Sprint("/job", i), asTool)
 	}
 	identity := "/hung"
@@ -124,11 +125,11 @@ func releaseHiddenGuestAtLevel7(t *testing.T, untagged bool) wire.Refusal {
 	if f.Level() != 7 {
 		t.Fatalf("the level is %d", f.Level())
 	}
-	release := &Release{Name: "v", Owner: identity, NoBar: true}
+	release := &owners.Release{Name: "v", Owner: identity, NoBar: true}
 	if f.FitRelease(release) == nil {
 		f.must(Command{Release: release})
 	}
-	f.must(Command{Release: &Release{Name: "v"}}) // so that no owner keeps the guest out
+	f.must(Command{Release: &owners.Release{Name: "v"}}) // so that no owner keeps the guest out
 	return f.arrive("/vm", asRun(2)).answer.Refusal
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 func TestAReadmissionKeepsARunWhosePlaceAnotherHasTaken(t *testing.T) {
@@ -13,7 +14,7 @@ func TestAReadmissionKeepsARunWhosePlaceAnotherHasTaken(t *testing.T) {
 		"a bar": func(f *fixture) {
 			next := f.arrive("/vm", asRun(2))
 			f.expect("the next run's write", next.write(), 0)
-			f.must(Command{Release: &Release{Name: "v"}})
+			f.must(Command{Release: &owners.Release{Name: "v"}})
 			next.end(true)
 		},
 		"a restore": func(f *fixture) {
@@ -24,7 +25,7 @@ func TestAReadmissionKeepsARunWhosePlaceAnotherHasTaken(t *testing.T) {
 		f := withVolume(t, false, 1)
 		f.freeze(1)
 		shutOut(f)
-		f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/vm"}})
+		f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/vm"}})
 		f.expect("the frozen run, after "+name, f.arrive("/vm", asRun(1)).answer.Refusal, wire.Interrupted)
 		f.expect("a new run, after "+name, f.turn("/vm", asRun(3)), 0)
 	}
@@ -35,7 +36,7 @@ func TestAReadmissionClearsEveryRunOnceAStrangerHasWritten(t *testing.T) {
 	f.freeze(1)
 	f.mustTurn("/vm", asRun(2))
 	f.mustTurn("/other", asTool)
-	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/vm"}})
+	f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/vm"}})
 	f.mustTurn("/vm", asRun(3))
 }
 
@@ -44,7 +45,7 @@ func TestAReadmissionClearsOnlyTheLastRun(t *testing.T) {
 	f.mustTurn("/vm", asRun(1))
 	f.mustTurn("/vm", asRun(2))
 	f.mustTurn("/other", asTool)
-	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/vm"}})
+	f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/vm"}})
 	f.expect("the run that was saved before the last", f.turn("/vm", asRun(1)), wire.Interrupted)
 	f.mustTurn("/vm", asRun(2))
 }
@@ -77,7 +78,7 @@ func TestAnOutdatedTagCannotReturnAsAGuest(t *testing.T) {
 func TestAGuestBootsForEverFromWhatAToolWithItsTagWrote(t *testing.T) {
 	f := withVolume(t, false, 1)
 	f.mustTurn("/vm", asTool)
-	for start := range cluster.Nonce(3 * keptByName) {
+	for start := range cluster.Nonce(3 * owners.KeptByName) {
 		f.mustTurn("/vm", asRun(start+1))
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 // asSocketOf is a shared volume's socket, as the first of some processes connects to it.
@@ -50,7 +51,7 @@ func TestOnlyAWritersOwnClientCanHaveItFenced(t *testing.T) {
 
 func TestASocketWithTooManyProcessesIsRefused(t *testing.T) {
 	f := withVolume(t, true, 1)
-	crowd := make([]cluster.Nonce, maxProcesses+1)
+	crowd := make([]cluster.Nonce, owners.MaxProcesses+1)
 	f.expect("one too many", f.arrive("a", asSocketOf(1, crowd...)).answer.Refusal, wire.Crowded)
 	f.expect("the most", f.arrive("a", asSocketOf(1, crowd[1:]...)).answer.Refusal, 0)
 }

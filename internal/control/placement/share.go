@@ -39,14 +39,13 @@ func (t *txn) setShared(c *SetShared) error {
 		return OpenForChange(v.Name, users)
 	}
 	v.Shared = c.Shared
-	t.fenceAll(v)
+	t.owners().FenceAll(v.owned())
 	v.SharedAt = v.Ownership.Fence.Horizon
 	for _, u := range v.Records {
 		t.edit(u, func() { u.Shared = v.Shared })
 	}
-	if !v.Shared { // the log does not see a shared volume's writes
-		t.outdateRecords(v.Name, v, func(clientRecord) bool { return true })
-		t.editClientTable(v.Name, func(r clientTable) clientTable { return r.forget(func(e clientRecord) bool { return e.Socket }) })
+	if !v.Shared {
+		t.owners().EndSharing(v.owned())
 	}
 	t.decideVolume(v, ActionShare, fact.Fact{Kind: fact.SharingSet, On: v.Shared})
 	return nil

@@ -38,7 +38,7 @@ func (s *State) Answerers(id cluster.VolumeID) map[string]bool {
 }
 
 func (t *txn) fenceShutOut(v *volume) {
-	t.endWriters(v, true, func(w cluster.Writer) bool { return t.shutsOut(&v.Volume, w) })
+	t.owners().EndWriters(v.owned(), true, func(w cluster.Writer) bool { return t.shutsOut(&v.Volume, w) })
 }
 
 // cutOffBy returns the identities that write to a volume, and could not if it were as next describes. A gateway's

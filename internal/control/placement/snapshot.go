@@ -54,10 +54,12 @@ func (s *State) Restore(snapshot []byte) error {
 	}
 	restored.derive()
 	*s = restored
+	s.viewOwners()
 	return nil
 }
 
 func (s *State) derive() {
+	s.viewOwners()
 	s.named = map[string]*Node{}
 	s.volumes = map[cluster.VolumeID]*volume{}
 	s.volumeNames, s.trash = map[string]*volume{}, nil

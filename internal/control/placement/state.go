@@ -17,6 +17,7 @@ import (
 
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/control/owners"
 )
 
 // persistent is what a snapshot holds. The rest of State is derived from it.
@@ -49,15 +50,10 @@ type persistent struct {
 	Spent []cluster.Nonce `cbor:",omitempty"`
 
 	RevokedNames []cluster.RevokedName `cbor:",omitempty"`
-	ClientTables clientTables          `cbor:"Rosters,omitempty" json:"Rosters"`
-	Hashed       hashedByName          `cbor:",omitempty"`
-	// SnapshotReaders has the oldest first.
-	SnapshotReaders []snapshotReader `cbor:",omitempty" json:",omitempty"`
+	owners.Clients
 
 	Groups cluster.AccessGroups `cbor:",omitzero" json:",omitzero"`
 
-	// Unlisted is sorted by name.
-	Unlisted []*unlisted `cbor:",omitempty"`
 	// Destroyed is explained in destroyed.go.
 	Destroyed        []cluster.VolumeSpan     `cbor:",omitempty"`
 	RestoreHistories []cluster.RestoreHistory `cbor:"Surveys,omitempty" json:"Surveys"`
@@ -73,6 +69,8 @@ type persistent struct {
 // State is the log's state.
 type State struct {
 	p persistent
+	// View answers who may write.
+	owners.View
 
 	named         map[string]*Node
 	volumes       map[cluster.VolumeID]*volume

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/owners"
 )
 
 // Why no client goes on from writes that were taken back.
@@ -57,9 +58,9 @@ func (s *State) checkNoneQuarantined(v *volume, harm string) error {
 
 // takeBack shuts out every client that has seen a volume's data, some of which is about to be replaced.
 func (t *txn) takeBack(v *volume) {
-	t.fenceAll(v)
+	t.owners().FenceAll(v.owned())
 	v.SharedAt = v.Ownership.Fence.Horizon // for the processes behind an attach, which no client table lists
 	c := t.epoch()
 	v.Swapped, c.volumes = t.p.Epoch, append(c.volumes, v.ID) // for open connections: see wire.Origin
-	t.outdateCaches(v, func(e clientRecord) bool { return v.openedBy(e) || v.Trash == nil })
+	t.owners().OutdateCaches(v.owned(), func(e owners.ClientRecord) bool { return v.owned().OpenedBy(e) || v.Trash == nil })
 }

@@ -33,11 +33,3 @@ func (s *State) tenures(c *changed, afterGap bool) (begun map[cluster.VolumeID]c
 	}
 	return begun
 }
-
-// beginTenure has the gateways hear that another generation is about to write, even if it is the same client's.
-func (t *txn) beginTenure(v *volume) {
-	if !t.before(8) {
-		c := t.epoch()
-		c.owners = append(c.owners, v.ID)
-	}
-}

@@ -127,7 +127,7 @@ func (t *txn) trashVolume(c *TrashVolume) error {
 	if users := t.Users(v.ID); len(users) > 0 && !c.Force {
 		return InUse(v.Name, users)
 	}
-	if err := t.roomForClientTable(v.Name); err != nil {
+	if err := t.owners().RoomForClientTable(v.Name); err != nil {
 		return err
 	}
 	if c.Now {
@@ -135,7 +135,7 @@ func (t *txn) trashVolume(c *TrashVolume) error {
 		return t.deleteVolume(c.Name)
 	}
 	// The owner stays, as after a lost connection: its file system may still be mounted when the volume returns.
-	t.fenceAll(v)
+	t.owners().FenceAll(v.owned())
 	t.withdraw(v)
 	keep := t.p.Settings.TrashFor
 	v.Trash = &trashed{Epoch: t.epoch().epoch, Wall: t.cmd.Stamp.Wall, Until: t.p.Clock.Now + keep}
@@ -164,7 +164,7 @@ func (t *txn) undelete(c *Undelete) error {
 		return err
 	}
 	if name == v.Name || t.before(6) {
-		t.returnToClientTables(v, name)
+		t.owners().ReturnToClientTables(v.owned(), name)
 	} else {
 		if err := t.roomToPassOn(v, name); err != nil {
 			return err

@@ -98,7 +98,7 @@ func TestAnOwnedVolumeIsDeletedOnlyByForce(t *testing.T) {
 	f.must(Command{TrashVolume: &TrashVolume{Name: "a", Force: true}})
 	f.refuse(Command{Register: &wire.Register{Volume: id, Writer: w}}, "does not exist")
 	f.must(Command{Undelete: &Undelete{Name: "a"}})
-	if o := f.Ownership(id); o.ownerName() != "edit1" || !o.Fence.Refuses(w.Generation) {
+	if o := f.Ownership(id); o.OwnerName() != "edit1" || !o.Fence.Refuses(w.Generation) {
 		t.Errorf("came back as %+v", o)
 	}
 	f.must(Command{TrashVolume: &TrashVolume{Name: "a", Force: true, Now: true}})

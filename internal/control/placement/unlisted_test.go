@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 )
 
 // writtenBy returns the disks with a write of one generation on the first unit of v.
@@ -28,13 +29,13 @@ func TestAClientThatBecameOutdatedAfterTheBackupStaysSo(t *testing.T) {
 
 	f.expect("a's return", f.session("/a"), wire.Unlisted)
 	f.expect("the last writer", f.session("/b"), 0)
-	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/a"}})
+	f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/a"}})
 	for _, identity := range []string{"/a", "/b", "/a"} {
 		f.expect("a turn after the readmission", f.session(identity), 0)
-		f.must(Command{Readmit: &Readmit{Name: "v", Identity: f.ListedClients(1).Outdated[0]}})
+		f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: f.ListedClients(1).Outdated[0]}})
 	}
 	f.expect("a third client", f.session("/c"), wire.Unlisted)
-	f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+	f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 	f.expect("a third client after the release", f.session("/c"), 0)
 }
 
@@ -43,7 +44,7 @@ func TestTheLastWriterBeforeARestoreIsOutdatedByTheNext(t *testing.T) {
 	backup := f.Snapshot()
 	f.expect("a's write", f.session("/a"), 0)
 	f.restore(backup, f.writtenBy(f.disks(), 1))
-	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/b"}})
+	f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/b"}})
 	f.expect("b's write", f.session("/b"), 0)
 	f.expect("a's return", f.session("/a"), wire.Unlisted)
 }
@@ -70,7 +71,7 @@ func TestARestoreRemembersTheClientsOfANameThatItNeverSaw(t *testing.T) {
 	f.restore(backup, f.disks())
 	f.must(create("v", 1))
 	f.expect("a's return before anybody has written", f.session("/a"), wire.Unlisted)
-	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/b"}})
+	f.must(Command{Readmit: &owners.Readmit{Name: "v", Identity: "/b"}})
 	f.expect("b's write to the new volume", f.session("/b"), 0)
 	f.expect("a's return", f.session("/a"), wire.Unlisted)
 }

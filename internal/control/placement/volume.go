@@ -90,7 +90,7 @@ func (t *txn) createVolume(c *CreateVolume) error {
 	t.p.Volumes = append(t.p.Volumes, v)
 	t.enter(v)
 	t.noteClones(v.Parent.Volume)
-	t.outdateOnNew(v)
+	t.owners().OutdateOnNew(v.owned())
 	t.decideVolume(v, ActionCreate, created)
 	return nil
 }
@@ -157,7 +157,7 @@ func (t *txn) decideVolume(v *volume, action Action, f fact.Fact) {
 	c := t.epoch()
 	c.volumes = append(c.volumes, v.ID)
 	t.date(v, action)
-	if (action == ActionTrash || action == ActionDelete) && t.hasClients(v.Name) {
+	if (action == ActionTrash || action == ActionDelete) && t.HasClients(v.Name) {
 		c.vacated = append(c.vacated, v.Name)
 	}
 	t.noteRetired(v.Name)

@@ -13,6 +13,7 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/cluster/writers"
 	"causeway/internal/control/admin"
+	"causeway/internal/control/owners"
 	"causeway/internal/control/placement"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/load"
@@ -103,7 +104,7 @@ func (s *Story) OpenToOwn(dial load.Dialer) *nbdclient.Client {
 	return c
 }
 
-func (s *Story) Ownership() (o placement.Ownership) {
+func (s *Story) Ownership() (o owners.Ownership) {
 	s.View(func(state *placement.State) { o = state.Ownership(state.VolumeNamed("v").ID) })
 	return o
 }

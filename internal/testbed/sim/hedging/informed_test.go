@@ -9,6 +9,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
+	"causeway/internal/control/owners"
 	"causeway/internal/control/placement"
 	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
@@ -278,7 +279,7 @@ func TestAReleasedOwnerTellsOfALaterWriteThoughItsGatewayHasNotHeard(t *testing.
 		s.CutBetween(true, []string{"g1"}, s.Besides("", "g1", s.A, s.B))
 		s.CutBetween(true, []string{"w1"}, s.Besides("g", "g1"))
 		s.Must(s.Pause("g1", true))
-		s.Command(placement.Command{Release: &placement.Release{Name: "v"}})
+		s.Command(placement.Command{Release: &owners.Release{Name: "v"}})
 		next := takeVolume(s)
 		loseTheLastWrite(s, func() {
 			s.BeginWrite(next, 0, 4096, '2')

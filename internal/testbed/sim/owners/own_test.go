@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/control/owners"
 	"causeway/internal/control/placement"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/sim"
@@ -54,7 +55,7 @@ func TestAGuestThatGaveUpAHandshakeIsRemembered(t *testing.T) {
 	})
 }
 
-func listedClients(s *sim.Story) (v placement.ListedClients) {
+func listedClients(s *sim.Story) (v owners.ListedClients) {
 	s.View(func(state *placement.State) { v = state.ListedClients(state.VolumeNamed("v").ID) })
 	return v
 }

@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"iter"
@@ -26,8 +26,8 @@ import (
 // To take two clients for one costs a wait, a connection or an error, and never data. Before level 8 a client had only
 // one name, its identity.
 
-// maxProcesses bounds a socket's list. At the bound its writer is refused: to forget a process could lose a write.
-const maxProcesses = 16_384
+// MaxProcesses bounds a socket's list. At the bound its writer is refused: to forget a process could lose a write.
+const MaxProcesses = 16_384
 
 // clientNames are the names of a writer's client.
 type clientNames struct {
@@ -45,7 +45,7 @@ func (c clientNames) has(w cluster.Writer) bool {
 }
 
 // clientOf returns the names of a registration's client.
-func (t *txn) clientOf(v *volume, q *wire.Register) clientNames {
+func (t Change) clientOf(v Volume, q *wire.Register) clientNames {
 	c := clientNames{identity: q.Writer.Identity}
 	if !v.Shared || t.before(8) {
 		return c
@@ -58,7 +58,7 @@ func (t *txn) clientOf(v *volume, q *wire.Register) clientNames {
 }
 
 // client returns the names by which a client record replaces plain connections. Those have no process.
-func (v *clientRecord) client() clientNames {
+func (v *ClientRecord) client() clientNames {
 	c := clientNames{identity: v.Identity}
 	if v.ByTag {
 		c.tag = cluster.TagOf(v.Identity)
@@ -68,7 +68,7 @@ func (v *clientRecord) client() clientNames {
 
 // otherSockets yields the other writers that have listed a registration's process, with their records.
 // A registration that names no one process, as a renewal does, speaks for all those of its socket.
-func (v *volume) otherSockets(q *wire.Register) iter.Seq2[cluster.Writer, *openArrival] {
+func (v Volume) otherSockets(q *wire.Register) iter.Seq2[cluster.Writer, *openArrival] {
 	processes := []cluster.Nonce{q.Process}
 	if q.Process == 0 {
 		processes = distinct(slices.Clone(q.Processes))
@@ -91,7 +91,7 @@ func (v *volume) otherSockets(q *wire.Register) iter.Seq2[cluster.Writer, *openA
 
 // followProcesses takes a socket's list of processes, and overtakes the fenced sockets that they have used.
 // Those cannot be told that a process now writes here. It adds what the other sockets mean for this one to the answer.
-func (v *volume) followProcesses(q *wire.Register, a *wire.Registered) {
+func (v Volume) followProcesses(q *wire.Register, a *wire.Registered) {
 	renews := q.Since != 0 && q.Since != a.Generation
 	for w, other := range v.otherSockets(q) {
 		if v.Ownership.find(w) < 0 {

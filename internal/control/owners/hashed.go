@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"crypto/sha256"
@@ -14,10 +14,10 @@ import (
 // Two tags with one hash would both be refused, which is the safe side.
 
 const (
-	// keptByName bounds one client table's outdated tags that disconnected in order.
-	keptByName = 32
-	// maxHashed bounds one name's hashes, but for the tags that its client table has by then. At the bound a new tag is refused.
-	maxHashed = 65_536
+	// KeptByName bounds one client table's outdated tags that disconnected in order.
+	KeptByName = 32
+	// MaxHashed bounds one name's hashes, but for the tags that its client table has by then. At the bound a new tag is refused.
+	MaxHashed = 65_536
 )
 
 // hashedTags are outdated on every volume of one name.
@@ -84,45 +84,44 @@ func (h hashedTags) mention(identity string) bool {
 }
 
 // hashRun shuts out one run, even after its identity is readmitted.
-func (t *txn) hashRun(name string, run clientRecord) {
+func (t Change) hashRun(name string, run ClientRecord) {
 	t.hash(name, hashTag(run.Identity, run.Start, true))
 	t.hash(name, hashTag(run.Identity, anyRun, true))
 }
 
-func (t *txn) hash(name string, tag uint64) {
-	h := t.p.Hashed[name]
+func (t Change) hash(name string, tag uint64) {
+	h := t.clients.Hashed[name]
 	if h.has(tag) {
 		return
 	}
-	t.p.Generation++
-	h.Tags, h.Changed = insertHash(h.Tags, tag), t.p.Generation
+	h.Tags, h.Changed = insertHash(h.Tags, tag), t.nextGeneration()
 	t.setHashed(name, h)
 }
 
 // hashUnderAnyCertificate shuts out an identity's tag, if it has one.
-func (t *txn) hashUnderAnyCertificate(name, identity string) {
+func (t Change) hashUnderAnyCertificate(name, identity string) {
 	if t.before(7) || cluster.TagOf(identity) == "" {
 		return
 	}
-	h := t.p.Hashed[name]
+	h := t.clients.Hashed[name]
 	h.Bare = insertHash(h.Bare, hashBare(identity))
 	t.setHashed(name, h)
 }
 
-func (t *txn) setHashed(name string, h hashedTags) {
+func (t Change) setHashed(name string, h hashedTags) {
 	switch {
 	case h.len() == 0:
-		delete(t.p.Hashed, name)
-	case t.p.Hashed == nil:
-		t.p.Hashed = hashedByName{name: h}
+		delete(t.clients.Hashed, name)
+	case t.clients.Hashed == nil:
+		t.clients.Hashed = hashedByName{name: h}
 	default:
-		t.p.Hashed[name] = h
+		t.clients.Hashed[name] = h
 	}
 }
 
 // unhash forgets an identity's tag, and reports whether it was hashed. Its runs stay.
-func (t *txn) unhash(name, identity string) bool {
-	h, tags := t.p.Hashed[name], []uint64{hashTag(identity, 0, false), hashTag(identity, 0, true)}
+func (t Change) unhash(name, identity string) bool {
+	h, tags := t.clients.Hashed[name], []uint64{hashTag(identity, 0, false), hashTag(identity, 0, true)}
 	if !slices.ContainsFunc(tags, h.has) {
 		return false
 	}
@@ -133,16 +132,16 @@ func (t *txn) unhash(name, identity string) bool {
 
 // hashOldTags moves the oldest of a client table's outdated tags to its hashes. A mount stays, since the next one has its tag.
 // So does a client that may start afresh on a namesake.
-func (t *txn) hashOldTags(name string) {
-	r := t.p.ClientTables[name]
-	spent := func(e clientRecord) bool {
+func (t Change) hashOldTags(name string) {
+	r := t.clients.ClientTables[name]
+	spent := func(e ClientRecord) bool {
 		return e.DisconnectedCleanly && !e.current() && (e.Boot == 0 || !e.Departed) && !e.mayStartAfresh()
 	}
-	excess := r.count(spent) - keptByName
+	excess := r.count(spent) - KeptByName
 	if excess <= 0 {
 		return
 	}
-	kept := make(clientTable, 0, len(r)-excess)
+	kept := make(ClientTable, 0, len(r)-excess)
 	for _, e := range r {
 		if excess == 0 || !spent(e) {
 			kept = append(kept, e)
@@ -157,5 +156,5 @@ func (t *txn) hashOldTags(name string) {
 			t.hashUnderAnyCertificate(name, e.Identity)
 		}
 	}
-	t.p.ClientTables[name] = kept
+	t.clients.ClientTables[name] = kept
 }

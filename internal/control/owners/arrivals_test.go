@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"testing"
@@ -10,7 +10,7 @@ import (
 func TestNoNumberOfLooksHidesATwinThatMayHaveWritten(t *testing.T) {
 	for looks := range 20 {
 		for _, twinLeaves := range []bool{false, true} {
-			v, log := new(volume), new(txn)
+			v, log := Volume{Record: new(Record)}, Change{}
 			const sleeper, twin = 1, 2
 			for n := sleeper; n <= twin+looks; n++ {
 				log.arrived(v, cluster.Writer{Identity: "w", Token: cluster.Nonce(n), Generation: cluster.Generation(n)}, &wire.Register{})

@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"slices"
@@ -15,8 +15,11 @@ import (
 // maxSnapshotReaders bounds the cluster's list. At the bound it forgets the oldest that has disconnected cleanly, or else the oldest.
 const maxSnapshotReaders = 16_384
 
-// snapshotReader is a connection to a snapshot, whose client may still have a cache of it.
-type snapshotReader struct {
+// AnySnapshot, in Unlisted.Snapshots, stands for every name.
+const AnySnapshot = ""
+
+// SnapshotReader is a connection to a snapshot, whose client may still have a cache of it.
+type SnapshotReader struct {
 	Identity string
 	// Token names the connection. Boot, if set, names the mount, the process or the start of a host that its cache does not outlast.
 	Token, Boot cluster.Nonce `cbor:",omitempty"`
@@ -32,21 +35,21 @@ type snapshotReader struct {
 }
 
 // mayBe reports whether two connections may be one client's, to one name.
-func (r *snapshotReader) mayBe(e snapshotReader) bool {
+func (r *SnapshotReader) mayBe(e SnapshotReader) bool {
 	return r.Identity == e.Identity && r.Boot == e.Boot && r.Export == e.Export
 }
 
-func (t *txn) listSnapshotReader(v *volume, q *wire.Register) wire.Refusal {
-	own := snapshotReader{Identity: q.Writer.Identity, Token: q.Writer.Token, Boot: q.Boot,
+func (t Change) listSnapshotReader(v Volume, q *wire.Register) wire.Refusal {
+	own := SnapshotReader{Identity: q.Writer.Identity, Token: q.Writer.Token, Boot: q.Boot,
 		Export: cluster.SnapshotExport(v.Name, q.Reads.Name), Volume: v.ID, Snapshot: q.Reads.ID}
 	systemInitiator := q.Reinstates && q.Boot != 0
 	own.Stays = !q.Writer.Untagged && !systemInitiator
-	named, _ := t.SnapshotsOf(v.ID).Named(q.Reads.Name)
+	named, _ := t.cluster.SnapshotsOf(v.ID).Named(q.Reads.Name)
 	if named.ID != own.Snapshot || named.ID == 0 {
 		return wire.Retaken
 	}
 	own.Scheduled = len(named.Periods) > 0
-	for _, e := range t.p.SnapshotReaders {
+	for _, e := range t.clients.SnapshotReaders {
 		switch {
 		case e == own:
 			return 0
@@ -54,50 +57,70 @@ func (t *txn) listSnapshotReader(v *volume, q *wire.Register) wire.Refusal {
 			return wire.Retaken
 		}
 	}
-	if t.unlistedOn(v.Name).refusesReader(own.Identity, named) {
+	if t.UnlistedOn(v.Name).refusesReader(own.Identity, named) {
 		return wire.Retaken
 	}
-	all := t.p.SnapshotReaders
+	all := t.clients.SnapshotReaders
 	if len(all) >= maxSnapshotReaders {
-		oldest := max(slices.IndexFunc(all, func(e snapshotReader) bool { return e.DisconnectedCleanly }), 0)
+		oldest := max(slices.IndexFunc(all, func(e SnapshotReader) bool { return e.DisconnectedCleanly }), 0)
 		all = slices.Delete(all, oldest, oldest+1)
 	}
-	t.p.SnapshotReaders = append(all, own)
+	t.clients.SnapshotReaders = append(all, own)
 	return 0
 }
 
 // forgetSnapshotReaders reports whether there were any such.
-func (t *txn) forgetSnapshotReaders(which func(snapshotReader) bool) bool {
-	before := len(t.p.SnapshotReaders)
-	t.p.SnapshotReaders = slices.DeleteFunc(t.p.SnapshotReaders, which)
-	return len(t.p.SnapshotReaders) < before
+func (t Change) forgetSnapshotReaders(which func(SnapshotReader) bool) bool {
+	before := len(t.clients.SnapshotReaders)
+	t.clients.SnapshotReaders = slices.DeleteFunc(t.clients.SnapshotReaders, which)
+	return len(t.clients.SnapshotReaders) < before
 }
 
 // snapshotReaderLeft takes note of a connection's end. A tag names one cache, so its clean disconnect speaks for its earlier connections too.
-func (t *txn) snapshotReaderLeft(q *wire.Leave) {
+func (t Change) snapshotReaderLeft(q *wire.Leave) {
 	if q.Generation != 0 || !q.Orderly && !q.DisconnectedWithCache {
 		return
 	}
-	all := t.p.SnapshotReaders
-	at := slices.IndexFunc(all, func(e snapshotReader) bool { return e.Token == q.Token && e.Identity == q.Identity })
+	all := t.clients.SnapshotReaders
+	at := slices.IndexFunc(all, func(e SnapshotReader) bool { return e.Token == q.Token && e.Identity == q.Identity })
 	if at < 0 || all[at].DisconnectedCleanly {
 		return
 	}
 	own, forEarlier := all[at], cluster.TagOf(q.Identity) != "" && !q.Unopened
-	kept := slices.DeleteFunc(all[:at], func(e snapshotReader) bool { return forEarlier && own.mayBe(e) })
+	kept := slices.DeleteFunc(all[:at], func(e SnapshotReader) bool { return forEarlier && own.mayBe(e) })
 	if own.Stays && !q.Unopened {
 		own.DisconnectedCleanly = true
 		kept = append(kept, own)
 	}
-	t.p.SnapshotReaders = append(kept, all[at+1:]...)
+	t.clients.SnapshotReaders = append(kept, all[at+1:]...)
 }
 
 // readmitSnapshotReader reports whether an identity was listed, or in doubt, for any of a volume's snapshots.
-func (t *txn) readmitSnapshotReader(c *Readmit) bool {
-	doubted := t.unlistedOn(c.Name).readmitReader(c.Identity)
-	listed := t.forgetSnapshotReaders(func(e snapshotReader) bool {
+func (t Change) readmitSnapshotReader(c *Readmit) bool {
+	doubted := t.UnlistedOn(c.Name).readmitReader(c.Identity)
+	listed := t.forgetSnapshotReaders(func(e SnapshotReader) bool {
 		volume, _, _ := cluster.SplitExport(e.Export)
 		return e.Identity == c.Identity && volume == c.Name
 	})
 	return listed || doubted
+}
+
+// refusesReader reports whether an identity may have been reading another snapshot of a name before the restore.
+func (u *Unlisted) refusesReader(identity string, reads cluster.Snapshot) bool {
+	if u == nil || slices.Contains(u.Readers, identity) || slices.Contains(u.Readers, cluster.Principal(identity)) {
+		return false
+	}
+	return slices.ContainsFunc(u.Snapshots, func(was wire.NamedSnapshot) bool {
+		namesake := was.Name == reads.Name || was.Name == AnySnapshot && len(reads.Periods) == 0
+		return namesake && was.ID != reads.ID
+	})
+}
+
+// readmitReader reports whether the identity was in doubt.
+func (u *Unlisted) readmitReader(identity string) bool {
+	if u == nil || len(u.Snapshots) == 0 || slices.Contains(u.Readers, identity) {
+		return false
+	}
+	u.Readers = append(slices.Clone(u.Readers), identity)
+	return true
 }

@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"slices"
@@ -16,8 +16,8 @@ import (
 // of the name is open to it until another writes.
 
 // left takes note of a connection's end.
-func (r clientTable) left(q *wire.Leave, itself func(cluster.Writer) bool) clientTable {
-	at := slices.IndexFunc(r, func(v clientRecord) bool { return itself(v.Writer) })
+func (r ClientTable) left(q *wire.Leave, itself func(cluster.Writer) bool) ClientTable {
+	at := slices.IndexFunc(r, func(v ClientRecord) bool { return itself(v.Writer) })
 	if at < 0 {
 		return r
 	}
@@ -32,14 +32,14 @@ func (r clientTable) left(q *wire.Leave, itself func(cluster.Writer) bool) clien
 	r[at].Dropped = own.Viewer
 	if q.Orderly {
 		r[at].part()
-		r = r.forget(own.outlives)
+		r = r.Forget(own.outlives)
 	}
 	return r.lose(itself)
 }
 
 // left6 is left for the entries before level 7.
-func (r clientTable) left6(q *wire.Leave, itself func(cluster.Writer) bool) clientTable {
-	r = r.forget(func(v clientRecord) bool {
+func (r ClientTable) left6(q *wire.Leave, itself func(cluster.Writer) bool) ClientTable {
+	r = r.Forget(func(v ClientRecord) bool {
 		uncached := q.Orderly && !v.outlastsCleanDisconnect6() || q.DisconnectedWithCache && v.Process || q.Unopened && !v.Lost
 		return itself(v.Writer) && uncached
 	})
@@ -51,35 +51,35 @@ func (r clientTable) left6(q *wire.Leave, itself func(cluster.Writer) bool) clie
 	return r.lose(itself)
 }
 
-func (v *clientRecord) outlastsCleanDisconnect6() bool {
+func (v *ClientRecord) outlastsCleanDisconnect6() bool {
 	return v.Guest || !v.Untagged && v.Boot == 0 && !v.SharedWriter && !v.Socket
 }
 
 // part takes note of a clean disconnect.
-func (v *clientRecord) part() {
+func (v *ClientRecord) part() {
 	v.DisconnectedCleanly, v.Departed = true, !v.outlastsCleanDisconnect6()
 }
 
 // mayStartAfresh reports whether a client has disconnected cleanly, and has only this name to come by when it has no cache.
-func (v *clientRecord) mayStartAfresh() bool {
+func (v *ClientRecord) mayStartAfresh() bool {
 	system := v.Initiator && v.Boot != 0
 	return v.Departed && (v.Untagged || system)
 }
 
 // mayHaveMovedTo reports whether a writer may be the client record's client, at a new address.
-func (v *clientRecord) mayHaveMovedTo(w cluster.Writer) bool {
+func (v *ClientRecord) mayHaveMovedTo(w cluster.Writer) bool {
 	return w.MayHaveMovedFrom(v.Identity) && !v.Departed
 }
 
 // outlives reports whether a client record is a later mount than another of its identity, which has disconnected cleanly.
-func (v *clientRecord) outlives(e clientRecord) bool {
+func (v *ClientRecord) outlives(e ClientRecord) bool {
 	return e.Departed && e.Identity == v.Identity && e.Generation < v.Generation && e.before(v.Boot)
 }
 
 // overtakenByOwnTool reports whether a client with no tag was outdated only by a tool of its own
 // identity. Any other write would have outdated that tool too, which stays listed for both.
-func (r clientTable) overtakenByOwnTool(v clientRecord) bool {
-	return v.Untagged && !v.current() && slices.ContainsFunc(r, func(e clientRecord) bool {
+func (r ClientTable) overtakenByOwnTool(v ClientRecord) bool {
+	return v.Untagged && !v.current() && slices.ContainsFunc(r, func(e ClientRecord) bool {
 		return e.Untagged && e.Identity == v.Identity && e.Volume == v.Volume && e.Boot == v.Boot && e.current()
 	})
 }

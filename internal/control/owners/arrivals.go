@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"slices"
@@ -48,7 +48,7 @@ func (a *arrival) find(token, incarnation cluster.Nonce) int {
 	return slices.IndexFunc(a.Open, func(o openArrival) bool { return o.Token == token && o.Incarnation == incarnation })
 }
 
-func (v *volume) arrivalOf(identity string) *arrival {
+func (v Volume) arrivalOf(identity string) *arrival {
 	at := slices.IndexFunc(v.Arrivals, func(a arrival) bool { return a.Identity == identity })
 	if at < 0 {
 		return nil
@@ -57,11 +57,11 @@ func (v *volume) arrivalOf(identity string) *arrival {
 }
 
 // onlyLooked trusts no record from before a restore, since the lost log may have had its first write.
-func (v *volume) onlyLooked(o *openArrival) bool { return o.Looks && o.Generation > v.Ownership.Ended }
+func (v Volume) onlyLooked(o *openArrival) bool { return o.Looks && o.Generation > v.Ownership.Ended }
 
 // arrived takes a registration, or a repeat of one. It reports whether the writer must ask before its first write.
-func (t *txn) arrived(v *volume, w cluster.Writer, q *wire.Register) (asks bool) {
-	if v.arrivalOf(w.Identity) == nil && !q.Plain && len(v.Arrivals) < maxClientRecords {
+func (t Change) arrived(v Volume, w cluster.Writer, q *wire.Register) (asks bool) {
+	if v.arrivalOf(w.Identity) == nil && !q.Plain && len(v.Arrivals) < MaxClientRecords {
 		v.Arrivals = append(v.Arrivals, arrival{Identity: w.Identity})
 	}
 	a := v.arrivalOf(w.Identity)
@@ -86,7 +86,7 @@ func (t *txn) arrived(v *volume, w cluster.Writer, q *wire.Register) (asks bool)
 }
 
 // arrivalWrites takes a first write.
-func (t *txn) arrivalWrites(v *volume, w cluster.Writer) {
+func (t Change) arrivalWrites(v Volume, w cluster.Writer) {
 	if a := v.arrivalOf(w.Identity); a != nil {
 		if at := a.find(w.Token, w.Incarnation); at >= 0 {
 			t.stopLooking(v, a, &a.Open[at])
@@ -95,7 +95,7 @@ func (t *txn) arrivalWrites(v *volume, w cluster.Writer) {
 }
 
 // arrivalLeft takes a writer's end. Only one that never wrote leaves no trace.
-func (t *txn) arrivalLeft(v *volume, q *wire.Leave) {
+func (t Change) arrivalLeft(v Volume, q *wire.Leave) {
 	if a := v.arrivalOf(q.Identity); a != nil {
 		if at := a.find(q.Token, q.Incarnation); at >= 0 {
 			t.removeArrival(v, a, at, q.Idle || v.onlyLooked(&a.Open[at]))
@@ -104,9 +104,9 @@ func (t *txn) arrivalLeft(v *volume, q *wire.Leave) {
 }
 
 // stopLooking fences and overtakes the sockets that have relied on a writer's idleness.
-func (t *txn) stopLooking(v *volume, a *arrival, o *openArrival) {
+func (t Change) stopLooking(v Volume, a *arrival, o *openArrival) {
 	if len(o.Passed) > 0 {
-		t.endWriters(v, true, func(w cluster.Writer) bool {
+		t.EndWriters(v, true, func(w cluster.Writer) bool {
 			return w.Identity == a.Identity && slices.Contains(o.Passed, w.Incarnation)
 		})
 		o.Generation = max(o.Generation, v.Ownership.Fence.Horizon)
@@ -115,7 +115,7 @@ func (t *txn) stopLooking(v *volume, a *arrival, o *openArrival) {
 }
 
 // removeArrival takes a writer out of Open. Unless it is known to have been idle, it counts for good.
-func (t *txn) removeArrival(v *volume, a *arrival, at int, idle bool) {
+func (t Change) removeArrival(v Volume, a *arrival, at int, idle bool) {
 	if !idle {
 		t.stopLooking(v, a, &a.Open[at])
 		a.Generation = max(a.Generation, a.Open[at].Generation, a.Open[at].Overtaken)
@@ -124,7 +124,7 @@ func (t *txn) removeArrival(v *volume, a *arrival, at int, idle bool) {
 }
 
 // shedArrivals bounds the list by the volume's writers.
-func (t *txn) shedArrivals(v *volume, a *arrival) {
+func (t Change) shedArrivals(v Volume, a *arrival) {
 	if len(a.Open) < manyArrivals {
 		return
 	}
@@ -143,11 +143,11 @@ func (t *txn) shedArrivals(v *volume, a *arrival) {
 
 // overtaken is wire.Registered.Overtaken, for a socket that goes on from an earlier generation. It notes which looks that passes.
 // A new incarnation has no connection from before, so it loses nothing by passing none.
-func (v *volume) overtaken(q *wire.Register, reincarnated bool) bool {
+func (v Volume) overtaken(q *wire.Register, reincarnated bool) bool {
 	w := q.Writer
 	a := v.arrivalOf(w.Identity)
 	if a == nil {
-		return len(v.Arrivals) >= maxClientRecords
+		return len(v.Arrivals) >= MaxClientRecords
 	}
 	if a.Generation > q.Since {
 		return true

@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"slices"
@@ -25,26 +25,26 @@ import (
 // An attach's socket is one writer, which is never replaced or outdated. Its writes are numbered before they enter the
 // network, and the attach remembers its processes.
 
-// outdates reports whether a client record's client may have a cache that is not of this volume's data.
-func (v *volume) outdates(e clientRecord) bool {
-	return e.outdatedOn(v.ID) || v.Shared && !e.Socket && e.Volume != v.ID
+// Outdates reports whether a client record's client may have a cache that is not of this volume's data.
+func (v Volume) Outdates(e ClientRecord) bool {
+	return e.OutdatedOn(v.ID) || v.Shared && !e.Socket && e.Volume != v.ID
 }
 
 // retired reports whether a shared writer's connection may never write again.
-func (v *clientRecord) retired() bool { return v.Lost || v.Ousted }
+func (v *ClientRecord) retired() bool { return v.Lost || v.Ousted }
 
 // admitSharedWriter registers a writer of a shared volume.
-func (t *txn) admitSharedWriter(v *volume, q *wire.Register) (a wire.Registered) {
+func (t Change) admitSharedWriter(v Volume, q *wire.Register) (a wire.Registered) {
 	w, client := q.Writer, t.clientOf(v, q)
-	t.editClientTable(v.Name, func(r clientTable) clientTable {
+	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
 		r = r.lose(func(old cluster.Writer) bool {
 			return old.Identity != w.Identity && slices.Contains(q.Fence, old.Generation) && client.has(old)
 		})
-		r = t.loseEarlier(r, q).forget(func(e clientRecord) bool {
+		r = t.loseEarlier(r, q).Forget(func(e ClientRecord) bool {
 			rebooted := e.Lost && e.Identity == w.Identity && e.before(q.Boot)
-			return e.Socket && (t.volumes[e.Volume] == nil || rebooted)
+			return e.Socket && (!t.exists(e.Volume) || rebooted)
 		})
-		at := slices.IndexFunc(r, func(e clientRecord) bool { return e.Is(w) })
+		at := slices.IndexFunc(r, func(e ClientRecord) bool { return e.Is(w) })
 		switch {
 		case !q.Plain && t.unlistedFor(v).refusesSocket(q):
 			a.Refusal = wire.Unlisted
@@ -59,7 +59,7 @@ func (t *txn) admitSharedWriter(v *volume, q *wire.Register) (a wire.Registered)
 		default:
 			a = t.vet(r, v, q)
 		}
-		if at < 0 && len(r) >= maxClientRecords || !t.before(8) && len(q.Processes) > maxProcesses {
+		if at < 0 && len(r) >= MaxClientRecords || !t.before(8) && len(q.Processes) > MaxProcesses {
 			a.Refusal = wire.Crowded
 		}
 		if a.Refusal == 0 {
@@ -69,11 +69,11 @@ func (t *txn) admitSharedWriter(v *volume, q *wire.Register) (a wire.Registered)
 			return r
 		}
 		w.Generation = a.Generation
-		own := clientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, SharedWriter: true, Volume: v.ID, Initiator: t.isInitiator(q)}
+		own := ClientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, SharedWriter: true, Volume: v.ID, Initiator: t.isInitiator(q)}
 		own.ByTag = client.tag != ""
 		reincarnated := at >= 0 && !r[at].Same(w)
 		if own.Socket || at < 0 {
-			r = append(r.forget(func(e clientRecord) bool { return e.Is(w) }), own)
+			r = append(r.Forget(func(e ClientRecord) bool { return e.Is(w) }), own)
 		}
 		a.Follows = slices.ContainsFunc(r, own.replaces)
 		if !t.before(7) {
@@ -105,21 +105,21 @@ func (t *txn) admitSharedWriter(v *volume, q *wire.Register) (a wire.Registered)
 }
 
 // replaces reports whether a shared writer's first write takes the place of another client record.
-func (v *clientRecord) replaces(e clientRecord) bool {
+func (v *ClientRecord) replaces(e ClientRecord) bool {
 	plainWriter := !e.Socket && !e.Process && !e.Departed && !e.Viewer
 	earlier := e.Volume == v.Volume && e.Generation < v.Generation && !e.Is(v.Writer)
 	return plainWriter && earlier && v.client().has(e.Writer)
 }
 
 // beginSharing takes note of a first write, by a writer that began with this generation.
-func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation) (refusal wire.Refusal) {
+func (t Change) beginSharing(v Volume, w cluster.Writer, began cluster.Generation) (refusal wire.Refusal) {
 	type connection struct {
 		identity string
 		token    cluster.Nonce
 	}
 	replaced := map[connection]bool{}
-	t.editClientTable(v.Name, func(r clientTable) clientTable {
-		at := slices.IndexFunc(r, func(e clientRecord) bool { return e.Is(w) })
+	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
+		at := slices.IndexFunc(r, func(e ClientRecord) bool { return e.Is(w) })
 		if at < 0 || r[at].retired() {
 			refusal = wire.Replaced
 			return r
@@ -132,13 +132,13 @@ func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation
 				replaced[connection{e.Identity, e.Token}], r[i].Ousted = true, true
 			}
 		}
-		return r.forget(func(e clientRecord) bool {
+		return r.Forget(func(e ClientRecord) bool {
 			ended := t.lost(e) || e.before(own.Boot)
 			sameIdentity := e.Identity == own.Identity // a release must still bar the tag's other certificates
 			return own.replaces(e) && sameIdentity && ended && !own.Socket && own.standsFor(e, v.ID)
 		})
 	})
-	t.endWriters(v, true, func(e cluster.Writer) bool { return replaced[connection{e.Identity, e.Token}] })
+	t.EndWriters(v, true, func(e cluster.Writer) bool { return replaced[connection{e.Identity, e.Token}] })
 	if refusal == 0 {
 		t.arrivalWrites(v, w)
 	}
@@ -148,11 +148,11 @@ func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation
 // toSettle returns the writers that a registration must ask for a sign of life: the owner's, or on a shared volume
 // those of its client that no first write will replace. Nothing replaces a socket, and a client that joins a
 // socket's writer makes no first write.
-func (t *txn) toSettle(v *volume, q *wire.Register) (earlier []cluster.Writer) {
+func (t Change) toSettle(v Volume, q *wire.Register) (earlier []cluster.Writer) {
 	client := t.clientOf(v, q)
 	joins := !q.Plain && q.Since != 0 && !t.before(8)
 	replaceable := map[cluster.Nonce]bool{}
-	for _, e := range t.p.ClientTables[v.Name] {
+	for _, e := range t.clients.ClientTables[v.Name] {
 		if v.Shared && !e.Socket && !joins && client.has(e.Writer) {
 			replaceable[e.Token] = true
 		}
@@ -166,8 +166,8 @@ func (t *txn) toSettle(v *volume, q *wire.Register) (earlier []cluster.Writer) {
 }
 
 // absentSharedWriters returns the identities that may return to a shared volume with a cache, or with a write to repeat.
-func (s *State) absentSharedWriters(v *volume) (identities []string) {
-	for _, e := range s.p.ClientTables[v.Name] {
+func (s View) absentSharedWriters(v Volume) (identities []string) {
+	for _, e := range s.clients.ClientTables[v.Name] {
 		if e.DisconnectedCleanly && !e.Guest || e.Viewer {
 			continue
 		}
@@ -177,4 +177,10 @@ func (s *State) absentSharedWriters(v *volume) (identities []string) {
 		}
 	}
 	return distinct(identities)
+}
+
+// EndSharing outdates every client, since the log has not seen who wrote while the volume was shared.
+func (t Change) EndSharing(v Volume) {
+	t.outdateRecords(v.Name, v, func(ClientRecord) bool { return true })
+	t.EditClientTable(v.Name, func(r ClientTable) ClientTable { return r.Forget(func(e ClientRecord) bool { return e.Socket }) })
 }

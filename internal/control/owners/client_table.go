@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"fmt"
@@ -11,13 +11,13 @@ import (
 )
 
 const (
-	// maxClientRecords bounds one client table. At the bound new clients are refused: to forget one could let it write.
-	maxClientRecords = 16_384
-	// maxOrphanClientTables bounds the client tables whose volumes have been deleted.
-	maxOrphanClientTables = 100_000
+	// MaxClientRecords bounds one client table. At the bound new clients are refused: to forget one could let it write.
+	MaxClientRecords = 16_384
+	// MaxOrphanClientTables bounds the client tables whose volumes have been deleted.
+	MaxOrphanClientTables = 100_000
 )
 
-// clientTable lists the clients that were given a writable export under one volume's name, and may still have a cache of it.
+// ClientTable lists the clients that were given a writable export under one volume's name, and may still have a cache of it.
 //
 // NBD has no session. A client that reconnects keeps its cache, and looks like a new one. So every connection is
 // listed before its client can read, every first write marks the client records of all other caches as outdated, and an outdated
@@ -34,10 +34,10 @@ const (
 // process. So the client table lists those too, and one that is outdated shuts its socket out.
 //
 // Clients reconnect by name, so a client table outlasts its volume. It is changed in place, and never handed out.
-type clientTable []clientRecord
+type ClientTable []ClientRecord
 
 // clientTables go by a volume's name. None is empty.
-type clientTables map[string]clientTable
+type clientTables map[string]ClientTable
 
 var sortingEncoder, _ = cbor.CanonicalEncOptions().EncMode()
 
@@ -46,11 +46,11 @@ func (r clientTables) MarshalCBOR() ([]byte, error) {
 	if len(r) == 0 {
 		r = nil
 	}
-	return sortingEncoder.Marshal(map[string]clientTable(r))
+	return sortingEncoder.Marshal(map[string]ClientTable(r))
 }
 
-// clientRecord is one connection, or all the lost ones of a client.
-type clientRecord struct {
+// ClientRecord is one connection, or all the lost ones of a client.
+type ClientRecord struct {
 	// Writer's Token is zero if the client record stands for several connections. No one clean disconnect ends it then.
 	cluster.Writer
 	// Boot, if set, names a start of its host or a mount, which its cache does not outlast.
@@ -92,27 +92,27 @@ type clientRecord struct {
 	clientRecord5
 }
 
-func (v *clientRecord) outdatedOn(id cluster.VolumeID) bool {
+func (v *ClientRecord) OutdatedOn(id cluster.VolumeID) bool {
 	return !v.Socket && (v.Volume == id && v.Outdated || v.Replaced == id || v.Renamed)
 }
 
 // before reports whether the client record is known to be from another start of its host, or another mount.
-func (v *clientRecord) before(boot cluster.Nonce) bool {
+func (v *ClientRecord) before(boot cluster.Nonce) bool {
 	return v.Boot != boot && v.Boot != 0 && boot != 0
 }
 
 // mayReturnAs reports whether a connection could be that of the client record's client. A guest returns as a guest, and with its start if it has one.
 // Only a guest can return with a start that it did not have.
-func (v *clientRecord) mayReturnAs(w cluster.Writer, guest bool) bool {
+func (v *ClientRecord) mayReturnAs(w cluster.Writer, guest bool) bool {
 	return v.Identity == w.Identity && (v.Start == w.Start || v.Start == 0 && v.Guest) && (guest || !v.Guest)
 }
 
 // returnsAs reports whether a writer is taken for the client record's client, so that its write is no news to that.
-func (v *clientRecord) returnsAs(w cluster.Writer, guest bool) bool {
+func (v *ClientRecord) returnsAs(w cluster.Writer, guest bool) bool {
 	return v.mayReturnAs(w, guest) && !v.Untagged && !w.Untagged
 }
 
-func (v *clientRecord) outdate(on cluster.VolumeID) {
+func (v *ClientRecord) outdate(on cluster.VolumeID) {
 	v.Covered = false // see clientRecord5
 	if v.Volume == on {
 		v.Outdated = true
@@ -121,11 +121,11 @@ func (v *clientRecord) outdate(on cluster.VolumeID) {
 	}
 }
 
-func (r clientTable) forget(which func(clientRecord) bool) clientTable {
+func (r ClientTable) Forget(which func(ClientRecord) bool) ClientTable {
 	return slices.DeleteFunc(r, which)
 }
 
-func (r clientTable) count(which func(clientRecord) bool) (n int) {
+func (r ClientTable) count(which func(ClientRecord) bool) (n int) {
 	for _, e := range r {
 		if which(e) {
 			n++
@@ -135,16 +135,16 @@ func (r clientTable) count(which func(clientRecord) bool) (n int) {
 }
 
 // current reports whether nobody else has written under the volume's name since the client record began.
-func (v *clientRecord) current() bool { return !v.Outdated && v.Replaced == 0 }
+func (v *ClientRecord) current() bool { return !v.Outdated && v.Replaced == 0 }
 
 // lose marks connections as lost. Each client keeps one client record for all those that it has lost on a volume.
-func (r clientTable) lose(which func(cluster.Writer) bool) clientTable {
+func (r ClientTable) lose(which func(cluster.Writer) bool) ClientTable {
 	for i := len(r) - 1; i >= 0; i-- {
 		v := r[i]
 		if v.Lost || !which(v.Writer) {
 			continue
 		}
-		at := slices.IndexFunc(r, func(o clientRecord) bool { return o.Lost && o.alike(v) })
+		at := slices.IndexFunc(r, func(o ClientRecord) bool { return o.Lost && o.alike(v) })
 		if at < 0 {
 			r[i].Lost = true
 			continue
@@ -159,7 +159,7 @@ func (r clientTable) lose(which func(cluster.Writer) bool) clientTable {
 }
 
 // alike reports whether two client records to one volume shut out the same connections once they are outdated.
-func (v *clientRecord) alike(e clientRecord) bool {
+func (v *ClientRecord) alike(e ClientRecord) bool {
 	sameName := v.Identity == e.Identity && v.Start == e.Start && v.Boot == e.Boot
 	sameKind := v.Guest == e.Guest && v.Process == e.Process && v.Viewer == e.Viewer && v.Departed == e.Departed && v.OnSocket == e.OnSocket
 	return sameName && sameKind && v.Volume == e.Volume && !v.Socket && !e.Socket
@@ -171,9 +171,9 @@ func (v *clientRecord) alike(e clientRecord) bool {
 // An owner with no client record of its own takes nobody's place. Its claim may have arrived
 // after its connection's end, and those client records are then all that remembers its client. So it may
 // be a guest, unless it has an incarnation: then it is a process behind an attach, and may have tags.
-func (r clientTable) wrote(id cluster.VolumeID, owner cluster.Writer, tags []string, lost func(clientRecord) bool) clientTable {
-	own := clientRecord{Writer: owner, Guest: owner.Incarnation == 0}
-	at := slices.IndexFunc(r, func(v clientRecord) bool { return v.Is(owner) })
+func (r ClientTable) wrote(id cluster.VolumeID, owner cluster.Writer, tags []string, lost func(ClientRecord) bool) ClientTable {
+	own := ClientRecord{Writer: owner, Guest: owner.Incarnation == 0}
+	at := slices.IndexFunc(r, func(v ClientRecord) bool { return v.Is(owner) })
 	if at >= 0 {
 		own = r[at]
 	}
@@ -191,7 +191,7 @@ func (r clientTable) wrote(id cluster.VolumeID, owner cluster.Writer, tags []str
 		return r
 	}
 	anyTagged := r.hasTagsOf(owner.Identity, tags)
-	return r.forget(func(e clientRecord) bool {
+	return r.Forget(func(e ClientRecord) bool {
 		ended := lost(e) || e.Process && !anyTagged || e.before(own.Boot) // a process that lives on has its token
 		return e.Identity == owner.Identity && !e.Is(owner) && ended && own.standsFor(e, id)
 	})
@@ -199,12 +199,12 @@ func (r clientTable) wrote(id cluster.VolumeID, owner cluster.Writer, tags []str
 
 // standsFor reports whether a client record that has written to a volume may take the place of another of its identity.
 // It may not if that one may still return, and is outdated or has no tag. Only a guest takes a guest's place.
-func (v *clientRecord) standsFor(e clientRecord, id cluster.VolumeID) bool {
-	return (!e.outdatedOn(id) && !e.Untagged || e.before(v.Boot)) && (v.Guest || !e.Guest)
+func (v *ClientRecord) standsFor(e ClientRecord, id cluster.VolumeID) bool {
+	return (!e.OutdatedOn(id) && !e.Untagged || e.before(v.Boot)) && (v.Guest || !e.Guest)
 }
 
-func (t *txn) editClientTable(name string, edit func(clientTable) clientTable) {
-	r := edit(t.p.ClientTables[name])
+func (t Change) EditClientTable(name string, edit func(ClientTable) ClientTable) {
+	r := edit(t.clients.ClientTables[name])
 	if !t.before(8) {
 		for i := range r {
 			r[i].Newest = r[i].newest()
@@ -212,32 +212,32 @@ func (t *txn) editClientTable(name string, edit func(clientTable) clientTable) {
 	}
 	switch {
 	case len(r) == 0:
-		delete(t.p.ClientTables, name)
-	case t.p.ClientTables == nil:
-		t.p.ClientTables = clientTables{name: r}
+		delete(t.clients.ClientTables, name)
+	case t.clients.ClientTables == nil:
+		t.clients.ClientTables = clientTables{name: r}
 	default:
-		t.p.ClientTables[name] = r
+		t.clients.ClientTables[name] = r
 	}
 }
 
 // lost reports whether a client record's connection is known to have ended, or to lead to a volume that is gone.
-func (s *State) lost(v clientRecord) bool {
-	return v.Lost || !v.Attach && !s.runs(v.Writer) || s.volumes[v.Volume] == nil || s.inTrash(v.Volume)
+func (s View) lost(v ClientRecord) bool {
+	return v.Lost || !v.Attach && !s.cluster.Runs(v.Writer) || !s.serves(v.Volume)
 }
 
 // loseEarlier marks as lost those of a client's connections that showed no life, or whose gateway has restarted.
-func (t *txn) loseEarlier(r clientTable, q *wire.Register) clientTable {
+func (t Change) loseEarlier(r ClientTable, q *wire.Register) ClientTable {
 	return r.lose(func(old cluster.Writer) bool {
-		return old.Identity == q.Writer.Identity && !old.Is(q.Writer) && (slices.Contains(q.Fence, old.Generation) || !old.Attach && !t.runs(old))
+		return old.Identity == q.Writer.Identity && !old.Is(q.Writer) && (slices.Contains(q.Fence, old.Generation) || !old.Attach && !t.cluster.Runs(old))
 	})
 }
 
 // admitClient registers a plain client, or a process on an attach's socket, of a volume that is not shared.
-func (t *txn) admitClient(v *volume, q *wire.Register) (a wire.Registered) {
+func (t Change) admitClient(v Volume, q *wire.Register) (a wire.Registered) {
 	w := q.Writer
-	t.editClientTable(v.Name, func(r clientTable) clientTable {
+	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
 		r = t.loseEarlier(r, q)
-		at := slices.IndexFunc(r, func(e clientRecord) bool { return e.Is(w) })
+		at := slices.IndexFunc(r, func(e ClientRecord) bool { return e.Is(w) })
 		switch {
 		case at >= 0 && q.Since == 0: // the call was repeated
 			a.Generation = r[at].Generation
@@ -252,14 +252,14 @@ func (t *txn) admitClient(v *volume, q *wire.Register) (a wire.Registered) {
 			return r
 		}
 		w.Generation = a.Generation
-		own := clientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, Process: !q.Plain, Volume: v.ID, Initiator: t.isInitiator(q)}
-		return append(r.forget(func(e clientRecord) bool { return e.Is(w) }), own)
+		own := ClientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, Process: !q.Plain, Volume: v.ID, Initiator: t.isInitiator(q)}
+		return append(r.Forget(func(e ClientRecord) bool { return e.Is(w) }), own)
 	})
 	return a
 }
 
 // vet refuses a new connection that may be the return of an outdated client. It names those whose clean disconnect may be on its way.
-func (t *txn) vet(r clientTable, v *volume, q *wire.Register) wire.Registered {
+func (t Change) vet(r ClientTable, v Volume, q *wire.Register) wire.Registered {
 	if q.Plain && t.unlistedFor(v).refuses(q) {
 		return wire.Registered{Refusal: wire.Unlisted}
 	}
@@ -267,8 +267,8 @@ func (t *txn) vet(r clientTable, v *volume, q *wire.Register) wire.Registered {
 }
 
 // vetListed is vet, but for the clients that a restore has forgotten.
-func (t *txn) vetListed(r clientTable, v *volume, q *wire.Register) (a wire.Registered) {
-	hashed := t.p.Hashed[v.Name]
+func (t Change) vetListed(r ClientTable, v Volume, q *wire.Register) (a wire.Registered) {
+	hashed := t.clients.Hashed[v.Name]
 	if hashed.refuses(q) || r.answersForTools(q) && hashed.has(hashTag(q.Writer.Identity, 0, false)) {
 		return wire.Registered{Refusal: wire.Interrupted}
 	}
@@ -285,18 +285,18 @@ func (t *txn) vetListed(r clientTable, v *volume, q *wire.Register) (a wire.Regi
 	if a.Refusal == 0 && t.tagIsOutdated(r, v, q.Writer.Identity, q.Boot) {
 		return wire.Registered{Refusal: wire.Interrupted}
 	}
-	listed := slices.ContainsFunc(r, func(e clientRecord) bool { return e.Identity == q.Writer.Identity })
+	listed := slices.ContainsFunc(r, func(e ClientRecord) bool { return e.Identity == q.Writer.Identity })
 	newTag := q.Plain && !q.Writer.Untagged && !listed
-	if len(r) >= maxClientRecords && !v.Shared || newTag && hashed.len() >= maxHashed { // a shared volume's client table is measured by admitSharedWriter
+	if len(r) >= MaxClientRecords && !v.Shared || newTag && hashed.len() >= MaxHashed { // a shared volume's client table is measured by admitSharedWriter
 		return wire.Registered{Refusal: wire.Crowded}
 	}
 	return a
 }
 
 // heldAgainst returns why a client record shuts a new connection out, or zero.
-func (r clientTable) heldAgainst(v *volume, e clientRecord, q *wire.Register) wire.Refusal {
+func (r ClientTable) heldAgainst(v Volume, e ClientRecord, q *wire.Register) wire.Refusal {
 	switch {
-	case !v.outdates(e) || e.Process == q.Plain:
+	case !v.Outdates(e) || e.Process == q.Plain:
 		return 0
 	case e.mayHaveMovedTo(q.Writer):
 		return wire.Untagged
@@ -311,30 +311,30 @@ func (r clientTable) heldAgainst(v *volume, e clientRecord, q *wire.Register) wi
 }
 
 // mayHaveAnyTag reports whether a guest may be one that an earlier release listed with no tag, since it came through an attach's socket.
-func (v *clientRecord) mayHaveAnyTag(w cluster.Writer, guest bool) bool {
+func (v *ClientRecord) mayHaveAnyTag(w cluster.Writer, guest bool) bool {
 	return v.Guest && guest && v.Identity == cluster.Principal(w.Identity) && v.Identity != w.Identity
 }
 
 // contested reports whether a connection that is later than a writer's may still become the owner.
 // The writer's client may then have given its own up, while a cut held its claim, and made that one.
-func (t *txn) contested(v *volume, w cluster.Writer) bool {
-	return v.Ownership.Offered > w.Generation || slices.ContainsFunc(t.p.ClientTables[v.Name], func(e clientRecord) bool {
+func (t Change) contested(v Volume, w cluster.Writer) bool {
+	return v.Ownership.Offered > w.Generation || slices.ContainsFunc(t.clients.ClientTables[v.Name], func(e ClientRecord) bool {
 		return e.Volume == v.ID && e.Generation > w.Generation && !e.Is(w) && !t.lost(e)
 	})
 }
 
-// roomForClientTable refuses a deletion that would leave one client table too many.
-func (t *txn) roomForClientTable(name string) error {
-	if t.p.ClientTables[name] == nil || len(t.p.ClientTables) <= maxOrphanClientTables {
+// RoomForClientTable refuses a deletion that would leave one client table too many.
+func (t Change) RoomForClientTable(name string) error {
+	if t.clients.ClientTables[name] == nil || len(t.clients.ClientTables) <= MaxOrphanClientTables {
 		return nil
 	}
 	orphans := 0
-	for other := range t.p.ClientTables {
-		if t.volumeNames[other] == nil {
+	for other := range t.clients.ClientTables {
+		if _, found := t.cluster.VolumeByName(other); !found {
 			orphans++
 		}
 	}
-	if orphans < maxOrphanClientTables {
+	if orphans < MaxOrphanClientTables {
 		return nil
 	}
 	return fmt.Errorf("the log already remembers the clients of %d deleted volumes: make sure that those of %s are gone, and run `causeway volume release --no-bar %[2]s` first", orphans, name)
@@ -350,17 +350,17 @@ type ListedClients struct {
 }
 
 // ListedClients returns the plain clients of a volume.
-func (s *State) ListedClients(id cluster.VolumeID) (all ListedClients) {
-	v := s.volumes[id]
-	if v == nil || v.Trash != nil {
+func (s View) ListedClients(id cluster.VolumeID) (all ListedClients) {
+	v, found := s.cluster.VolumeByID(id)
+	if !found || v.InTrash {
 		return all
 	}
-	r := s.p.ClientTables[v.Name]
+	r := s.clients.ClientTables[v.Name]
 	for _, e := range r {
 		switch {
 		case e.Start != 0 && r.succeeded(e): // it shuts out only itself, and should never be readmitted
 		case e.Departed && e.Boot != 0 && !e.mayStartAfresh(): // so does a mount that is over
-		case v.outdates(e):
+		case v.Outdates(e):
 			all.Outdated = append(all.Outdated, e.Identity)
 		case v.Shared, e.Socket, e.Covered, e.Departed: // see clientRecord5
 		case s.lost(e):
@@ -371,4 +371,9 @@ func (s *State) ListedClients(id cluster.VolumeID) (all ListedClients) {
 	}
 	all.Away, all.Outdated = distinct(append(all.Away, s.absentSharedWriters(v)...)), distinct(all.Outdated)
 	return all
+}
+
+// HasClients reports whether a client may return by a name, with what it cached under that.
+func (s View) HasClients(name string) bool {
+	return len(s.clients.ClientTables[name]) > 0 || len(s.clients.Hashed[name].Tags) > 0 || s.UnlistedOn(name) != nil
 }

@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"slices"
@@ -13,16 +13,16 @@ import (
 // every write since. Otherwise a guest that has rightly moved would be shut out by what it left behind.
 
 // tagIsOutdated reports whether a client's tag is outdated under any identity. Boot is its mount, if it names one.
-func (t *txn) tagIsOutdated(r clientTable, v *volume, identity string, boot cluster.Nonce) bool {
+func (t Change) tagIsOutdated(r ClientTable, v Volume, identity string, boot cluster.Nonce) bool {
 	tag := cluster.TagOf(identity)
 	if t.before(7) || tag == "" || identity == v.LastWriter { // after a restore, the last writer may have no client record
 		return false
 	}
-	_, outdated := slices.BinarySearch(t.p.Hashed[v.Name].Bare, hashBare(identity))
+	_, outdated := slices.BinarySearch(t.clients.Hashed[v.Name].Bare, hashBare(identity))
 	for _, e := range r {
 		switch {
 		case cluster.TagOf(e.Identity) != tag, e.Viewer: // a reader must not be able to shut a writer's tag out
-		case !v.outdates(e):
+		case !v.Outdates(e):
 			return false
 		case !e.before(boot):
 			outdated = true
@@ -32,13 +32,13 @@ func (t *txn) tagIsOutdated(r clientTable, v *volume, identity string, boot clus
 }
 
 // readmitTag lets an identity use its tag, though that is still outdated under another.
-func (t *txn) readmitTag(v *volume, identity string) {
-	t.editClientTable(v.Name, func(r clientTable) clientTable {
+func (t Change) readmitTag(v Volume, identity string) {
+	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
 		const newMount = ^cluster.Nonce(0) // which needs no operator, and which this client record would shut out in its turn
 		if !t.tagIsOutdated(r, v, identity, newMount) {
 			return r
 		}
-		own := clientRecord{Writer: cluster.Writer{Identity: identity}, Volume: v.ID, SharedWriter: v.Shared, Lost: true}
+		own := ClientRecord{Writer: cluster.Writer{Identity: identity}, Volume: v.ID, SharedWriter: v.Shared, Lost: true}
 		own.part()
 		return append(r, own)
 	})

@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"slices"
@@ -16,18 +16,18 @@ type sharedWriterHashes struct {
 }
 
 // hashOldSharedWriters moves the oldest such tags from a volume's client table to its hashes.
-func (t *txn) hashOldSharedWriters(v *volume) {
-	spent := func(e clientRecord) bool {
-		return e.Departed && e.Boot == 0 && !e.Untagged && v.openedBy(e) && e.current()
+func (t Change) hashOldSharedWriters(v Volume) {
+	spent := func(e ClientRecord) bool {
+		return e.Departed && e.Boot == 0 && !e.Untagged && v.OpenedBy(e) && e.current()
 	}
-	excess := t.p.ClientTables[v.Name].count(spent) - keptByName
+	excess := t.clients.ClientTables[v.Name].count(spent) - KeptByName
 	if excess <= 0 {
 		return
 	}
-	t.outdateHashedSharedWriters(v.Name, v.unseenBy)
-	h := t.p.Hashed[v.Name]
+	t.outdateHashedSharedWriters(v.Name, v.UnseenBy)
+	h := t.clients.Hashed[v.Name]
 	h.SharedWriters.Volume = v.ID
-	t.editClientTable(v.Name, func(r clientTable) clientTable {
+	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
 		for range excess {
 			at := slices.IndexFunc(r, spent)
 			h.SharedWriters.Tags = insertHash(h.SharedWriters.Tags, hashTag(r[at].Identity, 0, false))
@@ -40,13 +40,12 @@ func (t *txn) hashOldSharedWriters(v *volume) {
 }
 
 // outdateHashedSharedWriters moves a name's hashed shared writers to its outdated tags, if stale picks them.
-func (t *txn) outdateHashedSharedWriters(name string, stale func(clientRecord) bool) {
-	h := t.p.Hashed[name]
-	if h.SharedWriters.Volume == 0 || !stale(clientRecord{Volume: h.SharedWriters.Volume}) {
+func (t Change) outdateHashedSharedWriters(name string, stale func(ClientRecord) bool) {
+	h := t.clients.Hashed[name]
+	if h.SharedWriters.Volume == 0 || !stale(ClientRecord{Volume: h.SharedWriters.Volume}) {
 		return
 	}
-	t.p.Generation++
 	t.setHashed(name, hashedTags{
-		Tags: distinct(slices.Concat(h.Tags, h.SharedWriters.Tags)), Bare: distinct(slices.Concat(h.Bare, h.SharedWriters.Bare)), Changed: t.p.Generation,
+		Tags: distinct(slices.Concat(h.Tags, h.SharedWriters.Tags)), Bare: distinct(slices.Concat(h.Bare, h.SharedWriters.Bare)), Changed: t.nextGeneration(),
 	})
 }

@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import "causeway/internal/cluster/wire"
 
@@ -7,9 +7,9 @@ import "causeway/internal/cluster/wire"
 // So from level 7 the log then answers for them: if one asks first, the later connection never writes, and is hung up on if it tries.
 
 // listSiblings fills in Beside and BesideFenced. It reports whether it has left out siblings for which the log answers.
-func (t *txn) listSiblings(r clientTable, own clientRecord, q *wire.Register, a *wire.Registered) (watches bool) {
-	open := func(e clientRecord) bool { return own.replaces(e) && !t.lost(e) && !e.before(q.Boot) }
-	many := r.count(func(e clientRecord) bool { return open(e) && !e.Ousted }) >= wire.MaxBeside
+func (t Change) listSiblings(r ClientTable, own ClientRecord, q *wire.Register, a *wire.Registered) (watches bool) {
+	open := func(e ClientRecord) bool { return own.replaces(e) && !t.lost(e) && !e.before(q.Boot) }
+	many := r.count(func(e ClientRecord) bool { return open(e) && !e.Ousted }) >= wire.MaxBeside
 	spareQuestions := many && q.Since == 0 && !q.EndsSiblings() // a login must learn which of them live
 	for _, e := range r {
 		switch {
@@ -27,7 +27,7 @@ func (t *txn) listSiblings(r clientTable, own clientRecord, q *wire.Register, a 
 
 // claim takes note that a shared writer may write from now on. The later connections that relied on its idleness never may.
 // None of those has had a claim of its own accepted, or it would have replaced this one.
-func (r clientTable) claim(at int) {
+func (r ClientTable) claim(at int) {
 	if !r[at].Unclaimed {
 		return
 	}

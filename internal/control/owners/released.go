@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"fmt"
@@ -9,7 +9,7 @@ import (
 const keptReleased = 16
 
 // checkShown refuses a release that would take the volume from somebody whom the operator was not shown.
-func (c *Release) checkShown(v *volume) error {
+func (c *Release) checkShown(v Volume) error {
 	o := &v.Ownership
 	now := slices.Clone(o.Writers)
 	if o.Owner != nil {
@@ -24,7 +24,7 @@ func (c *Release) checkShown(v *volume) error {
 }
 
 // noteReleased remembers the owner that a volume is being taken from.
-func (t *txn) noteReleased(o *Ownership) {
+func (t Change) noteReleased(o *Ownership) {
 	if o.Owner != nil && !t.before(5) {
 		o.Released = slices.Concat(o.Released[max(0, len(o.Released)+1-keptReleased):], []string{o.Owner.Identity})
 	}

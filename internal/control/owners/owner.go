@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"cmp"
@@ -80,35 +80,21 @@ type Release struct {
 // Readmit lets an identity that is barred or outdated write again.
 type Readmit struct{ Name, Identity string }
 
-// Ownership returns who may write to a volume.
-func (s *State) Ownership(id cluster.VolumeID) Ownership {
-	if v := s.volumes[id]; v != nil {
-		return v.Ownership
-	}
-	return Ownership{}
-}
-
 // Writers returns a shared volume's writers, or the owner's connection. If that was lost,
 // it returns those of its identity that may take its place.
-func (s *State) Writers(id cluster.VolumeID) []cluster.Writer {
-	o := s.Ownership(id)
+func (s View) Writers(id cluster.VolumeID) []cluster.Writer {
+	v, found := s.cluster.VolumeByID(id)
+	if !found {
+		return nil
+	}
+	o := &v.Ownership
 	if o.Owner == nil || len(o.Writers) > 0 {
 		return o.Writers
 	}
 	return slices.DeleteFunc(s.ListedClients(id).Open, func(w cluster.Writer) bool { return !o.Owner.MayReturnAs(w) })
 }
 
-// Connected reports whether a writer's gateway still runs. An attach outlives its gateways.
-func (s *State) Connected(w cluster.Writer) bool {
-	return w.Attach || s.runs(w) && !s.Node(w.Gateway).Down
-}
-
-func (s *State) runs(w cluster.Writer) bool {
-	n := s.Node(w.Gateway)
-	return n != nil && !n.Removed && n.Joined == w.Joined
-}
-
-func (o *Ownership) ownerName() string {
+func (o *Ownership) OwnerName() string {
 	if o.Owner == nil {
 		return ""
 	}
@@ -135,29 +121,30 @@ func (o *Ownership) find(w cluster.Writer) int {
 	return slices.IndexFunc(o.Writers, func(listed cluster.Writer) bool { return listed.Same(w) })
 }
 
-func (t *txn) writable(id cluster.VolumeID) (*volume, error) {
-	if v := t.volumes[id]; v != nil && t.volumeNames[v.Name] == v {
-		return v, nil
+func (s View) writable(id cluster.VolumeID) (Volume, error) {
+	v, found := s.cluster.VolumeByID(id)
+	if !found || v.InTrash {
+		return v, fmt.Errorf("volume %d does not exist", id)
 	}
-	return nil, fmt.Errorf("volume %d does not exist", id)
+	return v, nil
 }
 
-func (t *txn) register(q *wire.Register) error {
+// Register gives a connection a generation, or says why it may not write.
+func (t Change) Register(q *wire.Register) (a wire.Registered, err error) {
 	if t.before(6) {
 		return t.register5(q)
 	}
 	v, err := t.writable(q.Volume)
 	if err != nil {
-		return err
+		return a, err
 	}
 	if q.Name != "" && q.Name != v.Name { // its gateway has yet to hear of the change
-		return fmt.Errorf("volume %d is no longer called %s", v.ID, q.Name)
+		return a, fmt.Errorf("volume %d is no longer called %s", v.ID, q.Name)
 	}
 	if q.Shared != v.Shared {
-		return fmt.Errorf("volume %s is no longer of the kind that was opened", v.Name)
+		return a, fmt.Errorf("volume %s is no longer of the kind that was opened", v.Name)
 	}
 	o, w := &v.Ownership, q.Writer
-	a := &t.result.Registered
 	switch {
 	case q.Lists != 0 && t.before(7):
 	case q.Lists != 0:
@@ -166,7 +153,7 @@ func (t *txn) register(q *wire.Register) error {
 		a.Refusal = wire.Barred
 	case o.mayBar(w):
 		a.Refusal = wire.Untagged
-	case t.shutsOut(&v.Volume, w):
+	case t.cluster.ShutsOut(v.Volume, w):
 		a.Refusal = wire.ShutOut
 	case q.Rival != 0 && o.Owner != nil && o.Owner.Token == q.Rival: // even if it was fenced on suspicion: its attach knows better
 		a.Refusal = wire.Owned
@@ -175,31 +162,30 @@ func (t *txn) register(q *wire.Register) error {
 	case q.Since != 0 && t.sessionEnded(v, w):
 		a.Refusal = wire.Replaced
 	default:
-		t.endWriters(v, true, func(old cluster.Writer) bool {
+		t.EndWriters(v, true, func(old cluster.Writer) bool {
 			silent := slices.Contains(q.Fence, old.Generation) && t.clientOf(v, q).has(old)
-			return silent || v.Shared && !old.Attach && !t.runs(old)
+			return silent || v.Shared && !old.Attach && !t.cluster.Runs(old)
 		})
 		switch {
 		case v.Shared:
-			*a = t.admitSharedWriter(v, q)
+			a = t.admitSharedWriter(v, q)
 		case q.Plain || q.Boot != 0:
-			*a = t.admitClient(v, q)
+			a = t.admitClient(v, q)
 		default:
 			a.Generation, a.Refusal = t.admitWriter(v, q)
 		}
 		a.Earlier = slices.Concat(a.Earlier, t.toSettle(v, q), t.earlierSessions(v, q))
 	}
-	a.Fence, a.Owner = o.Required, o.ownerName()
+	a.Fence, a.Owner = o.Required, o.OwnerName()
 	if !q.Plain && o.Owner != nil && o.Owner.Identity == w.Identity {
 		a.OwnerToken = o.Owner.Token
 	}
-	t.close()
-	return nil
+	return a, nil
 }
 
 // outdated reports whether another may have written since a writer had the generation that it goes on from.
 // Being listed is no excuse: a late copy of its first registration may have done that.
-func (v *volume) outdated(q *wire.Register) bool {
+func (v Volume) outdated(q *wire.Register) bool {
 	o := &v.Ownership
 	switch {
 	case q.Plain && q.Since != 0 && q.Since <= o.Ended:
@@ -224,14 +210,14 @@ func (o *Ownership) lastFreedBy(w cluster.Writer) bool {
 //
 // Unless the volume is shared, the writer must still be the owner. Another may have written otherwise, and
 // the log would not know its return if the volume was released with no bar, or if that other has its tag.
-func (t *txn) mayReturn(v *volume, q wire.Register) bool {
+func (t Change) mayReturn(v Volume, q wire.Register) bool {
 	owns := v.Ownership.ownedBy(q.Writer)
 	q.Writer.Token++ // a new connection has another
-	return (v.Shared || owns && v.Ownership.admits(q.Writer)) && t.vet(t.p.ClientTables[v.Name], v, &q).Refusal == 0
+	return (v.Shared || owns && v.Ownership.admits(q.Writer)) && t.vet(t.clients.ClientTables[v.Name], v, &q).Refusal == 0
 }
 
 // admitWriter returns a writer's generation, or why it gets none.
-func (t *txn) admitWriter(v *volume, q *wire.Register) (cluster.Generation, wire.Refusal) {
+func (t Change) admitWriter(v Volume, q *wire.Register) (cluster.Generation, wire.Refusal) {
 	o, w := &v.Ownership, q.Writer
 	switch at := o.find(w); {
 	case at >= 0:
@@ -243,10 +229,9 @@ func (t *txn) admitWriter(v *volume, q *wire.Register) (cluster.Generation, wire
 	case len(o.Writers) >= writers.MaxShared:
 		return 0, wire.Crowded
 	case v.Shared && o.Fence.Horizon == 0:
-		t.raiseFence(v, false) // so that its units may forget the writers of an earlier release
+		t.RaiseFence(v, false) // so that its units may forget the writers of an earlier release
 	}
-	t.p.Generation++
-	w.Generation = t.p.Generation
+	w.Generation = t.nextGeneration()
 	if !q.Plain && !v.Shared {
 		o.Offered = w.Generation
 	}
@@ -256,19 +241,11 @@ func (t *txn) admitWriter(v *volume, q *wire.Register) (cluster.Generation, wire
 	return w.Generation, 0
 }
 
-func (t *txn) ownEach(claims ...wire.Own) error {
-	own := t.own
+// Own takes a writer's claim, which it makes before its first write.
+func (t Change) Own(q wire.Own) (a wire.Owning) {
 	if t.before(6) {
-		own = t.own5
+		return t.own5(q)
 	}
-	for _, q := range claims {
-		t.result.Ownings = append(t.result.Ownings, own(q))
-		t.close()
-	}
-	return nil
-}
-
-func (t *txn) own(q wire.Own) (a wire.Owning) {
 	v, err := t.writable(q.Volume)
 	if err != nil {
 		return wire.Owning{Gone: true}
@@ -279,7 +256,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 		a.Refusal = wire.Barred
 	case o.mayBar(w):
 		a.Refusal = wire.Untagged
-	case t.shutsOut(&v.Volume, w):
+	case t.cluster.ShutsOut(v.Volume, w):
 		a.Refusal = wire.ShutOut
 	case at >= 0 && o.Writers[at] == w: // as for most shared writers, which must not each copy thousands of writers
 	case at >= 0 && o.Writers[at].Generation == w.Generation:
@@ -287,7 +264,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 		o.Writers[at] = w
 	case !o.admits(w):
 		a.Refusal = wire.Owned
-	case v.Shared || w.Generation <= o.Fence.Horizon || w.Generation > t.p.Generation:
+	case v.Shared || w.Generation <= o.Fence.Horizon || w.Generation > *t.generation:
 		a.Refusal = wire.Outdated
 	case t.sessionEnded(v, w):
 		a.Refusal = wire.Replaced
@@ -303,32 +280,34 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 	if a.Refusal == 0 && !v.Shared {
 		if !o.ownedBy(w) || o.Owner.Generation != w.Generation {
 			t.noteChange(v)
-			t.beginTenure(v)
+			if !t.before(8) { // the gateways must hear that another generation is about to write, even if it is the same client's
+				t.log.Announce(v.ID, NewOwner)
+			}
 		}
 		if !o.ownedBy(w) {
-			t.decideOwner(v, ActionOwn, fact.Fact{Kind: fact.Owned, Other: w.Identity, Value: t.Name(w.Gateway)})
+			t.decide(v, fact.Fact{Kind: fact.Owned, Other: w.Identity, Value: t.cluster.Name(w.Gateway)})
 		}
 		o.Owner = &w
 		t.noteWriter(v, w)
-		t.editClientTable(v.Name, func(r clientTable) clientTable { return r.wrote(v.ID, w, q.Tags, t.lost).listOwnersTags(v, q.Tags) })
+		t.EditClientTable(v.Name, func(r ClientTable) ClientTable { return r.wrote(v.ID, w, q.Tags, t.lost).listOwnersTags(v, q.Tags) })
 		t.hashOldTags(v.Name)
 	}
-	a.Owner = o.ownerName()
+	a.Owner = o.OwnerName()
 	return a
 }
 
-func (t *txn) leave(q *wire.Leave) error {
+func (t Change) Leave(q *wire.Leave) error {
 	if t.before(6) {
 		return t.leave5(q)
 	}
 	itself := func(w cluster.Writer) bool { return q.Token != 0 && w.Token == q.Token && w.Identity == q.Identity }
 	same := func(w cluster.Writer) bool { return itself(w) && w.Incarnation == q.Incarnation }
 	t.snapshotReaderLeft(q)
-	left := clientTable.left
+	left := ClientTable.left
 	if t.before(7) {
-		left = clientTable.left6
+		left = ClientTable.left6
 	}
-	t.editClientTable(q.Name, func(r clientTable) clientTable { return left(r, q, same) })
+	t.EditClientTable(q.Name, func(r ClientTable) ClientTable { return left(r, q, same) })
 	v, err := t.writable(q.Volume)
 	if err != nil {
 		return err
@@ -337,25 +316,24 @@ func (t *txn) leave(q *wire.Leave) error {
 	t.arrivalLeft(v, q)
 	o := &v.Ownership
 	final := q.Orderly || v.Shared // it ends a generation whose answer never arrived, too
-	ended := t.endWriters(v, !q.Drained, func(w cluster.Writer) bool {
+	ended := t.EndWriters(v, !q.Drained, func(w cluster.Writer) bool {
 		return w.Generation == q.Generation && cmp.Or(q.Identity, w.Identity) == w.Identity || final && same(w)
 	})
 	// An owner that was fenced on suspicion still frees the volume with its clean disconnect, unless another incarnation has gone on.
 	followed := o.Owner != nil && (len(o.Writers) > 0 || q.Generation < o.Owner.Generation)
 	if q.Orderly && o.Owner != nil && (len(ended) > 0 && o.ownedBy(ended[0]) || itself(*o.Owner) && !followed) {
-		t.decideOwner(v, ActionFree, fact.Fact{Kind: fact.Freed, Other: o.Owner.Identity})
+		t.decide(v, fact.Fact{Kind: fact.Freed, Other: o.Owner.Identity})
 		if o.Owner.Incarnation != 0 {
 			o.Freed = &freed{o.Owner.Token, o.Owner.Generation, o.Fence.Horizon}
 		}
 		o.Owner = nil
 	}
-	t.close()
 	return nil
 }
 
-// endWriters fences the writers that ends picks, and returns them. It leaves
+// EndWriters fences the writers that ends picks, and returns them. It leaves
 // an epoch open if servers must hear of that.
-func (t *txn) endWriters(v *volume, mayLand bool, ends func(cluster.Writer) bool) (ended []cluster.Writer) {
+func (t Change) EndWriters(v Volume, mayLand bool, ends func(cluster.Writer) bool) (ended []cluster.Writer) {
 	o := &v.Ownership
 	for _, w := range o.Writers {
 		if ends(w) {
@@ -369,22 +347,21 @@ func (t *txn) endWriters(v *volume, mayLand bool, ends func(cluster.Writer) bool
 		o.Writers = nil
 	}
 	t.noteChange(v)
-	t.raiseFence(v, mayLand)
+	t.RaiseFence(v, mayLand)
 	return ended
 }
 
-func (t *txn) noteChange(v *volume) {
+func (t Change) noteChange(v Volume) {
 	if !t.before(4) {
-		v.Ownership.Changed = t.cmd.Stamp.Wall
+		v.Ownership.Changed = t.entry.Wall
 	}
 }
 
-// raiseFence shuts out every generation so far but those in Writers. It is one
+// RaiseFence shuts out every generation so far but those in Writers. It is one
 // record, however many units the volume has.
-func (t *txn) raiseFence(v *volume, required bool) {
+func (t Change) RaiseFence(v Volume, required bool) {
 	o := &v.Ownership
-	t.p.Generation++
-	o.Fence = cluster.Fence{Horizon: t.p.Generation}
+	o.Fence = cluster.Fence{Horizon: t.nextGeneration()}
 	for _, w := range o.Writers {
 		o.Fence.Spared = append(o.Fence.Spared, w.Generation)
 	}
@@ -392,37 +369,24 @@ func (t *txn) raiseFence(v *volume, required bool) {
 		o.Required = o.Fence.Horizon
 	}
 	if required || v.Shared { // a shared unit forgets the writers that its fence refuses
-		c := t.epoch()
-		c.fences = append(c.fences, v.ID)
+		t.log.Announce(v.ID, NewFence)
 	}
 }
 
-// fenceAll ends all of a volume's writers. Its owner stays, as after a lost connection.
-func (t *txn) fenceAll(v *volume) {
+// FenceAll ends all of a volume's writers. Its owner stays, as after a lost connection.
+func (t Change) FenceAll(v Volume) {
 	v.Ownership.Writers = nil
-	t.raiseFence(v, true)
+	t.RaiseFence(v, true)
 	if !t.before(4) {
 		v.Ownership.Ended = v.Ownership.Fence.Horizon
 	}
 }
 
-func (t *txn) decideOwner(v *volume, action Action, f fact.Fact) {
-	c := t.epoch()
-	c.owners = append(c.owners, v.ID) // for the catalogs of its servers
-	f.Name = v.Name
-	t.decide(Decision{Action: action, Volumes: []string{v.Name}, Fact: f})
-}
-
-func (t *txn) release(c *Release) error {
+func (t Change) Release(v Volume, c *Release) error {
 	if t.before(6) {
-		return t.release5(c)
-	}
-	v, err := t.volume(c.Name)
-	if err != nil {
-		return err
+		return t.release5(v, c)
 	}
 	o := &v.Ownership
-	t.result.Volume = v.Volume
 	from := t.absentSharedWriters(v)
 	for _, w := range o.Writers {
 		from = append(from, w.Identity)
@@ -431,7 +395,7 @@ func (t *txn) release(c *Release) error {
 		from = append(from, o.Owner.Identity)
 	}
 	from = distinct(from)
-	if owner := o.ownerName(); len(from) > 0 && cmp.Or(c.Owner, owner) != owner {
+	if owner := o.OwnerName(); len(from) > 0 && cmp.Or(c.Owner, owner) != owner {
 		return fmt.Errorf("volume %s changed hands after the release was confirmed, so nothing was done: run the command again", v.Name)
 	}
 	if err := c.checkShown(v); err != nil {
@@ -447,10 +411,9 @@ func (t *txn) release(c *Release) error {
 		return nil
 	}
 	o.Owner = nil
-	t.fenceAll(v)
+	t.FenceAll(v)
 	if v.Shared {
-		open := t.epoch()
-		open.volumes = append(open.volumes, v.ID) // for the attaches: see cluster.Delta.Ended
+		t.log.Announce(v.ID, WritersEnded)
 	}
 	if !c.NoBar {
 		barred := slices.Clone(o.Barred)
@@ -459,21 +422,16 @@ func (t *txn) release(c *Release) error {
 		}
 		o.Barred = distinct(barred)
 	}
-	t.decideOwner(v, ActionRelease, fact.Fact{Kind: fact.Released, Names: from, On: !c.NoBar})
+	t.decide(v, fact.Fact{Kind: fact.Released, Names: from, On: !c.NoBar})
 	return nil
 }
 
-func (t *txn) readmit(c *Readmit) error {
+func (t Change) Readmit(v Volume, c *Readmit) error {
 	if t.before(6) {
-		return t.readmit5(c)
-	}
-	v, err := t.volume(c.Name)
-	if err != nil {
-		return err
+		return t.readmit5(v, c)
 	}
 	o := &v.Ownership
-	t.result.Volume = v.Volume
-	unknown := t.unlistedOn(v.Name)
+	unknown := t.UnlistedOn(v.Name)
 	if cluster.IsAddress(c.Identity) { // the operator speaks for the client that has it now, but any that a restore has forgotten may move there
 		if t.unlistedFor(v).mayBeOutdated(c.Identity) {
 			return fmt.Errorf("since the managers were restored, an outdated client of volume %s could return at any address, so %s cannot be readmitted: "+
@@ -481,8 +439,8 @@ func (t *txn) readmit(c *Readmit) error {
 		}
 		unknown = nil
 	}
-	outdated := func(e clientRecord) bool { return e.Identity == c.Identity && v.outdates(e) }
-	listed := o.bars(c.Identity) || slices.ContainsFunc(t.p.ClientTables[v.Name], outdated) || t.tagIsOutdated(t.p.ClientTables[v.Name], v, c.Identity, 0)
+	outdated := func(e ClientRecord) bool { return e.Identity == c.Identity && v.Outdates(e) }
+	listed := o.bars(c.Identity) || slices.ContainsFunc(t.clients.ClientTables[v.Name], outdated) || t.tagIsOutdated(t.clients.ClientTables[v.Name], v, c.Identity, 0)
 	hashed := t.unhash(v.Name, c.Identity)
 	reader := t.readmitSnapshotReader(c)
 	if !listed && !hashed && !unknown.mayBeOutdated(c.Identity) {
@@ -492,22 +450,22 @@ func (t *txn) readmit(c *Readmit) error {
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
 	}
 	t.hashEarlierRuns(v, c.Identity)
-	t.editClientTable(v.Name, func(r clientTable) clientTable {
+	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
 		// A guest that is not outdated stays. It may be saved, and the next write must outdate it.
-		return r.forget(func(e clientRecord) bool { return outdated(e) || e.Identity == c.Identity && t.lost(e) && !e.Guest })
+		return r.Forget(func(e ClientRecord) bool { return outdated(e) || e.Identity == c.Identity && t.lost(e) && !e.Guest })
 	})
 	t.readmitTag(v, c.Identity)
 	unknown.clear(c.Identity)
 	o.Barred = slices.DeleteFunc(slices.Clone(o.Barred), func(barred string) bool { return barred == cluster.Principal(c.Identity) })
-	t.decideOwner(v, ActionReadmitWriter, fact.Fact{Kind: fact.Readmitted, Other: c.Identity})
+	t.decide(v, fact.Fact{Kind: fact.Readmitted, Other: c.Identity})
 	return nil
 }
 
 // OutdatedConnections returns an identity's outdated connections to a volume whose ends the log has not heard of.
-func (s *State) OutdatedConnections(id cluster.VolumeID, identity string) (open []cluster.Writer) {
-	v := s.volumes[id]
-	for _, e := range s.p.ClientTables[v.Name] {
-		if e.Identity == identity && v.outdates(e) && !s.lost(e) {
+func (s View) OutdatedConnections(id cluster.VolumeID, identity string) (open []cluster.Writer) {
+	v, _ := s.cluster.VolumeByID(id)
+	for _, e := range s.clients.ClientTables[v.Name] {
+		if e.Identity == identity && v.Outdates(e) && !s.lost(e) {
 			open = append(open, e.Writer)
 		}
 	}

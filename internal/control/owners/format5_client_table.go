@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"cmp"
@@ -26,7 +26,7 @@ type clientRecord5 struct {
 }
 
 // sharesGateway reports whether two plain connections lead to one process of a gateway.
-func (v *clientRecord) sharesGateway(e clientRecord) bool {
+func (v *ClientRecord) sharesGateway(e ClientRecord) bool {
 	return !v.Attach && !e.Attach && v.Gateway == e.Gateway && v.Joined == e.Joined
 }
 
@@ -34,17 +34,17 @@ func (v *clientRecord) sharesGateway(e clientRecord) bool {
 //
 // A guest that disconnects cleanly may have been saved, whatever errors it has had, and any later start may be the one that
 // resumes it. So it gives its start up, unless it would then shut out the run that has taken its place.
-func (r clientTable) left5(q *wire.Leave, itself func(cluster.Writer) bool) clientTable {
+func (r ClientTable) left5(q *wire.Leave, itself func(cluster.Writer) bool) ClientTable {
 	for i := range r {
 		if (q.Orderly || q.DisconnectedWithCache) && r[i].Guest && itself(r[i].Writer) && !r.succeeded(r[i]) {
 			r[i].Start = 0
 		}
 	}
-	return r.forget(func(v clientRecord) bool { return itself(v.Writer) && (q.Orderly && !v.Guest || q.Unopened && !v.Lost) }).lose5(itself)
+	return r.Forget(func(v ClientRecord) bool { return itself(v.Writer) && (q.Orderly && !v.Guest || q.Unopened && !v.Lost) }).lose5(itself)
 }
 
 // lose5 marks connections as lost. Each client keeps one client record for all those that it has lost on a volume.
-func (r clientTable) lose5(which func(cluster.Writer) bool) clientTable {
+func (r ClientTable) lose5(which func(cluster.Writer) bool) ClientTable {
 	for i := len(r) - 1; i >= 0; i-- {
 		v := r[i]
 		if v.Lost || !which(v.Writer) {
@@ -54,7 +54,7 @@ func (r clientTable) lose5(which func(cluster.Writer) bool) clientTable {
 			r = slices.Delete(r, i, i+1)
 			continue
 		}
-		at := slices.IndexFunc(r, func(o clientRecord) bool {
+		at := slices.IndexFunc(r, func(o ClientRecord) bool {
 			return o.Lost && !o.Socket && !v.Socket && o.Identity == v.Identity && o.Boot == v.Boot && o.Start == v.Start && o.Guest == v.Guest && o.Volume == v.Volume
 		})
 		if at < 0 {
@@ -73,14 +73,14 @@ func (r clientTable) lose5(which func(cluster.Writer) bool) clientTable {
 // An owner with no client record of its own takes nobody's place. Its claim may have arrived
 // after its connection's end, and those client records are then all that remembers its client. So it may
 // be a guest, unless it has an incarnation: then it is a process behind an attach.
-func (r clientTable) wrote5(id cluster.VolumeID, owner cluster.Writer, keepOpen bool) clientTable {
-	var own clientRecord
-	at := slices.IndexFunc(r, func(v clientRecord) bool { return v.Is(owner) })
+func (r ClientTable) wrote5(id cluster.VolumeID, owner cluster.Writer, keepOpen bool) ClientTable {
+	var own ClientRecord
+	at := slices.IndexFunc(r, func(v ClientRecord) bool { return v.Is(owner) })
 	listed := at >= 0
 	if listed {
 		own = r[at]
 	}
-	followed := func(v clientRecord) bool {
+	followed := func(v ClientRecord) bool {
 		return listed && v.Identity == owner.Identity && !v.Is(owner) && own.standsFor(v, id)
 	}
 	for i := range r {
@@ -92,21 +92,21 @@ func (r clientTable) wrote5(id cluster.VolumeID, owner cluster.Writer, keepOpen 
 			r[i].Beside = own.beside(r[i])
 		}
 	}
-	return r.forget(func(v clientRecord) bool { return followed(v) && !v.Covered })
+	return r.Forget(func(v ClientRecord) bool { return followed(v) && !v.Covered })
 }
 
 // settleCovered returns the covered connections that a new writer would outdate, to be asked for a sign of life.
 // One that showed none is forgotten, just as if it had been lost before its identity returned.
 //
 // A gateway's silence says nothing of a client that has not left that gateway. Such a connection is an ordinary one again.
-func (t *txn) settleCovered(v *volume, q *wire.Register) (ask []cluster.Writer) {
-	t.editClientTable(v.Name, func(r clientTable) clientTable {
+func (t Change) settleCovered(v Volume, q *wire.Register) (ask []cluster.Writer) {
+	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
 		for i, e := range r {
 			if e.Beside && !t.abandoned(e) && slices.Contains(q.Unheard, e.Generation) {
 				r[i].Covered = false
 			}
 		}
-		r = r.forget(func(e clientRecord) bool { return e.Covered && slices.Contains(q.Silent, e.Generation) })
+		r = r.Forget(func(e ClientRecord) bool { return e.Covered && slices.Contains(q.Silent, e.Generation) })
 		for _, e := range r {
 			if e.Covered && !e.MayReturnAs(q.Writer) && !e.returnsAs(q.Writer, q.Guest) {
 				ask = append(ask, e.Writer)
@@ -118,21 +118,23 @@ func (t *txn) settleCovered(v *volume, q *wire.Register) (ask []cluster.Writer) 
 }
 
 // abandoned reports whether a covered connection has ended with its gateway.
-func (s *State) abandoned(v clientRecord) bool { return v.Covered && !v.Attach && !s.runs(v.Writer) }
+func (s View) abandoned(v ClientRecord) bool {
+	return v.Covered && !v.Attach && !s.cluster.Runs(v.Writer)
+}
 
 // loseEarlier5 marks as lost those of a client's connections that showed no life, or whose gateway has restarted.
-func (t *txn) loseEarlier5(r clientTable, q *wire.Register) clientTable {
+func (t Change) loseEarlier5(r ClientTable, q *wire.Register) ClientTable {
 	return r.lose5(func(old cluster.Writer) bool {
-		return old.Identity == q.Writer.Identity && !old.Is(q.Writer) && (slices.Contains(q.Fence, old.Generation) || !old.Attach && !t.runs(old))
+		return old.Identity == q.Writer.Identity && !old.Is(q.Writer) && (slices.Contains(q.Fence, old.Generation) || !old.Attach && !t.cluster.Runs(old))
 	})
 }
 
 // admitPlain5 registers a plain client, or a guest, of a volume that is not shared.
-func (t *txn) admitPlain5(v *volume, q *wire.Register) (a wire.Registered) {
+func (t Change) admitPlain5(v Volume, q *wire.Register) (a wire.Registered) {
 	w := q.Writer
-	t.editClientTable(v.Name, func(r clientTable) clientTable {
+	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
 		r = t.loseEarlier5(r, q)
-		at := slices.IndexFunc(r, func(e clientRecord) bool { return e.Is(w) })
+		at := slices.IndexFunc(r, func(e ClientRecord) bool { return e.Is(w) })
 		switch {
 		case at >= 0 && q.Since == 0: // the call was repeated
 			a.Generation = r[at].Generation
@@ -147,7 +149,7 @@ func (t *txn) admitPlain5(v *volume, q *wire.Register) (a wire.Registered) {
 			return r
 		}
 		w.Generation = a.Generation
-		own := clientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, Volume: v.ID}
+		own := ClientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, Volume: v.ID}
 		switch {
 		case t.before(5):
 		case at >= 0:
@@ -155,31 +157,31 @@ func (t *txn) admitPlain5(v *volume, q *wire.Register) (a wire.Registered) {
 		case q.Plain && q.Since != 0: // its client record was merged or forgotten, so it may have opened before any other
 			own.First = 1
 		}
-		return append(r.forget(func(e clientRecord) bool { return e.Is(w) }), own)
+		return append(r.Forget(func(e ClientRecord) bool { return e.Is(w) }), own)
 	})
 	return a
 }
 
 // vet5 refuses a new connection that may be the return of an outdated client. It names those whose clean disconnect may be on its way.
-func (t *txn) vet5(r clientTable, v *volume, q *wire.Register) (a wire.Registered) {
+func (t Change) vet5(r ClientTable, v Volume, q *wire.Register) (a wire.Registered) {
 	if t.unlistedFor(v).refuses(q) {
 		return wire.Registered{Refusal: wire.Unlisted}
 	}
 	for _, e := range r {
-		moved := v.outdates(e) && q.Writer.MayHaveMovedFrom(e.Identity)
+		moved := v.Outdates(e) && q.Writer.MayHaveMovedFrom(e.Identity)
 		switch {
 		case moved && (t.lost(e) || v.Shared):
 			return wire.Registered{Refusal: wire.Untagged}
 		case moved && !slices.Contains(q.Alive, e.Generation): // one that still answers at its address has not moved
 			a.Refusal, a.Earlier = wire.Untagged, append(a.Earlier, e.Writer)
-		case !v.outdates(e) || e.before(q.Boot) || !e.mayReturnAs(q.Writer, q.Guest) && !r.mayResume(e, q):
+		case !v.Outdates(e) || e.before(q.Boot) || !e.mayReturnAs(q.Writer, q.Guest) && !r.mayResume(e, q):
 		case t.lost(e):
 			return wire.Registered{Refusal: wire.Interrupted}
 		case !t.before(5) || !slices.Contains(q.Alive, e.Generation):
 			a.Refusal, a.Earlier = wire.Interrupted, append(a.Earlier, e.Writer)
 		}
 	}
-	if len(r) >= maxClientRecords && !v.Shared { // there it is asked about listed connections too
+	if len(r) >= MaxClientRecords && !v.Shared { // there it is asked about listed connections too
 		return wire.Registered{Refusal: wire.Crowded}
 	}
 	return a
@@ -189,18 +191,18 @@ func (t *txn) vet5(r clientTable, v *volume, q *wire.Register) (a wire.Registere
 const maxElsewhere = 8
 
 // opened returns the generation that the client record's connection first had.
-func (v *clientRecord) opened() cluster.Generation { return cmp.Or(v.First, v.Generation) }
+func (v *ClientRecord) opened() cluster.Generation { return cmp.Or(v.First, v.Generation) }
 
 // beside reports whether a connection came through the same gateway as this one, or was open at some time since this
 // one opened. Then this one is not where its client went when its gateway died.
-func (v *clientRecord) beside(e clientRecord) bool {
+func (v *ClientRecord) beside(e ClientRecord) bool {
 	return v.sharesGateway(e) || max(e.Generation, e.Seen) >= v.opened()
 }
 
 // noteKept takes note of which other connections of a new one's identity are still open. Only so many were asked about.
-func (t *txn) noteKept(v *volume, q *wire.Register, granted cluster.Generation) {
+func (t Change) noteKept(v Volume, q *wire.Register, granted cluster.Generation) {
 	var ask []cluster.Writer
-	r, own := t.p.ClientTables[v.Name], clientRecord{Writer: q.Writer, clientRecord5: clientRecord5{First: granted}}
+	r, own := t.clients.ClientTables[v.Name], ClientRecord{Writer: q.Writer, clientRecord5: clientRecord5{First: granted}}
 	for i, e := range slices.Backward(r) {
 		if e.Volume != v.ID || e.Socket || e.Is(q.Writer) || e.Identity != q.Writer.Identity || e.Untagged || t.lost(e) {
 			continue
@@ -218,21 +220,21 @@ func (t *txn) noteKept(v *volume, q *wire.Register, granted cluster.Generation) 
 	}
 }
 
-// dropGuesses makes every covered connection an ordinary one, which is remembered when it is lost.
-func (t *txn) dropGuesses() {
-	for _, r := range t.p.ClientTables {
+// DropGuesses makes every covered connection an ordinary one, which is remembered when it is lost.
+func (t Change) DropGuesses() {
+	for _, r := range t.clients.ClientTables {
 		for i := range r {
 			r[i].clientRecord5 = clientRecord5{}
 		}
 	}
 }
 
-// markUntagged marks an earlier release's plain clients that have no tag.
-func (t *txn) markUntagged() {
-	for _, r := range t.p.ClientTables {
+// MarkUntagged marks an earlier release's plain clients that have no tag.
+func (t Change) MarkUntagged() {
+	for _, r := range t.clients.ClientTables {
 		for i, e := range r {
 			r[i].Untagged = !e.Guest && !e.Socket && !strings.Contains(e.Identity, "/")
-			if v := t.volumes[e.Volume]; v != nil && v.Ownership.ownerName() == e.Identity && (v.Ownership.ownedBy(e.Writer) || !v.Ownership.Owner.Attach) {
+			if v, found := t.cluster.VolumeByID(e.Volume); found && v.Ownership.OwnerName() == e.Identity && (v.Ownership.ownedBy(e.Writer) || !v.Ownership.Owner.Attach) {
 				v.Ownership.Owner = new(*v.Ownership.Owner)
 				v.Ownership.Owner.Untagged = r[i].Untagged
 			}

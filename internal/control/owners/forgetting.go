@@ -1,4 +1,4 @@
-package placement
+package owners
 
 import (
 	"fmt"
@@ -20,32 +20,32 @@ import (
 // of a cache that began after it. A change can therefore only make a release forget less.
 
 // LastClient returns a generation that no client of the volume has passed, and that each new connection will pass.
-func (s *State) LastClient(id cluster.VolumeID) cluster.Generation {
-	v := s.volumes[id]
-	if v == nil {
+func (s View) LastClient(id cluster.VolumeID) cluster.Generation {
+	v, found := s.cluster.VolumeByID(id)
+	if !found {
 		return 0
 	}
 	last := v.Ownership.Fence.Horizon
-	for _, e := range s.p.ClientTables[v.Name] {
+	for _, e := range s.clients.ClientTables[v.Name] {
 		last = max(last, e.newest())
 	}
 	return last
 }
 
 // newest returns the generation of the client's last connection. Before level 8 it misses one whose record was merged.
-func (v *clientRecord) newest() cluster.Generation { return max(v.Generation, v.Newest) }
+func (v *ClientRecord) newest() cluster.Generation { return max(v.Generation, v.Newest) }
 
 // InUse reports whether a volume has an owner, or a shared writer that has neither left cleanly nor been released.
-func (s *State) InUse(id cluster.VolumeID) bool {
-	v := s.volumes[id]
-	if v == nil {
+func (s View) InUse(id cluster.VolumeID) bool {
+	v, found := s.cluster.VolumeByID(id)
+	if !found {
 		return false
 	}
 	o := &v.Ownership
 	if o.Owner != nil || len(o.Writers) > 0 {
 		return true
 	}
-	return v.Shared && slices.ContainsFunc(s.p.ClientTables[v.Name], func(e clientRecord) bool {
+	return v.Shared && slices.ContainsFunc(s.clients.ClientTables[v.Name], func(e ClientRecord) bool {
 		mayWrite := e.Volume == v.ID && !e.Viewer && !e.Outdated && !o.bars(e.Identity)
 		return mayWrite && !e.DisconnectedCleanly && e.Generation > o.Ended
 	})
@@ -53,7 +53,7 @@ func (s *State) InUse(id cluster.VolumeID) bool {
 
 // limitsOf reports whether a release has the narrower meaning, and returns the identities that it must keep
 // because the operator was not shown them as they are now.
-func (s *State) limitsOf(v *volume, c *Release) (inUse bool, unshown map[string]bool) {
+func (s View) limitsOf(v Volume, c *Release) (inUse bool, unshown map[string]bool) {
 	unshown = map[string]bool{}
 	if c.Checked {
 		listed := s.ListedClients(v.ID)
@@ -64,7 +64,7 @@ func (s *State) limitsOf(v *volume, c *Release) (inUse bool, unshown map[string]
 			delete(unshown, identity)
 		}
 	}
-	for _, e := range s.p.ClientTables[v.Name] {
+	for _, e := range s.clients.ClientTables[v.Name] {
 		if c.LastClient != 0 && e.newest() > c.LastClient && e.Identity != c.Owner {
 			unshown[e.Identity] = true
 		}
@@ -75,17 +75,17 @@ func (s *State) limitsOf(v *volume, c *Release) (inUse bool, unshown map[string]
 // FitRelease prepares a release for the log's level. Level 7 has none of the limits above but the present owner's, so
 // a release that would forget more there is refused. The exception is an owner known only by its address:
 // after a restore no other command lets it write again, so the question's warning has to do.
-func (s *State) FitRelease(c *Release) error {
-	v := s.volumeNames[c.Name]
-	if s.Level() >= 8 || v == nil {
+func (s View) FitRelease(c *Release) error {
+	v, found := s.cluster.VolumeByName(c.Name)
+	if s.cluster.Level() >= 8 || !found {
 		return nil
 	}
 	inUse, unshown := s.limitsOf(v, c)
 	c.InUse, c.LastClient = false, 0
-	mayBeSaved := func(e clientRecord) bool { return e.Guest || e.OnSocket }
-	hasSaved := s.p.Hashed[v.Name].len() > 0 || slices.ContainsFunc(s.p.ClientTables[v.Name], mayBeSaved)
+	mayBeSaved := func(e ClientRecord) bool { return e.Guest || e.OnSocket }
+	hasSaved := s.clients.Hashed[v.Name].len() > 0 || slices.ContainsFunc(s.clients.ClientTables[v.Name], mayBeSaved)
 	owner := v.Ownership.Owner
-	hidesGuests := s.unlistedOn(v.Name).mayHideGuests() && (owner == nil || !cluster.IsAddress(owner.Identity))
+	hidesGuests := s.UnlistedOn(v.Name).mayHideGuests() && (owner == nil || !cluster.IsAddress(owner.Identity))
 	forgetsMore := len(unshown) > 0 || hidesGuests || hasSaved && owner == nil
 	if c.NoBar && inUse && forgetsMore {
 		return fmt.Errorf("until `causeway upgrade finish`, this release would also forget clients of volume %s that may be "+
@@ -96,25 +96,24 @@ func (s *State) FitRelease(c *Release) error {
 
 // forgetClients takes an operator's word that the clients which a volume is released from, and those that
 // have no connection, have no cache either.
-func (t *txn) forgetClients(v *volume, c *Release, from []string) {
-	if d := t.describeClients(v); d.Restricted || len(d.Listed) > 0 || d.Hashed != 0 {
-		open := t.epoch()
-		open.owners = append(open.owners, v.ID) // or a restore would keep those clients out again
+func (t Change) forgetClients(v Volume, c *Release, from []string) {
+	if d := t.DescribeClients(v); d.Restricted || len(d.Listed) > 0 || d.Hashed != 0 {
+		t.log.Announce(v.ID, NewOwner) // or a restore would keep those clients out again
 	}
 	inUse, unshown := v.Ownership.Owner != nil, map[string]bool(nil)
 	if !t.before(8) {
 		inUse, unshown = t.limitsOf(v, c)
 	}
-	if !inUse || t.before(8) || !t.unlistedOn(v.Name).mayHideGuests() {
+	if !inUse || t.before(8) || !t.UnlistedOn(v.Name).mayHideGuests() {
 		t.forgetUnlisted(v.Name)
 	}
 	if !inUse {
-		delete(t.p.Hashed, v.Name)
+		delete(t.clients.Hashed, v.Name)
 	}
 	connected := t.mayBeConnected(v, c) // none is, before level 7
-	t.editClientTable(v.Name, func(r clientTable) clientTable {
+	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
 		tagged := slices.DeleteFunc(slices.Clone(from), func(host string) bool { return !r.hasTagsOf(host, nil) || c.AllAnswered && !c.sees(host) })
-		return r.forget(func(e clientRecord) bool {
+		return r.Forget(func(e ClientRecord) bool {
 			neighbour := e.Process && !t.lost(e) && !v.Ownership.ownedBy(e.Writer) && slices.Contains(tagged, e.Identity)
 			gone := t.lost(e) && !connected(e) || slices.Contains(from, e.Identity) && !neighbour
 			mayBeFrozen := e.Guest || e.OnSocket && !slices.Contains(from, cluster.Principal(e.Identity))
