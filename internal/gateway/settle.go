@@ -68,7 +68,7 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 				continue
 			}
 			again = true
-			logNamedItsClient := q.Shared && last.Refusal == 0 // see placement/same_client.go
+			logNamedItsClient := q.Shared && last.Refusal == 0 // see owners/same_client.go
 			if logNamedItsClient || w.MayReturnAs(q.Writer) {
 				q.Fence = append(q.Fence, w.Generation)
 				g.pipeline.log.Info("fencing a client's earlier connection", "client", w.Identity, "generation", w.Generation)

@@ -12,7 +12,7 @@ import (
 )
 
 // A shared volume's socket is one writer for many clients. Any of them may give its writes up, and go over to a twin:
-// another writer that may have the same client (see placement/same_client.go). Other clients may keep both writers open
+// another writer that may have the same client (see owners/same_client.go). Other clients may keep both writers open
 // meanwhile, so neither one's end nor its start can be relied on.
 //
 // So every handshake on such a socket registers, which asks the twins. Each must say that no write of a connection that

@@ -3,7 +3,7 @@ package wire
 import "causeway/internal/cluster"
 
 // A gateway makes these calls to the leader for its writers. Each is safe to
-// repeat. placement/owner.go has the rules. The code is NotFound if the volume is gone.
+// repeat. control/owners has the rules. The code is NotFound if the volume is gone.
 
 // Register asks to let a client write. It makes nobody the owner.
 type Register struct {

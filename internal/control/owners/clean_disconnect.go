@@ -23,16 +23,18 @@ func (r ClientTable) left(q *wire.Leave, itself func(cluster.Writer) bool) Clien
 	}
 	own := r[at]
 	// A process that may have kept its cache past its clean disconnect has kept its token too.
-	leftToAttach := q.Orderly && own.Socket || (q.Orderly || q.DisconnectedWithCache) && own.Process
-	cleared := q.Orderly && (own.Viewer || r.overtakenByOwnTool(own))
-	neverOpened := q.Unopened && !own.Lost
+	leftToAttach := q.Orderly && own.kind == socketWriter || (q.Orderly || q.DisconnectedWithCache) && own.kind == socketProcess
+	cleared := q.Orderly && (own.kind == viewer || r.overtakenByOwnTool(own))
+	neverOpened := q.Unopened && !own.ended()
 	if leftToAttach || cleared || neverOpened {
 		return slices.Delete(r, at, at+1)
 	}
-	r[at].Dropped = own.Viewer
-	if q.Orderly {
-		r[at].part()
+	switch {
+	case own.kind == viewer:
+		r[at].state = dropped
+	case q.Orderly:
 		r = r.Forget(own.outlives)
+		return r.disconnect(slices.Index(r, own), own.cleanEnd()).lose(itself)
 	}
 	return r.lose(itself)
 }
@@ -40,40 +42,35 @@ func (r ClientTable) left(q *wire.Leave, itself func(cluster.Writer) bool) Clien
 // left6 is left for the entries before level 7.
 func (r ClientTable) left6(q *wire.Leave, itself func(cluster.Writer) bool) ClientTable {
 	r = r.Forget(func(v ClientRecord) bool {
-		uncached := q.Orderly && !v.outlastsCleanDisconnect6() || q.DisconnectedWithCache && v.Process || q.Unopened && !v.Lost
+		uncached := q.Orderly && !v.outlastsCleanDisconnect6() || q.DisconnectedWithCache && v.kind == socketProcess || q.Unopened && !v.ended()
 		return itself(v.Writer) && uncached
 	})
-	for i := range r {
+	for i := len(r) - 1; i >= 0; i-- {
 		if q.Orderly && itself(r[i].Writer) {
-			r[i].DisconnectedCleanly = true
+			r = r.disconnect(i, max(r[i].state, disconnected))
 		}
 	}
 	return r.lose(itself)
 }
 
 func (v *ClientRecord) outlastsCleanDisconnect6() bool {
-	return v.Guest || !v.Untagged && v.Boot == 0 && !v.SharedWriter && !v.Socket
-}
-
-// part takes note of a clean disconnect.
-func (v *ClientRecord) part() {
-	v.DisconnectedCleanly, v.Departed = true, !v.outlastsCleanDisconnect6()
+	return v.Guest || !v.Untagged && v.Boot == 0 && !v.SharedWriter && v.kind != socketWriter
 }
 
 // mayStartAfresh reports whether a client has disconnected cleanly, and has only this name to come by when it has no cache.
 func (v *ClientRecord) mayStartAfresh() bool {
 	system := v.Initiator && v.Boot != 0
-	return v.Departed && (v.Untagged || system)
+	return v.Departed() && (v.Untagged || system)
 }
 
 // mayHaveMovedTo reports whether a writer may be the client record's client, at a new address.
 func (v *ClientRecord) mayHaveMovedTo(w cluster.Writer) bool {
-	return w.MayHaveMovedFrom(v.Identity) && !v.Departed
+	return w.MayHaveMovedFrom(v.Identity) && !v.Departed()
 }
 
 // outlives reports whether a client record is a later mount than another of its identity, which has disconnected cleanly.
 func (v *ClientRecord) outlives(e ClientRecord) bool {
-	return e.Departed && e.Identity == v.Identity && e.Generation < v.Generation && e.before(v.Boot)
+	return e.Departed() && e.Identity == v.Identity && e.Generation < v.Generation && e.before(v.Boot)
 }
 
 // overtakenByOwnTool reports whether a client with no tag was outdated only by a tool of its own

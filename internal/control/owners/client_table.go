@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
@@ -39,88 +37,6 @@ type ClientTable []ClientRecord
 // clientTables go by a volume's name. None is empty.
 type clientTables map[string]ClientTable
 
-var sortingEncoder, _ = cbor.CanonicalEncOptions().EncMode()
-
-// MarshalCBOR sorts the names, so that equal states give equal snapshots.
-func (r clientTables) MarshalCBOR() ([]byte, error) {
-	if len(r) == 0 {
-		r = nil
-	}
-	return sortingEncoder.Marshal(map[string]ClientTable(r))
-}
-
-// ClientRecord is one connection, or all the lost ones of a client.
-type ClientRecord struct {
-	// Writer's Token is zero if the client record stands for several connections. No one clean disconnect ends it then.
-	cluster.Writer
-	// Boot, if set, names a start of its host or a mount, which its cache does not outlast.
-	Boot   cluster.Nonce `cbor:",omitempty"`
-	Volume cluster.VolumeID
-	Lost   bool `cbor:",omitempty"`
-	Guest  bool `cbor:",omitempty"`
-	// Ousted means that a later connection of its identity has written to its shared volume. Its own clean disconnect still ends it.
-	Ousted bool `cbor:",omitempty"`
-	// DisconnectedCleanly means that all its connections ended with a clean disconnect. It is Lost too.
-	DisconnectedCleanly bool `cbor:"Parted,omitempty" json:"Parted"`
-	// Departed is set with DisconnectedCleanly for a shared writer, a mount or a client with no tag. Level 6 forgot those, so a rule about them needs no guard.
-	Departed bool `cbor:",omitempty" json:",omitempty"`
-	// Socket marks the writer of an attach's socket, on a shared volume. Process marks a process there, on any other.
-	Socket  bool `cbor:",omitempty"`
-	Process bool `cbor:",omitempty"`
-	// SharedWriter marks a client record of a shared volume.
-	SharedWriter bool `cbor:"Sharer,omitempty" json:"Sharer"`
-	// ByTag, from level 8, marks a shared writer whose client goes by its tag, under any certificate. See same_client.go.
-	ByTag bool `cbor:",omitempty" json:",omitempty"`
-	// Placeless marks a shared writer that has returned to a full volume, and is not yet among its writers. See places.go.
-	Placeless bool `cbor:",omitempty" json:",omitempty"`
-	// Unclaimed marks a shared writer that cannot write until it has asked the log. Watches marks one that was not told of such siblings. See siblings.go.
-	Unclaimed bool `cbor:",omitempty" json:",omitempty"`
-	Watches   bool `cbor:",omitempty" json:",omitempty"`
-	// Initiator marks the session of an iSCSI initiator that has a tag. Viewer marks one with a write-protected disk instead.
-	Initiator bool `cbor:",omitempty" json:",omitempty"`
-	Viewer    bool `cbor:",omitempty" json:",omitempty"`
-	// Dropped means that a viewer's session has ended with no logout. OnSocket marks the tag of a process.
-	Dropped  bool `cbor:",omitempty" json:",omitempty"`
-	OnSocket bool `cbor:",omitempty" json:",omitempty"`
-	// Outdated means that another has written to Volume since. Replaced says the same of a later volume of its name.
-	Outdated bool             `cbor:",omitempty"`
-	Replaced cluster.VolumeID `cbor:",omitempty"`
-	// Renamed means that Volume lives on under another name. So the client record is outdated even on a new volume that nobody has written.
-	Renamed bool `cbor:",omitempty" json:",omitempty"`
-	// Newest, from level 8, is the highest generation of the connections that the client record stands for. See forgetting.go.
-	Newest cluster.Generation `cbor:",omitempty" json:",omitempty"`
-	clientRecord5
-}
-
-func (v *ClientRecord) OutdatedOn(id cluster.VolumeID) bool {
-	return !v.Socket && (v.Volume == id && v.Outdated || v.Replaced == id || v.Renamed)
-}
-
-// before reports whether the client record is known to be from another start of its host, or another mount.
-func (v *ClientRecord) before(boot cluster.Nonce) bool {
-	return v.Boot != boot && v.Boot != 0 && boot != 0
-}
-
-// mayReturnAs reports whether a connection could be that of the client record's client. A guest returns as a guest, and with its start if it has one.
-// Only a guest can return with a start that it did not have.
-func (v *ClientRecord) mayReturnAs(w cluster.Writer, guest bool) bool {
-	return v.Identity == w.Identity && (v.Start == w.Start || v.Start == 0 && v.Guest) && (guest || !v.Guest)
-}
-
-// returnsAs reports whether a writer is taken for the client record's client, so that its write is no news to that.
-func (v *ClientRecord) returnsAs(w cluster.Writer, guest bool) bool {
-	return v.mayReturnAs(w, guest) && !v.Untagged && !w.Untagged
-}
-
-func (v *ClientRecord) outdate(on cluster.VolumeID) {
-	v.Covered = false // see clientRecord5
-	if v.Volume == on {
-		v.Outdated = true
-	} else {
-		v.Replaced = on
-	}
-}
-
 func (r ClientTable) Forget(which func(ClientRecord) bool) ClientTable {
 	return slices.DeleteFunc(r, which)
 }
@@ -134,35 +50,33 @@ func (r ClientTable) count(which func(ClientRecord) bool) (n int) {
 	return n
 }
 
-// current reports whether nobody else has written under the volume's name since the client record began.
-func (v *ClientRecord) current() bool { return !v.Outdated && v.Replaced == 0 }
-
-// lose marks connections as lost. Each client keeps one client record for all those that it has lost on a volume.
+// lose marks the connections that are still open as lost.
 func (r ClientTable) lose(which func(cluster.Writer) bool) ClientTable {
 	for i := len(r) - 1; i >= 0; i-- {
-		v := r[i]
-		if v.Lost || !which(v.Writer) {
-			continue
+		if !r[i].ended() && which(r[i].Writer) {
+			r = r.disconnect(i, lost)
 		}
-		at := slices.IndexFunc(r, func(o ClientRecord) bool { return o.Lost && o.alike(v) })
-		if at < 0 {
-			r[i].Lost = true
-			continue
-		}
-		all := &r[at]
-		all.Token, all.DisconnectedCleanly, all.Renamed = 0, all.DisconnectedCleanly && v.DisconnectedCleanly, all.Renamed || v.Renamed
-		all.Outdated, all.Replaced = all.Outdated || v.Outdated, max(all.Replaced, v.Replaced)
-		all.Initiator, all.Newest = all.Initiator || v.Initiator, max(all.Newest, v.Newest)
-		r = slices.Delete(r, i, i+1)
 	}
 	return r
 }
 
-// alike reports whether two client records to one volume shut out the same connections once they are outdated.
-func (v *ClientRecord) alike(e ClientRecord) bool {
-	sameName := v.Identity == e.Identity && v.Start == e.Start && v.Boot == e.Boot
-	sameKind := v.Guest == e.Guest && v.Process == e.Process && v.Viewer == e.Viewer && v.Departed == e.Departed && v.OnSocket == e.OnSocket
-	return sameName && sameKind && v.Volume == e.Volume && !v.Socket && !e.Socket
+// disconnect takes note of how a connection has ended. Each client keeps one client record for all those that have ended on a volume.
+func (r ClientTable) disconnect(i int, how connectionState) ClientTable {
+	v := r[i]
+	v.state = how
+	at := slices.IndexFunc(r, func(o ClientRecord) bool { return o.ended() && o.alike(v) })
+	if r[i].ended() || at < 0 {
+		r[i] = v
+		return r
+	}
+	all := &r[at]
+	if all.disconnectedCleanly() && !v.disconnectedCleanly() {
+		all.state = lost
+	}
+	all.Token, all.Renamed = 0, all.Renamed || v.Renamed
+	all.Outdated, all.Replaced = all.Outdated || v.Outdated, max(all.Replaced, v.Replaced)
+	all.Initiator, all.Newest = all.Initiator || v.Initiator, max(all.Newest, v.Newest)
+	return slices.Delete(r, i, i+1)
 }
 
 // wrote takes note of a new owner. It outdates every other cache. Its client record stands for
@@ -171,7 +85,7 @@ func (v *ClientRecord) alike(e ClientRecord) bool {
 // An owner with no client record of its own takes nobody's place. Its claim may have arrived
 // after its connection's end, and those client records are then all that remembers its client. So it may
 // be a guest, unless it has an incarnation: then it is a process behind an attach, and may have tags.
-func (r ClientTable) wrote(id cluster.VolumeID, owner cluster.Writer, tags []string, lost func(ClientRecord) bool) ClientTable {
+func (r ClientTable) wrote(id cluster.VolumeID, owner cluster.Writer, tags []string, isLost func(ClientRecord) bool) ClientTable {
 	own := ClientRecord{Writer: owner, Guest: owner.Incarnation == 0}
 	at := slices.IndexFunc(r, func(v ClientRecord) bool { return v.Is(owner) })
 	if at >= 0 {
@@ -182,7 +96,7 @@ func (r ClientTable) wrote(id cluster.VolumeID, owner cluster.Writer, tags []str
 			r[i].Identity = owner.Identity
 		}
 		ownTag := !r[i].Guest && slices.Contains(tags, r[i].Identity)
-		ownTool := r[i].Departed && r[i].Untagged && r[i].Identity == owner.Identity
+		ownTool := r[i].Departed() && r[i].Untagged && r[i].Identity == owner.Identity
 		if i != at && !r[i].returnsAs(owner, own.Guest) && !ownTag && !ownTool {
 			r[i].outdate(id)
 		}
@@ -192,15 +106,9 @@ func (r ClientTable) wrote(id cluster.VolumeID, owner cluster.Writer, tags []str
 	}
 	anyTagged := r.hasTagsOf(owner.Identity, tags)
 	return r.Forget(func(e ClientRecord) bool {
-		ended := lost(e) || e.Process && !anyTagged || e.before(own.Boot) // a process that lives on has its token
+		ended := isLost(e) || e.kind == socketProcess && !anyTagged || e.before(own.Boot) // a process that lives on has its token
 		return e.Identity == owner.Identity && !e.Is(owner) && ended && own.standsFor(e, id)
 	})
-}
-
-// standsFor reports whether a client record that has written to a volume may take the place of another of its identity.
-// It may not if that one may still return, and is outdated or has no tag. Only a guest takes a guest's place.
-func (v *ClientRecord) standsFor(e ClientRecord, id cluster.VolumeID) bool {
-	return (!e.OutdatedOn(id) && !e.Untagged || e.before(v.Boot)) && (v.Guest || !e.Guest)
 }
 
 func (t Change) EditClientTable(name string, edit func(ClientTable) ClientTable) {
@@ -222,7 +130,7 @@ func (t Change) EditClientTable(name string, edit func(ClientTable) ClientTable)
 
 // lost reports whether a client record's connection is known to have ended, or to lead to a volume that is gone.
 func (s View) lost(v ClientRecord) bool {
-	return v.Lost || !v.Attach && !s.cluster.Runs(v.Writer) || !s.serves(v.Volume)
+	return v.ended() || !v.Attach && !s.cluster.Runs(v.Writer) || !s.serves(v.Volume)
 }
 
 // loseEarlier marks as lost those of a client's connections that showed no life, or whose gateway has restarted.
@@ -252,7 +160,7 @@ func (t Change) admitClient(v Volume, q *wire.Register) (a wire.Registered) {
 			return r
 		}
 		w.Generation = a.Generation
-		own := ClientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, Process: !q.Plain, Volume: v.ID, Initiator: t.isInitiator(q)}
+		own := ClientRecord{Writer: w, Boot: q.Boot, kind: kindOf(q, socketProcess), Guest: q.Guest, Volume: v.ID, Initiator: t.isInitiator(q)}
 		return append(r.Forget(func(e ClientRecord) bool { return e.Is(w) }), own)
 	})
 	return a
@@ -296,7 +204,7 @@ func (t Change) vetListed(r ClientTable, v Volume, q *wire.Register) (a wire.Reg
 // heldAgainst returns why a client record shuts a new connection out, or zero.
 func (r ClientTable) heldAgainst(v Volume, e ClientRecord, q *wire.Register) wire.Refusal {
 	switch {
-	case !v.Outdates(e) || e.Process == q.Plain:
+	case !v.Outdates(e) || (e.kind == socketProcess) == q.Plain:
 		return 0
 	case e.mayHaveMovedTo(q.Writer):
 		return wire.Untagged
@@ -308,11 +216,6 @@ func (r ClientTable) heldAgainst(v Volume, e ClientRecord, q *wire.Register) wir
 		return wire.Interrupted
 	}
 	return 0
-}
-
-// mayHaveAnyTag reports whether a guest may be one that an earlier release listed with no tag, since it came through an attach's socket.
-func (v *ClientRecord) mayHaveAnyTag(w cluster.Writer, guest bool) bool {
-	return v.Guest && guest && v.Identity == cluster.Principal(w.Identity) && v.Identity != w.Identity
 }
 
 // contested reports whether a connection that is later than a writer's may still become the owner.
@@ -359,13 +262,13 @@ func (s View) ListedClients(id cluster.VolumeID) (all ListedClients) {
 	for _, e := range r {
 		switch {
 		case e.Start != 0 && r.succeeded(e): // it shuts out only itself, and should never be readmitted
-		case e.Departed && e.Boot != 0 && !e.mayStartAfresh(): // so does a mount that is over
+		case e.Departed() && e.Boot != 0 && !e.mayStartAfresh(): // so does a mount that is over
 		case v.Outdates(e):
 			all.Outdated = append(all.Outdated, e.Identity)
-		case v.Shared, e.Socket, e.Covered, e.Departed: // see clientRecord5
+		case v.Shared, e.kind == socketWriter, e.Covered, e.Departed(): // see clientRecord5
 		case s.lost(e):
 			all.Away = append(all.Away, e.Identity)
-		case e.Generation > v.Ownership.Fence.Horizon && !e.Process:
+		case e.Generation > v.Ownership.Fence.Horizon && e.kind != socketProcess:
 			all.Open = append(all.Open, e.Writer)
 		}
 	}

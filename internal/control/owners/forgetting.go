@@ -46,8 +46,8 @@ func (s View) InUse(id cluster.VolumeID) bool {
 		return true
 	}
 	return v.Shared && slices.ContainsFunc(s.clients.ClientTables[v.Name], func(e ClientRecord) bool {
-		mayWrite := e.Volume == v.ID && !e.Viewer && !e.Outdated && !o.bars(e.Identity)
-		return mayWrite && !e.DisconnectedCleanly && e.Generation > o.Ended
+		mayWrite := e.Volume == v.ID && e.kind != viewer && !e.Outdated && !o.bars(e.Identity)
+		return mayWrite && !e.disconnectedCleanly() && e.Generation > o.Ended
 	})
 }
 
@@ -82,7 +82,7 @@ func (s View) FitRelease(c *Release) error {
 	}
 	inUse, unshown := s.limitsOf(v, c)
 	c.InUse, c.LastClient = false, 0
-	mayBeSaved := func(e ClientRecord) bool { return e.Guest || e.OnSocket }
+	mayBeSaved := func(e ClientRecord) bool { return e.Guest || e.kind == socketTag }
 	hasSaved := s.clients.Hashed[v.Name].len() > 0 || slices.ContainsFunc(s.clients.ClientTables[v.Name], mayBeSaved)
 	owner := v.Ownership.Owner
 	hidesGuests := s.UnlistedOn(v.Name).mayHideGuests() && (owner == nil || !cluster.IsAddress(owner.Identity))
@@ -114,9 +114,9 @@ func (t Change) forgetClients(v Volume, c *Release, from []string) {
 	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
 		tagged := slices.DeleteFunc(slices.Clone(from), func(host string) bool { return !r.hasTagsOf(host, nil) || c.AllAnswered && !c.sees(host) })
 		return r.Forget(func(e ClientRecord) bool {
-			neighbour := e.Process && !t.lost(e) && !v.Ownership.ownedBy(e.Writer) && slices.Contains(tagged, e.Identity)
+			neighbour := e.kind == socketProcess && !t.lost(e) && !v.Ownership.ownedBy(e.Writer) && slices.Contains(tagged, e.Identity)
 			gone := t.lost(e) && !connected(e) || slices.Contains(from, e.Identity) && !neighbour
-			mayBeFrozen := e.Guest || e.OnSocket && !slices.Contains(from, cluster.Principal(e.Identity))
+			mayBeFrozen := e.Guest || e.kind == socketTag && !slices.Contains(from, cluster.Principal(e.Identity))
 			return gone && !unshown[e.Identity] && (!inUse || !mayBeFrozen)
 		})
 	})

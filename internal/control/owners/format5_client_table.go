@@ -40,14 +40,16 @@ func (r ClientTable) left5(q *wire.Leave, itself func(cluster.Writer) bool) Clie
 			r[i].Start = 0
 		}
 	}
-	return r.Forget(func(v ClientRecord) bool { return itself(v.Writer) && (q.Orderly && !v.Guest || q.Unopened && !v.Lost) }).lose5(itself)
+	return r.Forget(func(v ClientRecord) bool {
+		return itself(v.Writer) && (q.Orderly && !v.Guest || q.Unopened && !v.ended())
+	}).lose5(itself)
 }
 
 // lose5 marks connections as lost. Each client keeps one client record for all those that it has lost on a volume.
 func (r ClientTable) lose5(which func(cluster.Writer) bool) ClientTable {
 	for i := len(r) - 1; i >= 0; i-- {
 		v := r[i]
-		if v.Lost || !which(v.Writer) {
+		if v.ended() || !which(v.Writer) {
 			continue
 		}
 		if v.Covered {
@@ -55,10 +57,10 @@ func (r ClientTable) lose5(which func(cluster.Writer) bool) ClientTable {
 			continue
 		}
 		at := slices.IndexFunc(r, func(o ClientRecord) bool {
-			return o.Lost && !o.Socket && !v.Socket && o.Identity == v.Identity && o.Boot == v.Boot && o.Start == v.Start && o.Guest == v.Guest && o.Volume == v.Volume
+			return o.ended() && o.kind != socketWriter && v.kind != socketWriter && o.Identity == v.Identity && o.Boot == v.Boot && o.Start == v.Start && o.Guest == v.Guest && o.Volume == v.Volume
 		})
 		if at < 0 {
-			r[i].Lost = true
+			r[i].state = lost
 			continue
 		}
 		r[at].Token, r[at].Outdated, r[at].Replaced = 0, r[at].Outdated || v.Outdated, max(r[at].Replaced, v.Replaced)
@@ -87,7 +89,7 @@ func (r ClientTable) wrote5(id cluster.VolumeID, owner cluster.Writer, keepOpen 
 		if i != at && !r[i].returnsAs(owner, own.Guest || !listed && owner.Incarnation == 0) {
 			r[i].outdate(id)
 		}
-		r[i].Covered = keepOpen && !r[i].Lost && r[i].current() && (r[i].Covered || followed(r[i]))
+		r[i].Covered = keepOpen && !r[i].ended() && r[i].current() && (r[i].Covered || followed(r[i]))
 		if r[i].Covered && followed(r[i]) {
 			r[i].Beside = own.beside(r[i])
 		}
@@ -204,7 +206,7 @@ func (t Change) noteKept(v Volume, q *wire.Register, granted cluster.Generation)
 	var ask []cluster.Writer
 	r, own := t.clients.ClientTables[v.Name], ClientRecord{Writer: q.Writer, clientRecord5: clientRecord5{First: granted}}
 	for i, e := range slices.Backward(r) {
-		if e.Volume != v.ID || e.Socket || e.Is(q.Writer) || e.Identity != q.Writer.Identity || e.Untagged || t.lost(e) {
+		if e.Volume != v.ID || e.kind == socketWriter || e.Is(q.Writer) || e.Identity != q.Writer.Identity || e.Untagged || t.lost(e) {
 			continue
 		}
 		if slices.Contains(q.Open, e.Generation) {
@@ -233,7 +235,7 @@ func (t Change) DropGuesses() {
 func (t Change) MarkUntagged() {
 	for _, r := range t.clients.ClientTables {
 		for i, e := range r {
-			r[i].Untagged = !e.Guest && !e.Socket && !strings.Contains(e.Identity, "/")
+			r[i].Untagged = !e.Guest && e.kind != socketWriter && !strings.Contains(e.Identity, "/")
 			if v, found := t.cluster.VolumeByID(e.Volume); found && v.Ownership.OwnerName() == e.Identity && (v.Ownership.ownedBy(e.Writer) || !v.Ownership.Owner.Attach) {
 				v.Ownership.Owner = new(*v.Ownership.Owner)
 				v.Ownership.Owner.Untagged = r[i].Untagged

@@ -14,7 +14,7 @@ func (t Change) admitSharedWriter5(v Volume, q *wire.Register) (a wire.Registere
 	w := q.Writer
 	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
 		r = t.loseEarlier5(r, q).Forget(func(e ClientRecord) bool {
-			return t.abandoned(e) || e.Socket && (!t.exists(e.Volume) || e.Lost && e.Identity == w.Identity && e.before(q.Boot))
+			return t.abandoned(e) || e.kind == socketWriter && (!t.exists(e.Volume) || e.ended() && e.Identity == w.Identity && e.before(q.Boot))
 		})
 		for i, e := range r { // this writer is news to the clients of other volumes, so their connections' ends no longer clear them
 			r[i].Covered = e.Covered && (e.Volume == v.ID || e.Identity == w.Identity)
@@ -43,8 +43,8 @@ func (t Change) admitSharedWriter5(v Volume, q *wire.Register) (a wire.Registere
 			return r
 		}
 		w.Generation = a.Generation
-		own := ClientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, Volume: v.ID}
-		if own.Socket || at < 0 {
+		own := ClientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, kind: kindOf(q, socketWriter), Volume: v.ID}
+		if own.kind == socketWriter || at < 0 {
 			r = append(r.Forget(func(e ClientRecord) bool { return e.Is(w) }), own)
 		}
 		a.Follows = slices.ContainsFunc(r, own.replaces)
@@ -64,12 +64,14 @@ func (t Change) beginSharing5(v Volume, w cluster.Writer, began cluster.Generati
 		}
 		own := r[at]
 		own.Generation = began
-		followed := func(e ClientRecord) bool { return own.replaces(e) && !own.Socket && own.standsFor(e, v.ID) }
+		followed := func(e ClientRecord) bool {
+			return own.replaces(e) && own.kind != socketWriter && own.standsFor(e, v.ID)
+		}
 		for i, e := range r {
 			if own.replaces(e) {
 				replaced[e.Token], r[i].Ousted = true, true
 				r[i].Beside = own.beside(e)
-				r[i].Covered = followed(e) && r[i].Beside && !e.Lost && e.current()
+				r[i].Covered = followed(e) && r[i].Beside && !e.ended() && e.current()
 			}
 		}
 		return r.Forget(func(e ClientRecord) bool { return followed(e) && !e.Covered })
@@ -99,7 +101,7 @@ func (t Change) ListSharedWriters(v Volume) {
 	}
 	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
 		for _, w := range v.Ownership.Writers {
-			r = append(r, ClientRecord{Writer: w, Socket: w.Attach, Volume: v.ID})
+			r = append(r, ClientRecord{Writer: w, kind: kindOf(&wire.Register{Plain: !w.Attach}, socketWriter), Volume: v.ID})
 		}
 		return r
 	})
@@ -112,6 +114,6 @@ func (t Change) OutdateAll5(v Volume) {
 		for i := range r {
 			r[i].outdate(v.ID)
 		}
-		return r.Forget(func(e ClientRecord) bool { return e.Socket })
+		return r.Forget(func(e ClientRecord) bool { return e.kind == socketWriter })
 	})
 }

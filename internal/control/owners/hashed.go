@@ -135,7 +135,7 @@ func (t Change) unhash(name, identity string) bool {
 func (t Change) hashOldTags(name string) {
 	r := t.clients.ClientTables[name]
 	spent := func(e ClientRecord) bool {
-		return e.DisconnectedCleanly && !e.current() && (e.Boot == 0 || !e.Departed) && !e.mayStartAfresh()
+		return e.disconnectedCleanly() && !e.current() && (e.Boot == 0 || !e.Departed()) && !e.mayStartAfresh()
 	}
 	excess := r.count(spent) - KeptByName
 	if excess <= 0 {

@@ -18,7 +18,7 @@ type sharedWriterHashes struct {
 // hashOldSharedWriters moves the oldest such tags from a volume's client table to its hashes.
 func (t Change) hashOldSharedWriters(v Volume) {
 	spent := func(e ClientRecord) bool {
-		return e.Departed && e.Boot == 0 && !e.Untagged && v.OpenedBy(e) && e.current()
+		return e.Departed() && e.Boot == 0 && !e.Untagged && v.OpenedBy(e) && e.current()
 	}
 	excess := t.clients.ClientTables[v.Name].count(spent) - KeptByName
 	if excess <= 0 {

@@ -40,14 +40,15 @@ func (t Change) listViewer(r ClientTable, v Volume, q *wire.Register) (ClientTab
 	if v.Ownership.OwnerName() == q.Writer.Identity { // which must be able to return
 		return r, 0
 	}
-	own := ClientRecord{Writer: q.Writer, Boot: q.Boot, Volume: v.ID, Viewer: true, Lost: true, Outdated: !v.Shared}
-	sibling := func(e ClientRecord) bool { return e.Viewer && e.Identity == own.Identity && e.Volume == v.ID }
+	own := ClientRecord{Writer: q.Writer, Boot: q.Boot, Volume: v.ID, kind: viewer, state: lost}
+	own.Outdated = !v.Shared
+	sibling := func(e ClientRecord) bool { return e.kind == viewer && e.Identity == own.Identity && e.Volume == v.ID }
 	switch {
 	case slices.ContainsFunc(r, func(e ClientRecord) bool { return sibling(e) && (e.Token == 0 || e.Token == own.Token) }):
 		return r, 0
 	case r.count(sibling) >= MaxViewerSessions:
 		r, own.Token = r.Forget(sibling), 0
-	case len(r) >= MaxClientRecords, r.count(func(e ClientRecord) bool { return e.Viewer }) >= maxViewers:
+	case len(r) >= MaxClientRecords, r.count(func(e ClientRecord) bool { return e.kind == viewer }) >= maxViewers:
 		return r, wire.Crowded
 	}
 	return append(r, own), 0
@@ -59,16 +60,18 @@ func (t Change) listTag(r ClientTable, v Volume, q *wire.Register) (ClientTable,
 	own := tagRecord(v, q.Writer, q.Boot)
 	own.Generation = t.nextGeneration()
 	// Only a process that connected before the upgrade was finished can be outdated already. It has its export, whatever the answer.
-	if slices.ContainsFunc(r, func(e ClientRecord) bool { return e.Process && e.Token == q.Writer.Token && v.Outdates(e) }) {
+	if slices.ContainsFunc(r, func(e ClientRecord) bool {
+		return e.kind == socketProcess && e.Token == q.Writer.Token && v.Outdates(e)
+	}) {
 		own.Outdated = true
-		return append(r.Forget(func(e ClientRecord) bool { return e.Lost && e.alike(own) }), own), wire.Interrupted
+		return append(r.Forget(func(e ClientRecord) bool { return e.ended() && e.alike(own) }), own), wire.Interrupted
 	}
 	if o := &v.Ownership; !v.Shared && len(o.Writers) > 0 && o.Writers[0].Token != q.Writer.Token { // its writes would go unnoticed
 		return r, wire.Owned
 	}
 	refusal := t.vetTag(r, v, q)
 	switch {
-	case refusal != 0, slices.ContainsFunc(r, func(e ClientRecord) bool { return e.Lost && e.alike(own) }):
+	case refusal != 0, slices.ContainsFunc(r, func(e ClientRecord) bool { return e.ended() && e.alike(own) }):
 		return r, refusal
 	case len(r) >= MaxClientRecords:
 		return r, wire.Crowded
@@ -77,9 +80,9 @@ func (t Change) listTag(r ClientTable, v Volume, q *wire.Register) (ClientTable,
 }
 
 func tagRecord(v Volume, w cluster.Writer, mount cluster.Nonce) ClientRecord {
-	own := ClientRecord{Writer: w, Boot: mount, Volume: v.ID, SharedWriter: v.Shared, Lost: true, OnSocket: true}
-	own.Token = 0
-	own.part()
+	own := ClientRecord{Writer: w, Boot: mount, Volume: v.ID, kind: socketTag}
+	own.Token, own.SharedWriter = 0, v.Shared
+	own.state = own.cleanEnd()
 	return own
 }
 
@@ -99,21 +102,21 @@ func (r ClientTable) listOwnersTags(v Volume, tags []string) ClientTable {
 func (t Change) mayBeConnected(v Volume, c *Release) func(ClientRecord) bool {
 	hosts := map[string]bool{}
 	for _, e := range t.clients.ClientTables[v.Name] {
-		if e.Process && !t.lost(e) {
+		if e.kind == socketProcess && !t.lost(e) {
 			hosts[e.Identity] = true
 		}
 	}
 	return func(e ClientRecord) bool {
-		viewing := e.Viewer && (e.Token == 0 || !e.Dropped && (e.Attach || t.cluster.Runs(e.Writer)))
+		viewing := e.kind == viewer && (e.Token == 0 || e.state != dropped && (e.Attach || t.cluster.Runs(e.Writer)))
 		host := cluster.Principal(e.Identity)
-		return v.OpenedBy(e) && (viewing || e.OnSocket && (hosts[host] || c.sees(host)))
+		return v.OpenedBy(e) && (viewing || e.kind == socketTag && (hosts[host] || c.sees(host)))
 	}
 }
 
 // hasTagsOf reports whether a host's socket has listed tags besides some. Its processes' client records are all that shows those to be connected.
 func (r ClientTable) hasTagsOf(host string, besides []string) bool {
 	return slices.ContainsFunc(r, func(e ClientRecord) bool {
-		return e.OnSocket && cluster.Principal(e.Identity) == host && !slices.Contains(besides, e.Identity)
+		return e.kind == socketTag && cluster.Principal(e.Identity) == host && !slices.Contains(besides, e.Identity)
 	})
 }
 

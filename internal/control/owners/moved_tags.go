@@ -21,7 +21,7 @@ func (t Change) tagIsOutdated(r ClientTable, v Volume, identity string, boot clu
 	_, outdated := slices.BinarySearch(t.clients.Hashed[v.Name].Bare, hashBare(identity))
 	for _, e := range r {
 		switch {
-		case cluster.TagOf(e.Identity) != tag, e.Viewer: // a reader must not be able to shut a writer's tag out
+		case cluster.TagOf(e.Identity) != tag, e.kind == viewer: // a reader must not be able to shut a writer's tag out
 		case !v.Outdates(e):
 			return false
 		case !e.before(boot):
@@ -38,8 +38,8 @@ func (t Change) readmitTag(v Volume, identity string) {
 		if !t.tagIsOutdated(r, v, identity, newMount) {
 			return r
 		}
-		own := ClientRecord{Writer: cluster.Writer{Identity: identity}, Volume: v.ID, SharedWriter: v.Shared, Lost: true}
-		own.part()
+		own := ClientRecord{Writer: cluster.Writer{Identity: identity}, Volume: v.ID, sharing: sharing{SharedWriter: v.Shared}}
+		own.state = own.cleanEnd()
 		return append(r, own)
 	})
 }

@@ -41,7 +41,7 @@ func (t Change) OutdateOnNew(v Volume) {
 	}
 	admitted := t.admittedTo(v)
 	t.OutdateCaches(v, func(e ClientRecord) bool {
-		spared := (e.Process || e.mayStartAfresh()) && v.Inherited == 0
+		spared := (e.kind == socketProcess || e.mayStartAfresh()) && v.Inherited == 0
 		return v.UnseenBy(e) && !spared && !admitted[e.Identity]
 	})
 }
@@ -55,7 +55,7 @@ func (t Change) admittedTo(v Volume) map[string]bool {
 			continue
 		}
 		admitted[e.Identity] = true
-		if !e.Untagged && !e.Process && !forgotten.mayBeOutdated(e.Identity) {
+		if !e.Untagged && e.kind != socketProcess && !forgotten.mayBeOutdated(e.Identity) {
 			forgotten.clear(e.Identity)
 		}
 	}

@@ -16,15 +16,18 @@ func (v *ClientRecord) Remembered() cluster.Remembered {
 	return cluster.Remembered{
 		Identity: v.Identity, Start: v.Start, Boot: v.Boot, Generation: v.Generation,
 		Volume: v.Volume, Outdated: v.Outdated, Replaced: v.Replaced, Guest: v.Guest, Untagged: v.Untagged,
-		Departed: v.Untagged && v.Departed,
+		Departed: v.Untagged && v.Departed(),
 	}
 }
 
 func LostRecord(c cluster.Remembered) ClientRecord {
+	state := lost
+	if c.Departed {
+		state = departed
+	}
 	return ClientRecord{
 		Writer: cluster.Writer{Identity: c.Identity, Start: c.Start, Generation: c.Generation, Untagged: c.Untagged},
-		Boot:   c.Boot, Volume: c.Volume, Outdated: c.Outdated, Replaced: c.Replaced, Guest: c.Guest, Lost: true,
-		DisconnectedCleanly: c.Departed, Departed: c.Departed,
+		Boot:   c.Boot, Volume: c.Volume, Guest: c.Guest, state: state, staleness: staleness{Outdated: c.Outdated, Replaced: c.Replaced},
 	}
 }
 
@@ -40,7 +43,7 @@ func (s View) DescribeClients(v Volume) (d cluster.Clients) {
 		described = func(e ClientRecord) bool { return v.Outdates(e) || e.Guest && followed[e.Identity] }
 	}
 	for _, e := range r {
-		if described(e) && !e.Process {
+		if described(e) && e.kind != socketProcess {
 			d.Listed = append(d.Listed, e.Remembered())
 		}
 	}

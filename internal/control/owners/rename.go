@@ -15,7 +15,7 @@ func (t Change) PassClientsOn(v Volume, to string) {
 	t.ReturnToClientTables(v, to)
 	for i, e := range t.clients.ClientTables[from] {
 		// A socket serves a deleted volume's namesake, and its attach keeps the old processes off that. Marking one would shut all out.
-		leftToAttach := e.Process && v.InTrash
+		leftToAttach := e.kind == socketProcess && v.InTrash
 		t.clients.ClientTables[from][i].Renamed = e.Renamed || e.Volume == v.ID && !leftToAttach && !e.mayStartAfresh()
 	}
 	t.copyUnlisted(from, to)
@@ -42,11 +42,11 @@ func (t Change) copyClients(v Volume, to string) {
 		if hasNamesake && e.Volume == namesake.ID {
 			continue
 		}
-		e.Lost = true
+		e.state = max(e.state, lost)
 		if identities[e.Identity] || t.clients.Hashed[to].mention(e.Identity) {
 			e.Outdated = true // or a guest would pass for the successor of the one that is outdated there
 		}
-		if !e.Socket && !listed[e] {
+		if e.kind != socketWriter && !listed[e] {
 			listed[e] = true
 			t.EditClientTable(to, func(r ClientTable) ClientTable { return append(r, e) })
 		}

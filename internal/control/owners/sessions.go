@@ -38,5 +38,5 @@ func (t Change) sessionEnded(v Volume, w cluster.Writer) bool {
 	}
 	r := t.clients.ClientTables[v.Name]
 	initiator := slices.ContainsFunc(r, func(e ClientRecord) bool { return e.Initiator && e.Identity == w.Identity })
-	return initiator && !v.Shared && !slices.ContainsFunc(r, func(e ClientRecord) bool { return e.Is(w) && !e.Lost })
+	return initiator && !v.Shared && !slices.ContainsFunc(r, func(e ClientRecord) bool { return e.Is(w) && !e.ended() })
 }

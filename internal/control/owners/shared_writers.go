@@ -27,11 +27,11 @@ import (
 
 // Outdates reports whether a client record's client may have a cache that is not of this volume's data.
 func (v Volume) Outdates(e ClientRecord) bool {
-	return e.OutdatedOn(v.ID) || v.Shared && !e.Socket && e.Volume != v.ID
+	return e.OutdatedOn(v.ID) || v.Shared && e.kind != socketWriter && e.Volume != v.ID
 }
 
 // retired reports whether a shared writer's connection may never write again.
-func (v *ClientRecord) retired() bool { return v.Lost || v.Ousted }
+func (v *ClientRecord) retired() bool { return v.ended() || v.Ousted }
 
 // admitSharedWriter registers a writer of a shared volume.
 func (t Change) admitSharedWriter(v Volume, q *wire.Register) (a wire.Registered) {
@@ -41,8 +41,8 @@ func (t Change) admitSharedWriter(v Volume, q *wire.Register) (a wire.Registered
 			return old.Identity != w.Identity && slices.Contains(q.Fence, old.Generation) && client.has(old)
 		})
 		r = t.loseEarlier(r, q).Forget(func(e ClientRecord) bool {
-			rebooted := e.Lost && e.Identity == w.Identity && e.before(q.Boot)
-			return e.Socket && (!t.exists(e.Volume) || rebooted)
+			rebooted := e.ended() && e.Identity == w.Identity && e.before(q.Boot)
+			return e.kind == socketWriter && (!t.exists(e.Volume) || rebooted)
 		})
 		at := slices.IndexFunc(r, func(e ClientRecord) bool { return e.Is(w) })
 		switch {
@@ -69,20 +69,20 @@ func (t Change) admitSharedWriter(v Volume, q *wire.Register) (a wire.Registered
 			return r
 		}
 		w.Generation = a.Generation
-		own := ClientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, SharedWriter: true, Volume: v.ID, Initiator: t.isInitiator(q)}
-		own.ByTag = client.tag != ""
+		own := ClientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, kind: kindOf(q, socketWriter), Volume: v.ID, Initiator: t.isInitiator(q)}
+		own.SharedWriter, own.ByTag = true, client.tag != ""
 		reincarnated := at >= 0 && !r[at].Same(w)
-		if own.Socket || at < 0 {
+		if own.kind == socketWriter || at < 0 {
 			r = append(r.Forget(func(e ClientRecord) bool { return e.Is(w) }), own)
 		}
 		a.Follows = slices.ContainsFunc(r, own.replaces)
 		if !t.before(7) {
 			renews := q.Since != 0 && (a.Generation != q.Since || t.before(8)) // one that was not fenced passes no look
-			a.Overtaken = own.Socket && renews && v.overtaken(q, reincarnated)
+			a.Overtaken = own.kind == socketWriter && renews && v.overtaken(q, reincarnated)
 			asks := t.arrived(v, w, q)
 			a.Follows = a.Follows || asks
 		}
-		if own.Socket && !t.before(8) {
+		if own.kind == socketWriter && !t.before(8) {
 			v.followProcesses(q, &a)
 		}
 		watches := false
@@ -106,7 +106,7 @@ func (t Change) admitSharedWriter(v Volume, q *wire.Register) (a wire.Registered
 
 // replaces reports whether a shared writer's first write takes the place of another client record.
 func (v *ClientRecord) replaces(e ClientRecord) bool {
-	plainWriter := !e.Socket && !e.Process && !e.Departed && !e.Viewer
+	plainWriter := e.kind != socketWriter && e.kind != socketProcess && !e.Departed() && e.kind != viewer
 	earlier := e.Volume == v.Volume && e.Generation < v.Generation && !e.Is(v.Writer)
 	return plainWriter && earlier && v.client().has(e.Writer)
 }
@@ -135,7 +135,7 @@ func (t Change) beginSharing(v Volume, w cluster.Writer, began cluster.Generatio
 		return r.Forget(func(e ClientRecord) bool {
 			ended := t.lost(e) || e.before(own.Boot)
 			sameIdentity := e.Identity == own.Identity // a release must still bar the tag's other certificates
-			return own.replaces(e) && sameIdentity && ended && !own.Socket && own.standsFor(e, v.ID)
+			return own.replaces(e) && sameIdentity && ended && own.kind != socketWriter && own.standsFor(e, v.ID)
 		})
 	})
 	t.EndWriters(v, true, func(e cluster.Writer) bool { return replaced[connection{e.Identity, e.Token}] })
@@ -153,7 +153,7 @@ func (t Change) toSettle(v Volume, q *wire.Register) (earlier []cluster.Writer) 
 	joins := !q.Plain && q.Since != 0 && !t.before(8)
 	replaceable := map[cluster.Nonce]bool{}
 	for _, e := range t.clients.ClientTables[v.Name] {
-		if v.Shared && !e.Socket && !joins && client.has(e.Writer) {
+		if v.Shared && e.kind != socketWriter && !joins && client.has(e.Writer) {
 			replaceable[e.Token] = true
 		}
 	}
@@ -168,7 +168,7 @@ func (t Change) toSettle(v Volume, q *wire.Register) (earlier []cluster.Writer) 
 // absentSharedWriters returns the identities that may return to a shared volume with a cache, or with a write to repeat.
 func (s View) absentSharedWriters(v Volume) (identities []string) {
 	for _, e := range s.clients.ClientTables[v.Name] {
-		if e.DisconnectedCleanly && !e.Guest || e.Viewer {
+		if e.disconnectedCleanly() && !e.Guest || e.kind == viewer {
 			continue
 		}
 		absent := s.lost(e) || e.Ousted || e.Generation <= v.Ownership.Ended
@@ -182,5 +182,7 @@ func (s View) absentSharedWriters(v Volume) (identities []string) {
 // EndSharing outdates every client, since the log has not seen who wrote while the volume was shared.
 func (t Change) EndSharing(v Volume) {
 	t.outdateRecords(v.Name, v, func(ClientRecord) bool { return true })
-	t.EditClientTable(v.Name, func(r ClientTable) ClientTable { return r.Forget(func(e ClientRecord) bool { return e.Socket }) })
+	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
+		return r.Forget(func(e ClientRecord) bool { return e.kind == socketWriter })
+	})
 }

@@ -202,7 +202,7 @@ func TestAFullRosterRefusesAndForgetsNobody(t *testing.T) {
 	f.connect("a").end(false)
 	f.expect("another's turn", f.session("b"), 0)
 	for i := range owners.MaxClientRecords - 1 {
-		f.p.ClientTables["v"] = append(f.p.ClientTables["v"], owners.ClientRecord{Writer: cluster.Writer{Identity: fmt.Sprint(i)}, Volume: 1, Lost: true})
+		f.p.ClientTables["v"] = append(f.p.ClientTables["v"], owners.LostRecord(cluster.Remembered{Identity: fmt.Sprint(i), Volume: 1}))
 	}
 	f.expect("one more", f.session("c"), wire.Crowded)
 	f.expect("the oldest", f.session("a"), wire.Interrupted)

@@ -70,7 +70,9 @@ func (t *txn) upgradeEarlyFormats() {
 
 func (t *txn) upgradeTo5() {
 	t.respellSerials()
-
+	for _, v := range t.p.Volumes {
+		t.owners().ListSharedWriters(v.owned())
+	}
 	t.owners().MarkUntagged()
 	t.inferDestroyed()
 	t.dateVolumes()

@@ -11,7 +11,7 @@ func TestAnUpgradeKeepsAClientOutdatedOnAVolumeThatWasSharedSince(t *testing.T) 
 	f := withVolume(t, false, 1)
 	f.connect("/a").end(false)
 	f.expect("another's turn", f.turn("/b", asMount(1)), 0)
-	f.p.ClientTables["v"] = f.p.ClientTables["v"].Forget(func(e owners.ClientRecord) bool { return e.Departed }) // as that release did
+	f.p.ClientTables["v"] = f.p.ClientTables["v"].Forget(func(e owners.ClientRecord) bool { return e.Departed() }) // as that release did
 	f.expect("its return", f.session("/a"), wire.Interrupted)
 	f.p.Format = 0
 	f.old(Command{SetShared: &SetShared{Name: "v", Shared: true}})
