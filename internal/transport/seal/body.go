@@ -13,15 +13,22 @@ import (
 // cannot be tried against many bodies at once.
 type BodyKey [keySize + 8]byte
 
-// NewBodyKey returns a key for this body, and no other.
+// NewBodyKey returns a key for this body, and no other. The body must not change until it has been sealed.
 func NewBodyKey(body []byte) BodyKey {
 	var drawn BodyKey
 	draw(drawn[:])
-	return drawn.boundTo(body)
+	return drawn.forBody(body, processorWord)
 }
 
-// boundTo gives different bodies different keys, even if a process that was reverted draws the same again.
-// The body's GMAC under the drawn key stands for the body. Nobody sees either.
+// forBody gives different bodies different keys, even if a process that was reverted draws the same again. See fresh.go.
+func (k *BodyKey) forBody(body []byte, processor generator) BodyKey {
+	if bits, ok := processor.fresh(); ok {
+		return BodyKey(derive(k[:], "fresh body", bits[:]))
+	}
+	return k.boundTo(body)
+}
+
+// boundTo takes a pass over the body. Its GMAC under the drawn key stands for it. Nobody sees either.
 func (k *BodyKey) boundTo(body []byte) BodyKey {
 	drawn := k.Cipher()
 	return BodyKey(derive(k[:], "body", drawn.aead.Seal(nil, drawn.nonce[:], nil, body)))
