@@ -49,6 +49,7 @@ func (w *wide) paths(ctx context.Context) error {
 		return err
 	}
 	gateway, attached := owners[0].Group, owners[0]
+	remounted := owners[0].Remounted() // attach's writes outdate the first tag
 	attach := func() (err error) { // only when its turn comes: it never writes after another owner
 		attached.Dial, err = w.StartAttach(ctx, cmp.Or(w.config.Lab.Binary, self), attached.Volume.Name(), gateway)
 		return err
@@ -64,8 +65,8 @@ func (w *wide) paths(ctx context.Context) error {
 	}{
 		{"direct", &owners[0], func() error { return nil }},
 		{"attach", &attached, attach},
-		{"detour", &owners[0], func() error { return w.Lab.Cut(copies[0], gateway, lab.Fault{}) }},
-		{"degraded", &owners[0], func() error { return errors.Join(w.Lab.HealAll(), w.awaitCalm(ctx), w.degrade(ctx, copies[1])) }},
+		{"detour", &remounted, func() error { return w.Lab.Cut(copies[0], gateway, lab.Fault{}) }},
+		{"degraded", &remounted, func() error { return errors.Join(w.Lab.HealAll(), w.awaitCalm(ctx), w.degrade(ctx, copies[1])) }},
 	} {
 		// Reading back twice warms the cache again after the last path's writes.
 		if err := errors.Join(path.enter(), load.ReadBack(ctx, owners), w.Verify(ctx, owners)); err != nil {

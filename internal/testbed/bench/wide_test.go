@@ -32,6 +32,16 @@ func TestWideMeasuresRealLabsAndRemovesThem(t *testing.T) {
 	}
 }
 
+func TestEveryPathOfWideCanWrite(t *testing.T) {
+	results, err := bench.Wide(t.Context(), bench.WideConfig{
+		Lab:  lab.Options{Dir: t.TempDir(), Binary: build(t)},
+		Sets: []string{"paths"}, Duration: time.Second, VolumeSize: 64 << 20,
+	})
+	if err != nil || len(results) != 16 {
+		t.Fatalf("got %d results, and %v", len(results), err)
+	}
+}
+
 func TestWideRefusesBadSettingsBeforeStarting(t *testing.T) {
 	for want, config := range map[string]bench.WideConfig{
 		"choose from sizes": {Sets: []string{"size"}},

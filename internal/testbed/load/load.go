@@ -47,7 +47,13 @@ type Client struct {
 	Group string
 	Workload
 
-	export string // of a shared volume's client, with a tag of its own
+	export string // of a client with a tag of its own
+}
+
+// Remounted returns the client with a new tag. It needs one to write again after another client has written.
+func (c Client) Remounted() Client {
+	c.export = c.Volume.Name() + "/" + rand.Text()
+	return c
 }
 
 func (c *Client) connect(ctx context.Context, toWrite bool) (*nbdclient.Client, error) {
@@ -105,7 +111,7 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 			return nil, fmt.Errorf("client %d: %w", i, err)
 		}
 		if c.Volume.Shared() { // the clients of one host, or of one credential, would replace each other
-			config.Clients[i].export = c.Volume.Name() + "/" + rand.Text()
+			config.Clients[i] = c.Remounted()
 		}
 		if r.groups[c.Group] == nil {
 			r.groups[c.Group] = &timeline{resolution: config.Resolution}
