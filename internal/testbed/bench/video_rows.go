@@ -29,7 +29,7 @@ type videoRow struct {
 
 type videoRun func(*videoLab, context.Context) ([]float64, error)
 
-// videoRows has the reads from cache first, since the later rows empty it.
+// videoRows has the reads from cache first, since the later rows empty it. Those with TLS are last, since it stays on.
 func videoRows() []videoRow {
 	rates := func(unit, target string) []Figure {
 		return []Figure{{Name: unit + " a core", Target: target}, {Name: unit}}
@@ -63,6 +63,9 @@ func videoRows() []videoRow {
 		{"scatter-256k", rates("MiB/s", "1 time"), plain(scattered)},
 		{"write-4k", rates("IOPS", "1.4 times"), plain(named("write-4k"))},
 		{"sparse-4k", []Figure{{Name: "IOPS a core", Target: "1.5 times"}, {Name: "p99 ms"}}, (*videoLab).trickle},
+		{"tls-disk-1m", fromDisk("MiB/s", ""), withTLS(uncached(stream(load.Read, mib)))},
+		{"tls-disk-4k", fromDisk("IOPS", ""), withTLS(uncached(named("read-4k")))},
+		{"tls-write-1m", rates("MiB/s", ""), withTLS(plain(named("write-1m")))},
 	}
 }
 
