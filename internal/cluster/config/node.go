@@ -86,7 +86,7 @@ type NBD struct {
 	//
 	// It is off because the default port is on loopback, and every client would need a credential.
 	// Turn it on for any network that you do not trust.
-	// What it costs a client was not measured; journal/design/cpu-per-request.md has what TLS costs between nodes.
+	// A gateway then needs about half as much CPU again for each large request: see journal/design/tls-for-clients.md.
 	TLS bool `toml:"tls,omitempty"`
 	// Allow lists the networks that may connect: `["10.1.0.0/16"]`. The default is any.
 	Allow []string `toml:"allow,omitempty"`

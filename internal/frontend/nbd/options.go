@@ -2,7 +2,6 @@ package nbd
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/nbd/proto"
+	"causeway/internal/frontend/stream"
 )
 
 // answer queues the replies to an option. An error ends the session.
@@ -79,7 +79,7 @@ func (h *handshake) startTLS(ctx context.Context) error {
 	if err := h.flush(); err != nil {
 		return err
 	}
-	conn := tls.Server(h.conn, h.server.TLS)
+	conn := stream.TLSServer(h.conn, h.server.TLS)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return fmt.Errorf("TLS: %w", err)
 	}

@@ -24,6 +24,8 @@ type Writer struct {
 	procs  *procs.Governor
 	socket syscall.RawConn // nil unless conn is a plain socket
 	try    func(fd uintptr) bool
+	// records is nil unless conn is from TLSServer.
+	records *recordSocket
 
 	fitting []buf.Buf
 	unsent  []buf.Buf
@@ -34,7 +36,7 @@ type Writer struct {
 
 // NewWriter returns a Writer for one goroutine. The governor may be nil.
 func NewWriter(conn net.Conn, governor *procs.Governor) *Writer {
-	w := &Writer{conn: conn, procs: governor}
+	w := &Writer{conn: conn, procs: governor, records: recordsOf(conn)}
 	w.useDescriptor()
 	return w
 }
@@ -71,8 +73,21 @@ func (w *Writer) writeAll(parts []buf.Buf) error {
 		}
 		return w.err
 	}
-	for i := 0; i < len(parts) && w.err == nil; i++ {
-		_, w.err = w.conn.Write(parts[i].B)
+	switch {
+	case w.err != nil:
+	case w.records != nil:
+		w.err = w.records.gather(w.conn, parts)
+	default:
+		w.err = writeEach(w.conn, parts)
 	}
 	return w.err
+}
+
+func writeEach(conn net.Conn, parts []buf.Buf) error {
+	for _, part := range parts {
+		if _, err := conn.Write(part.B); err != nil {
+			return err
+		}
+	}
+	return nil
 }
