@@ -50,7 +50,7 @@ func (w *wide) paths(ctx context.Context) error {
 	}
 	gateway, attached := owners[0].Group, owners[0]
 	remounted := owners[0].Remounted() // attach's writes outdate the first tag
-	attach := func() (err error) { // only when its turn comes: it never writes after another owner
+	attach := func() (err error) {     // only when its turn comes: it never writes after another owner
 		attached.Dial, err = w.StartAttach(ctx, cmp.Or(w.config.Lab.Binary, self), attached.Volume.Name(), gateway)
 		return err
 	}
