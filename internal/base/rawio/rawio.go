@@ -32,6 +32,11 @@ func Write(fd uintptr, p []byte) (int, syscall.Errno) {
 	return call(unix.SYS_WRITE, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p), 0, 0)
 }
 
+// Readv fills several buffers from a non-blocking socket.
+func Readv(fd uintptr, vectors []unix.Iovec) (int, syscall.Errno) {
+	return call(unix.SYS_READV, fd, unsafe.Pointer(unsafe.SliceData(vectors)), len(vectors), 0, 0)
+}
+
 // Writev writes several buffers to a non-blocking socket.
 func Writev(fd uintptr, vectors []unix.Iovec) (int, syscall.Errno) {
 	if len(vectors) == 1 {
@@ -84,7 +89,7 @@ func Ready(fd uintptr, events int16) bool {
 	}
 }
 
-// Vector describes p for Writev.
+// Vector describes p for Readv or Writev.
 func Vector(p []byte) unix.Iovec {
 	v := unix.Iovec{Base: unsafe.SliceData(p)}
 	v.SetLen(len(p))

@@ -37,7 +37,7 @@ func (b *batch) add(typ frameType, tag uint8, id uint64, header []byte, body buf
 	case inside:
 		b.plain = append(b.plain, body.B...)
 	case sealed:
-		var key seal.BodyKey // encoder fills it in, with no lock held
+		var key seal.BodyKey // takeKey fills it in, with no lock held
 		if u != nil {
 			key = u.key
 		}
@@ -65,33 +65,45 @@ func (b *batch) growAtFront(n int) {
 func (b *batch) encode(secured io.Writer, sock *socket) error {
 	from := 0
 	for _, out := range b.bodies {
-		appendSegment := out.encoder(b.plain)
+		cipher := out.takeKey(b.plain)
 		if err := encrypt(b.plain[from:out.at], secured, sock); err != nil {
 			return err
 		}
-		for at := 0; at < len(out.body.B); at += segmentSize {
-			segment := out.body.B[at:min(at+segmentSize, len(out.body.B))]
-			if err := sock.makeRoom(len(segment)); err != nil {
-				return err
-			}
-			sock.collect(func(held []byte) []byte { return appendSegment(held, at/segmentSize, segment) })
+		if err := out.encode(cipher, sock); err != nil {
+			return err
 		}
 		from = out.at
 	}
 	return encrypt(b.plain[from:], secured, sock)
 }
 
-// encoder returns the function that appends the body's segments as they go on the wire. If they need a key, it puts one in plain.
-func (out outside) encoder(plain []byte) func(dst []byte, number int, segment []byte) []byte {
-	switch u := unopenedNote(out.body); {
-	case out.placing == bare:
-		return func(dst []byte, _ int, segment []byte) []byte { return append(dst, segment...) }
-	case u != nil:
-		return u.appendSegment
+// takeKey puts a new key in plain, and returns its cipher. It returns nil if the body goes as it is.
+func (out outside) takeKey(plain []byte) *seal.Body {
+	if out.placing == bare || unopenedNote(out.body) != nil {
+		return nil
 	}
 	key := seal.NewBodyKey(out.body.B)
 	copy(plain[out.at-len(key):], key[:])
-	return key.Cipher().Seal
+	return key.Cipher()
+}
+
+func (out outside) encode(cipher *seal.Body, sock *socket) error {
+	if u := unopenedNote(out.body); u != nil {
+		return sock.gather(u.onWire(out.body.B))
+	}
+	for at := 0; at < len(out.body.B); at += segmentSize {
+		segment := out.body.B[at:min(at+segmentSize, len(out.body.B))]
+		if err := sock.makeRoom(len(segment)); err != nil {
+			return err
+		}
+		sock.collect(func(held []byte) []byte {
+			if cipher == nil {
+				return append(held, segment...)
+			}
+			return cipher.Seal(held, at/segmentSize, segment)
+		})
+	}
+	return nil
 }
 
 func encrypt(plain []byte, secured io.Writer, sock *socket) error {

@@ -22,7 +22,11 @@ func (s *socket) readOnce(fd uintptr) bool {
 	if s.in == nil {
 		s.in = slabs.Get().(*slab)
 	}
-	n, errno := rawio.Receive(fd, s.in[:])
+	into := s.in[:]
+	if s.sips {
+		into = into[:sip]
+	}
+	n, errno := rawio.Receive(fd, into)
 	switch {
 	case errno == unix.EAGAIN:
 	case errno != 0:
@@ -30,7 +34,7 @@ func (s *socket) readOnce(fd uintptr) bool {
 	case n == 0:
 		s.readErr = io.EOF
 	default:
-		s.unread = s.in[:n]
+		s.unread, s.sips = s.in[:n], false
 		return true
 	}
 	slabs.Put(s.in)

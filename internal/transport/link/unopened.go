@@ -2,6 +2,7 @@ package link
 
 import (
 	"io"
+	"slices"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster/wire"
@@ -45,22 +46,23 @@ func unopenedNote(body buf.Buf) *unopened {
 	return u
 }
 
-// appendSegment appends a segment as it was on the wire.
-func (u *unopened) appendSegment(dst []byte, number int, segment []byte) []byte {
-	return append(append(dst, segment...), u.tags[number*seal.Overhead:][:seal.Overhead]...)
+// onWire lists a body's segments and their tags, in the order in which they travel.
+func (u *unopened) onWire(body []byte) [][]byte {
+	parts, tags := make([][]byte, 0, 2*len(u.tags)/seal.Overhead), u.tags
+	for segment := range slices.Chunk(body, segmentSize) {
+		parts, tags = append(parts, segment, tags[:seal.Overhead]), tags[seal.Overhead:]
+	}
+	return parts
 }
 
 // unopenedPayload is payload for a sealed body that is to stay so.
 func (r *frameReader) unopenedPayload(f prefix, space []byte) ([]byte, buf.Buf, error) {
 	return r.payloadWith(f, space, func(body buf.Buf) error {
-		u := &unopened{length: len(body.B), tags: make([]byte, 0, segments(f)*seal.Overhead)}
+		u := &unopened{length: len(body.B), tags: make([]byte, segments(f)*seal.Overhead)}
 		body.SetNote(u)
 		if _, err := io.ReadFull(r.from, u.key[:]); err != nil {
 			return err
 		}
-		return r.eachSegment(body.B, func(place []byte, _ int, segment []byte) error {
-			u.tags = append(u.tags, segment[copy(place, segment):]...)
-			return nil
-		})
+		return r.beneath.scatter(u.onWire(body.B))
 	})
 }
