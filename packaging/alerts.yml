@@ -49,6 +49,18 @@ groups:
         annotations:
           summary: "{{ $value }} units have blocks that could not be read for a copy."
           runbook: docs/runbook.md#bad-blocks
+      - alert: CausewayBackupOverdue
+        expr: max by (volume) (last_over_time(causeway_cluster_backup_overdue[2m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The latest backup of volume {{ $labels.volume }} is too old: `causeway backup status` lists all such volumes."
+          runbook: docs/backup.md#schedule-and-watch
+      - alert: CausewayBackupFailing
+        expr: max by (volume) (last_over_time(causeway_cluster_backup_failing[2m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The last backup of volume {{ $labels.volume }} failed: `causeway backup status` says why."
+          runbook: docs/backup.md#schedule-and-watch
       - alert: CausewaySnapshotsMissed
         expr: (max(causeway_cluster_snapshot_schedules_behind) or max(last_over_time(causeway_cluster_snapshot_schedules_behind[2m]))) > 0
         for: 15m

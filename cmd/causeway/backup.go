@@ -21,12 +21,13 @@ import (
 )
 
 const placeHelp = "PLACE is a directory or s3://BUCKET/PREFIX. For S3, set AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and\n" +
-	"AWS_SECRET_ACCESS_KEY, and if need be AWS_REGION and AWS_SESSION_TOKEN."
+	"AWS_SECRET_ACCESS_KEY, and if need be AWS_REGION, AWS_SESSION_TOKEN and AWS_CA_BUNDLE."
 
 func init() {
 	register(func(a *app) *cobra.Command {
 		cmd := commandGroup("backup", "Copy volumes' data to a directory or an S3 bucket, and back",
-			a.backupCreate(), a.backupRestore(), a.backupList(), a.backupVerify(), a.backupPrune(), a.backupDelete())
+			a.backupCreate(), a.backupRestore(), a.backupList(), a.backupVerify(), a.backupPrune(), a.backupDelete(),
+			a.backupRecall(), a.backupExpect(), a.backupStatus())
 		cmd.Long = cmd.Short + ".\nThe managers' own records have another command: `causeway managers backup`."
 		return cmd
 	})
@@ -34,7 +35,10 @@ func init() {
 
 // backupRun is what each backup command works with.
 type backupRun struct {
-	place place.Place
+	place   place.Place
+	address string
+	// keys are those of --identity.
+	keys backup.Identities
 	// volume and which are the parts of the argument VOLUME@WHICH. Either may be empty.
 	volume, which string
 	watcher       backup.Watcher
@@ -42,15 +46,23 @@ type backupRun struct {
 	quiet func()
 }
 
-func (r *backupRun) archive() (*backup.Archive, error) {
-	return backup.Open(r.place, r.volume, &r.watcher)
+func (r *backupRun) archive() (*backup.Archive, error) { return r.archiveOf(r.volume) }
+
+func (r *backupRun) archiveOf(volume string) (*backup.Archive, error) {
+	archive, err := backup.Open(r.place, volume, &r.watcher)
+	if err == nil {
+		archive.Keys = r.keys
+	}
+	return archive, err
 }
 
 // backupCommand returns a command whose flag names a place.
 func (a *app) backupCommand(use, short, flag string, args cobra.PositionalArgs, f func(context.Context, *backupRun) error) *cobra.Command {
-	var address string
+	var address, sse, kmsKey string
 	cmd := &cobra.Command{Use: use, Short: short, Long: short + ".\n\n" + placeHelp, Args: args}
 	cmd.Flags().StringVar(&address, flag, "", "the `place` of the backups: a directory, or s3://BUCKET/PREFIX")
+	cmd.Flags().StringVar(&sse, "sse", "", "ask the S3 server to encrypt what is stored, by this `method`: AES256 or aws:kms")
+	cmd.Flags().StringVar(&kmsKey, "sse-kms-key-id", "", "the `key` for --sse aws:kms (default: the server's)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if address == "" {
 			return fmt.Errorf("say where the backups are kept: add --%s DIRECTORY, or --%[1]s s3://BUCKET/PREFIX", flag)
@@ -59,12 +71,15 @@ func (a *app) backupCommand(use, short, flag string, args cobra.PositionalArgs, 
 			Endpoint:  cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")),
 			Region:    cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 			AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"),
-			SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
+			SessionToken: os.Getenv("AWS_SESSION_TOKEN"), CABundle: os.Getenv("AWS_CA_BUNDLE"), Encryption: sse, KMSKey: kmsKey,
 		})
 		if err != nil {
 			return err
 		}
-		r := &backupRun{place: p, quiet: func() {}}
+		r := &backupRun{place: p, address: address, quiet: func() {}}
+		if r.keys, err = readIdentities(cmd); err != nil {
+			return err
+		}
 		if len(args) > 0 {
 			var named bool
 			r.volume, r.which, named = strings.Cut(args[0], "@")
@@ -117,58 +132,10 @@ func (a *app) backupCluster(ctx context.Context) (*volumes.Cluster, error) {
 	return volumes.Open(ctx, a.dir, managers, readBuild().Version, slog.New(slog.DiscardHandler))
 }
 
-func (a *app) backupCreate() *cobra.Command {
-	var full, noReadBack bool
-	cmd := a.backupCommand("create VOLUME[@SNAPSHOT] --to PLACE", "Back up a volume, copying only what has changed since its last backup there",
-		"to", cobra.ExactArgs(1), func(ctx context.Context, r *backupRun) error {
-			archive, err := r.archive()
-			if err != nil {
-				return err
-			}
-			c, err := a.backupCluster(ctx)
-			if err != nil {
-				return err
-			}
-			source, err := c.Source(ctx, r.volume)
-			if err != nil {
-				return err
-			}
-			directory, isDirectory := r.place.(*place.Directory)
-			if isDirectory {
-				directory.NoReadBack = noReadBack
-				if err := directory.Make(); err != nil {
-					return fmt.Errorf("cannot store backups in %s: %w", directory.Path, err)
-				}
-			}
-			r.showProgress(ctx, "copied")
-			b, err := archive.Create(ctx, source, backup.Options{Snapshot: r.which, Full: full})
-			r.quiet()
-			if err == nil && isDirectory {
-				err = directory.CheckPath()
-			}
-			if err != nil {
-				return err
-			}
-			return a.emit(b, func() {
-				a.printf("Made the %s backup %s. It has %s of data, and added %s to %s.\n",
-					backupKind(b), b.Ref(), formatSize(b.Data), formatSize(b.Added), r.place.Name(""))
-				a.printf("The next is incremental if snapshot %s stays.\n", b.Snapshot.Name)
-			})
-		})
-	cmd.Flags().BoolVar(&full, "full", false, "copy all the data, and share nothing with earlier backups")
-	cmd.Flags().BoolVar(&noReadBack, "no-read-back", false, "trust a directory's disk, which is faster; verify the backup later")
-	return cmd
-}
-
-func backupKind(b backup.Backup) string {
-	if b.Base == "" {
-		return "full"
-	}
-	return "incremental"
-}
-
 func (a *app) backupRestore() *cobra.Command {
 	var target volumes.Target
+	var recall bool
+	var how recallFlags
 	var cmd *cobra.Command
 	cmd = a.backupCommand("restore VOLUME[@SNAPSHOT|@ID] --from PLACE [--as NEW]", "Make a new volume from the latest backup, or from the one named",
 		"from", cobra.ExactArgs(1), func(ctx context.Context, r *backupRun) error {
@@ -187,7 +154,13 @@ func (a *app) backupRestore() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			b, err := archive.Choose(ctx, r.which, c.Name)
+			b, err := how.choose(ctx, archive, r.which, c.Name, recall)
+			if err == nil && recall {
+				err = cmp.Or(r.keys.CheckOpen(b), c.CheckTarget(ctx, b, target)) // before hours of waiting
+			}
+			if err == nil && recall {
+				err = archive.Recall(ctx, b, how.options)
+			}
 			if err != nil {
 				return err
 			}
@@ -204,10 +177,14 @@ func (a *app) backupRestore() *cobra.Command {
 			return a.emit(restored, func() {
 				a.printf("Restored %s (snapshot %s, taken %s) as %s: %s.\nAccess: %s.\n",
 					b.Ref(), b.Snapshot.Name, backupTime(b), v.Name, describeLayout(v), describeAccess(v))
+				a.printLimits(v)
 				a.printBarred(v)
 			})
 		})
 	cmd.Flags().StringVar(&target.Name, "as", "", "the new volume's `name` (default: the old one's)")
+	cmd.Flags().BoolVar(&recall, "recall", false, "first recall whatever is in an archive class, and wait for that")
+	how.add(cmd)
+	identityFlag(cmd, "a `file` with a secret key of the encrypted backup")
 	accessFlags(cmd, &target.Readers, &target.Writers)
 	cmd.Flags().BoolVar(&target.Open, "open", false, "let every admitted client write; without this or a list, access is as in the backup")
 	return cmd

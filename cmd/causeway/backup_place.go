@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"causeway/internal/backup"
+	"causeway/internal/backup/place"
 	"causeway/internal/base/words"
 )
 
@@ -30,7 +32,7 @@ func (r *backupRun) gather(ctx context.Context, f func(*backup.Archive, []backup
 	}
 	all := []backup.Backup{}
 	for _, name := range names {
-		archive, err := backup.Open(r.place, name, &r.watcher)
+		archive, err := r.archiveOf(name)
 		if err != nil {
 			return nil, err
 		}
@@ -64,14 +66,25 @@ func (a *app) backupList() *cobra.Command {
 }
 
 func (a *app) printBackups(all []backup.Backup) {
-	a.table("BACKUP\tSTATE\tTAKEN\tSIZE\tDATA\tADDED\tCLUSTER\tVOLUME ID\tSNAPSHOT", func(row func(...any)) {
+	a.table("BACKUP\tSTATE\tTAKEN\tSIZE\tDATA\tADDED\tCLUSTER\tVOLUME ID\tSNAPSHOT\tENCRYPTED", func(row func(...any)) {
 		for _, b := range all {
 			row(b.Ref(), b.State, backupTime(b), formatSize(b.Snapshot.Size), formatSize(b.Data), formatSize(b.Added),
-				orNone(b.Cluster), b.VolumeID, orNone(b.Snapshot.Name))
+				orNone(b.Cluster), b.VolumeID, orNone(b.Snapshot.Name), describeEncryption(b))
 		}
 	})
-	for _, fault := range faultsOf(all) {
-		a.printf("%s.\n", fault)
+	faults := faultsOf(all)
+	archived := func(fault string) bool { return strings.Contains(fault, place.ErrArchived.Error()) }
+	first := slices.IndexFunc(faults, archived)
+	var hidden int // an archived backup has a fault for each pack
+	for i, fault := range faults {
+		if archived(fault) && i != first {
+			hidden++
+		} else {
+			a.printf("%s.\n", fault)
+		}
+	}
+	if hidden > 0 {
+		a.printf("The same goes for %s.\n", words.Count(hidden, "more object"))
 	}
 }
 
@@ -84,10 +97,16 @@ func faultsOf(all []backup.Backup) (faults []string) {
 }
 
 func (a *app) backupVerify() *cobra.Command {
-	return a.backupCommand("verify [VOLUME[@SNAPSHOT|@ID]] --from PLACE", "Read backups whole, and name each object that is damaged or missing",
+	var listingOnly bool
+	cmd := a.backupCommand("verify [VOLUME[@SNAPSHOT|@ID]] --from PLACE", "Read backups whole, and name each object that is damaged or missing",
 		"from", cobra.MaximumNArgs(1), func(ctx context.Context, r *backupRun) error {
-			r.showProgress(ctx, "checked")
-			all, err := r.gather(ctx, func(a *backup.Archive, found []backup.Backup) ([]backup.Backup, error) { return a.Verify(ctx, found) })
+			verify, extent := (*backup.Archive).Verify, func() string { return "Read " + formatSize(r.watcher.Done.Load()) }
+			if listingOnly {
+				verify, extent = (*backup.Archive).VerifyListing, func() string { return "Read no pack, but only the listing" }
+			} else {
+				r.showProgress(ctx, "checked")
+			}
+			all, err := r.gather(ctx, func(a *backup.Archive, found []backup.Backup) ([]backup.Backup, error) { return verify(a, ctx, found) })
 			r.quiet()
 			if err != nil {
 				return err
@@ -101,8 +120,8 @@ func (a *app) backupVerify() *cobra.Command {
 			}
 			err = a.emit(all, func() {
 				a.printBackups(all)
-				a.printf("Read %s: %d whole, %d damaged, %d unfinished",
-					formatSize(r.watcher.Done.Load()), count[backup.Whole], count[backup.Damaged], count[backup.Unfinished])
+				a.printf("%s: %d whole, %d damaged, %d unfinished",
+					extent(), count[backup.Whole], count[backup.Damaged], count[backup.Unfinished])
 				if n := count[backup.Unreadable]; n > 0 {
 					a.printf(", %d unreadable", n)
 				}
@@ -110,6 +129,10 @@ func (a *app) backupVerify() *cobra.Command {
 			})
 			return cmp.Or(verifyFailure(all), err)
 		})
+	cmd.Flags().BoolVar(&listingOnly, "listing-only", false, "only check that each pack is there at its size, which needs no recall")
+	identityFlag(cmd, "also decrypt each pack, with a secret key from this `file`")
+	cmd.MarkFlagsMutuallyExclusive("listing-only", "identity")
+	return cmd
 }
 
 // verifyFailure advises a new backup only for damage.

@@ -143,13 +143,18 @@ func (a *app) volumeShow() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			backups, err := c.VolumeBackups(ctx, v.Name)
+			if err != nil && !admin.IsUnknownOperation(err) {
+				return err
+			}
 			shown := struct {
 				admin.Volume
 				admin.Usage
-				Placement []admin.Unit `json:"placement"`
-				Unfenced  []int        `json:"unfenced_units"`
-				Clients   []string     `json:"clients"`
-			}{v, usage, units, unfenced, top.Connected()}
+				Placement []admin.Unit        `json:"placement"`
+				Unfenced  []int               `json:"unfenced_units"`
+				Clients   []string            `json:"clients"`
+				Backups   []admin.BackupState `json:"backups,omitempty"`
+			}{v, usage, units, unfenced, top.Connected(), backups}
 			return a.emit(shown, func() {
 				a.printVolumes(v)
 				a.printf("\nUsed: %s.\nCopies: %d.\nLayout: %s.\niSCSI target: %s\n", formatUse(usage.Used, usage.UseUnknown), v.Copies, describeLayout(v), v.IQN)
@@ -160,6 +165,7 @@ func (a *app) volumeShow() *cobra.Command {
 					a.printf("Snapshots: %d, whose space counts as used.\n", v.Snapshots)
 				}
 				a.printLimits(v)
+				a.printVolumeBackups(backups)
 				a.printf("Connected: %s.\n", orNone(some(shown.Clients)))
 				a.printOwnership(v)
 				a.printUnfenced(unfenced)

@@ -40,6 +40,8 @@ func (w *Watcher) Notef(format string, args ...any) { w.Note(fmt.Sprintf(format,
 // Archive is what one place has under one volume's name.
 type Archive struct {
 	*Watcher
+	// Keys open the encrypted backups. Restore needs them, and with them Verify also decrypts. Set them before any call.
+	Keys   Identities
 	place  place.Place
 	volume string
 	turns  chan struct{} // has a token for each pack in memory
@@ -50,7 +52,7 @@ func Open(p place.Place, volume string, w *Watcher) (*Archive, error) {
 	if err := placement.CheckVolumeName(volume); err != nil {
 		return nil, err
 	}
-	return &Archive{w, p, volume, make(chan struct{}, packsAtOnce)}, nil
+	return &Archive{w, nil, p, volume, make(chan struct{}, packsAtOnce)}, nil
 }
 
 // Volumes returns, in order, the names that may have backups in a place.
@@ -86,7 +88,7 @@ func (e *BadObject) Error() string {
 
 // isDamage tells what is wrong with an object from what may be wrong only with the way to it.
 func isDamage(err error) bool {
-	wrongContent := errors.Is(err, errChecksum) || errors.Is(err, errInvalid) || errors.Is(err, place.ErrTooLarge)
+	wrongContent := errors.Is(err, errChecksum) || errors.Is(err, errInvalid) || errors.Is(err, errUndecryptable) || errors.Is(err, place.ErrTooLarge)
 	missing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, errNotPresent)
 	return wrongContent || missing || errors.Is(err, syscall.EIO)
 }
@@ -119,7 +121,12 @@ func (a *Archive) bad(key string, cause error) error {
 }
 
 func (a *Archive) put(ctx context.Context, key string, data []byte) error {
-	if err := a.place.Put(ctx, key, data); err != nil {
+	return a.stored(key, a.place.Put(ctx, key, data))
+}
+
+// stored words the outcome of storing an object.
+func (a *Archive) stored(key string, err error) error {
+	if err != nil {
 		return fmt.Errorf("cannot store %s: %w", a.place.Name(key), err)
 	}
 	return nil
@@ -167,7 +174,7 @@ func (a *Archive) readIndex(ctx context.Context, segment int64, name string) (in
 	if name == "" {
 		return nil, nil
 	}
-	data, err := a.readObject(ctx, segment, name, nil)
+	data, err := a.readIndexObject(ctx, segment, name)
 	if err != nil {
 		return nil, err
 	}
@@ -181,6 +188,19 @@ func (a *Archive) readPack(ctx context.Context, segment int64, p pack, into []by
 		err = a.bad(a.objectKey(segment, p.Name), errInvalid)
 	}
 	return data, err
+}
+
+// withData reads a pack, decrypts it if need be, and lends f its data.
+func (a *Archive) withData(ctx context.Context, segment int64, p pack, memory []byte, f func(data []byte) error) error {
+	stored, err := a.readPack(ctx, segment, p, memory)
+	if err != nil {
+		return err
+	}
+	err = a.Keys.withOpened(p, stored, f)
+	if errors.Is(err, errNoKey) || errors.Is(err, errUndecryptable) {
+		return a.bad(a.objectKey(segment, p.Name), err)
+	}
+	return err
 }
 
 // withMemory lends f the room for a pack, once fewer than packsAtOnce are in memory.

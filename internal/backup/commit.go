@@ -60,8 +60,8 @@ func (a *Archive) propose(ctx context.Context, key string, manifest []byte) erro
 
 func (a *Archive) putNew(ctx context.Context, key string, data []byte) (stored bool, _ error) {
 	err := a.place.PutNew(ctx, key, data)
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return false, fmt.Errorf("cannot store %s: %w", a.place.Name(key), err)
+	if errors.Is(err, fs.ErrExist) {
+		return false, nil
 	}
-	return err == nil, nil
+	return err == nil, a.stored(key, err)
 }

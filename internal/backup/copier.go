@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
 
+	"causeway/internal/backup/place"
 	"causeway/internal/cluster"
 )
 
@@ -21,6 +23,8 @@ type copier struct {
 	*Archive
 	device Device
 	begun  record
+	// options has the recipients and the storage class of the packs.
+	options Options
 	// since is the base's snapshot, or nil if nothing may be shared.
 	since *Snapshot
 	// wary trusts no pack of an earlier run without reading it.
@@ -116,7 +120,7 @@ func (c *copier) copySegment(ctx context.Context, segment, counted int64) (strin
 	}
 	if name, x := c.copiedEarlier(ctx, segment, present); x != nil {
 		c.Total.Add(-counted)
-		return name, x, nil
+		return name, x, c.ensureSpare(ctx, segment, name)
 	}
 	found, err := c.changes(ctx, segment)
 	if err != nil {
@@ -126,7 +130,9 @@ func (c *copier) copySegment(ctx context.Context, segment, counted int64) (strin
 	if c.since != nil {
 		old, err = c.readIndex(ctx, segment, c.begun.Indexes[segment])
 	}
-	if err != nil && ctx.Err() == nil { // S3 answers for a rotten object as for a passing fault
+	if errors.Is(err, place.ErrArchived) {
+		return "", nil, errArchivedBase(err)
+	} else if err != nil && ctx.Err() == nil { // S3 answers for a rotten object as for a passing fault
 		c.Notef("%v. This backup does without it, but earlier ones cannot.", err)
 		found.changed = found.data
 	} else if err != nil {
@@ -153,14 +159,30 @@ func (c *copier) copySegment(ctx context.Context, segment, counted int64) (strin
 		return "", nil, err
 	}
 	name := indexName(c.begun.ID, data)
-	return name, x, c.put(ctx, c.objectKey(segment, name), data)
+	if err := c.put(ctx, c.objectKey(segment, name), data); err != nil {
+		return "", nil, err
+	}
+	return name, x, c.putSpare(ctx, segment, name, data)
+}
+
+// ensureSpare is for an index of an earlier run, which may have been interrupted before it stored the spare.
+func (c *copier) ensureSpare(ctx context.Context, segment int64, name string) error {
+	if !c.isTiered() {
+		return nil
+	}
+	data, err := c.readIndexObject(ctx, segment, name)
+	if err != nil {
+		return err
+	}
+	return c.putSpare(ctx, segment, name, data)
 }
 
 // forgetRotten takes this backup's packs that do not read back out of a listing, so that they are stored again.
+// An archived one cannot be checked, and is trusted.
 func (c *copier) forgetRotten(ctx context.Context, segment int64, present map[string]int64) error {
 	var packs []pack
 	for name, size := range present {
-		mayBeUsed := size > 0 && size <= packSize
+		mayBeUsed := size > 0 && size <= packSize+maxSealing
 		if c.made(name) && strings.HasSuffix(name, packSuffix) && mayBeUsed {
 			packs = append(packs, pack{Name: name, Size: size})
 			c.Total.Add(size)
@@ -168,7 +190,7 @@ func (c *copier) forgetRotten(ctx context.Context, segment int64, present map[st
 	}
 	faults, err := c.verifyPacks(ctx, segment, packs)
 	for i, fault := range faults {
-		if fault != nil {
+		if fault != nil && !errors.Is(fault, place.ErrArchived) {
 			delete(present, packs[i].Name)
 		}
 	}
@@ -203,7 +225,7 @@ func (c *copier) share(segment int64, old index, changed Ranges, present map[str
 			c.Notef("%s is missing, or has another size. This backup does without it, but earlier ones cannot.",
 				c.place.Name(c.objectKey(segment, p.Name)))
 		}
-		if lost || p.ranges().bytes()*sparsest < p.Size {
+		if lost || p.ranges().bytes()*sparsest < p.dataSize() {
 			unshared = append(unshared, p.ranges()...)
 		} else {
 			shared = append(shared, p)
@@ -222,11 +244,17 @@ func (c *copier) copyPack(ctx context.Context, segment int64, planned pack, memo
 	if p.Size == 0 {
 		return p, nil
 	}
-	p.Name = packName(c.begun.ID, p.Extents[0].Offset, memory[:p.Size])
-	if present[p.Name] == p.Size {
-		return p, nil
-	}
-	return p, c.put(ctx, c.objectKey(segment, p.Name), memory[:p.Size])
+	err := c.options.Recipients.withSealed(memory[:p.Size], func(stored []byte) error {
+		if size := int64(len(stored)); size != p.Size {
+			p.Plain, p.Size = p.Size, size
+		}
+		p.Name = packName(c.begun.ID, p.Extents[0].Offset, stored)
+		if present[p.Name] == p.Size { // never so if it is encrypted, since no ciphertext repeats
+			return nil
+		}
+		return c.putPack(ctx, c.objectKey(segment, p.Name), stored, c.options.StorageClass)
+	})
+	return p, err
 }
 
 var zeroBlock [cluster.BlockSize]byte

@@ -54,6 +54,14 @@ type Options struct {
 	Snapshot string
 	// Full shares nothing with the backups that were finished before.
 	Full bool
+	// Recipients, unless empty, encrypt the packs. A backup shares only with those that have the same.
+	Recipients Recipients
+	// Plain allows a backup with no Recipients after one that had some.
+	Plain bool
+	// StorageClass, if set, is that of the new packs. Records and indexes get the place's default.
+	StorageClass string
+	// Resumed, if set, is told of each interrupted backup that Create finishes before it makes its own.
+	Resumed func(Backup)
 }
 
 // Create makes a backup. First it finishes any that were interrupted, and so does not copy their data again.
@@ -63,13 +71,16 @@ func (a *Archive) Create(ctx context.Context, source Source, o Options) (Backup,
 	if err := c.look(ctx); err != nil {
 		return Backup{}, err
 	}
+	if err := cmp.Or(c.checkTiers(o), c.checkNotPlainByMistake(o)); err != nil {
+		return Backup{}, err
+	}
 	// A place that serves no record at all is more likely out of order than rotten, and must not cause a full copy each night.
 	unserved := filter(c.backups, func(b Backup) bool { return b.unknown() && b.doubt != nil })
 	if len(unserved) > 0 && len(unserved) == len(c.backups) && !o.Full {
 		return Backup{}, fmt.Errorf("%w, nor can any other record: run the command again, or start afresh with --full", unserved[0].doubt)
 	}
 	for _, b := range c.usable(Unfinished) {
-		if o.Snapshot != "" && b.Snapshot.Name != o.Snapshot {
+		if o.Snapshot != "" && b.Snapshot.Name != o.Snapshot || !o.suits(b) {
 			continue
 		}
 		a.Notef("Going on with the unfinished backup %s.", b.Ref())
@@ -92,6 +103,9 @@ func (a *Archive) Create(ctx context.Context, source Source, o Options) (Backup,
 		}
 		if done.Base == "" {
 			c.finishedFull = done.ID
+		}
+		if o.Resumed != nil {
+			o.Resumed(done)
 		}
 	}
 	for {
@@ -172,8 +186,11 @@ func randomWord() string { return fmt.Sprintf("%08x", rand.Uint32()) }
 
 // begin stores a new backup's begun record.
 func (c *creation) begin(ctx context.Context, o Options) (record, error) {
-	r := record{Version: FormatVersion, Series: randomWord()}
-	r.Volume, r.Origin, r.Shape = c.volume, c.origin, c.shape
+	r := record{Version: plainVersion, Series: randomWord()}
+	r.Volume, r.Origin, r.Shape, r.Recipients = c.volume, c.origin, c.shape, o.Recipients.names
+	if len(r.Recipients) > 0 {
+		r.Version = FormatVersion
+	}
 	number, hadOne := 0, false
 	for _, b := range c.backups {
 		number = max(number, b.number())
@@ -199,7 +216,7 @@ func (c *creation) begin(ctx context.Context, o Options) (record, error) {
 	c.rank(&r, o.Snapshot == "")
 
 	for _, b := range c.usable(Whole) {
-		mayShare := !o.Full || b.ID == c.finishedFull
+		mayShare := (!o.Full || b.ID == c.finishedFull) && o.suits(b)
 		if mayShare && b.Snapshot.ID <= r.Snapshot.ID {
 			r.Base, r.Indexes = b.ID, b.record.Indexes
 		}
@@ -210,7 +227,11 @@ func (c *creation) begin(ctx context.Context, o Options) (record, error) {
 	if o.Full && r.Base != "" {
 		c.Notef("Finished the full backup %s@%s. An incremental on it adds what has changed since it began.", c.volume, r.Base)
 	}
-	if hadOne && r.Base == "" && !o.Full {
+	switch {
+	case r.Base != "" || o.Full:
+	case slices.ContainsFunc(c.usable(Whole), func(b Backup) bool { return !o.suits(b) }):
+		c.Notef("The earlier backups are not encrypted in the same way, so this one is full.")
+	case hadOne:
 		c.Notef("The volume has no earlier snapshot with a backup here, so this one is full.")
 	}
 	err = c.writeRecord(ctx, &r, begunSuffix)
@@ -240,7 +261,7 @@ func (c *creation) finish(ctx context.Context, begun record, o Options) (Backup,
 	overtaken := false
 	for _, b := range slices.Backward(c.backups) {
 		later := o.Snapshot == "" && b.Snapshot.ID > begun.Snapshot.ID && c.holds(b)
-		if b.State != Whole || b.ID != begun.ID && !later {
+		if b.State != Whole || b.ID != begun.ID && !later || !o.suits(b) {
 			continue
 		}
 		wasIncremental := b.ID == begun.ID && b.Base != "" // so Create goes on to a full one
@@ -273,7 +294,7 @@ func (c *creation) copyAndCommit(ctx context.Context, begun record, o Options) (
 		return Backup{}, err
 	}
 	defer device.Close()
-	run := copier{Archive: c.Archive, device: device, begun: begun}
+	run := copier{Archive: c.Archive, device: device, begun: begun, options: o}
 	if begun.Base != "" { // rule 2
 		base, err := c.load(ctx, begun.Base, nil)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -283,7 +304,7 @@ func (c *creation) copyAndCommit(ctx context.Context, begun record, o Options) (
 		if wasWhole && base.doubt != nil { // probably a passing fault, which is no reason to copy everything
 			return Backup{}, base.doubt
 		}
-		if base.State == Whole {
+		if base.State == Whole && o.suits(base) {
 			run.since = &base.Snapshot
 		}
 	}

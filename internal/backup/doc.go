@@ -4,7 +4,7 @@
 // A volume is cut into segments. A segment's data lies in packs, its index says which bytes each pack has, and a
 // backup's manifest names every index. An incremental shares packs and indexes with its base, but needs no other manifest.
 //
-// Nothing here takes a lock or trusts a clock. Four rules let commands run at once, and stop anywhere:
+// Nothing here takes a lock or trusts a clock. Five rules let commands run at once, and stop anywhere:
 //
 //  1. A backup's first object is its begun record, which is written once. Its last is its manifest (see commit.go). It is whole only with both.
 //     A deletion removes the begun record first, so a run that goes on after that can never make it look whole.

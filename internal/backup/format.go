@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,12 +14,13 @@ import (
 	"causeway/internal/cluster"
 )
 
-// FormatVersion is that of the records, and so of all that they lead to.
-const FormatVersion = 1
+// FormatVersion is the newest version of the records, and so of all that they lead to.
+// Only an encrypted backup needs it. A plain one has plainVersion, which earlier releases can restore.
+const FormatVersion, plainVersion = 2, 1
 
 const (
 	segmentSize = 1 << 30
-	packSize    = 8 << 20 // at most
+	packSize    = 8 << 20 // of data, at most
 
 	begunSuffix    = ".begun"
 	manifestSuffix = ".manifest"
@@ -51,6 +53,23 @@ type Shape struct {
 	Shared      bool     `json:"shared"`
 	Readers     []string `json:"readers,omitempty"`
 	Writers     []string `json:"writers,omitempty"`
+	Limits      []Limit  `json:"limits,omitempty"`
+	Schedule    Schedule `json:"schedule,omitzero"`
+}
+
+// Limit caps the requests of a volume, or of one of its clients.
+type Limit struct {
+	Client string `json:"client,omitempty"`
+	Rate   int64  `json:"bytes_per_second,omitempty"`
+	IOPS   int64  `json:"iops,omitempty"`
+}
+
+// Schedule is how many snapshots of each period a volume keeps, and how long it locks each.
+type Schedule struct {
+	Hourly      int     `json:"hourly"`
+	Daily       int     `json:"daily"`
+	Weekly      int     `json:"weekly"`
+	LockSeconds float64 `json:"lock_seconds"`
 }
 
 // Snapshot is the instant that a backup has.
@@ -76,6 +95,8 @@ type Description struct {
 	Shape
 	// Base is the ID of the backup whose objects it may share. That one need not exist any more.
 	Base string `json:"base,omitempty"`
+	// Recipients are the public keys that its packs are encrypted to, sorted. A plain backup has none.
+	Recipients []string `json:"recipients,omitempty"`
 }
 
 // record is a manifest, or a begun record, whose indexes are those of its base.
@@ -101,9 +122,20 @@ type record struct {
 type index []pack
 
 type pack struct {
-	Name    string   `json:"name"`
+	Name string `json:"name"`
+	// Size is the object's. If that is encrypted, Plain is the size of the data that it decrypts to.
 	Size    int64    `json:"size"`
+	Plain   int64    `json:"plain_size,omitempty"`
 	Extents []extent `json:"extents"`
+}
+
+func (p pack) sealed() bool { return p.Plain != 0 }
+
+// dataSize is the size of the bytes that the extents lie in.
+func (p pack) dataSize() int64 { return cmp.Or(p.Plain, p.Size) }
+
+func (p pack) hasValidSizes() bool {
+	return 0 < p.dataSize() && p.dataSize() <= packSize && p.dataSize() <= p.Size && p.Size <= packSize+maxSealing
 }
 
 // extent is a range of the volume, whose bytes begin At that place in a pack.
@@ -191,12 +223,12 @@ func decodeIndex(data []byte, segment int64) (index, error) {
 	}
 	var total int64
 	for _, p := range x {
-		if !objectName.MatchString(p.Name) || p.Size <= 0 || p.Size > packSize {
+		if !objectName.MatchString(p.Name) || !p.hasValidSizes() {
 			return nil, errInvalid
 		}
 		from := segment * segmentSize
 		for _, e := range p.Extents {
-			inPack := e.Length > 0 && e.At >= 0 && e.At <= p.Size-e.Length
+			inPack := e.Length > 0 && e.At >= 0 && e.At <= p.dataSize()-e.Length
 			inSegment := e.Offset >= from && e.Offset <= (segment+1)*segmentSize-e.Length
 			if !inPack || !inSegment {
 				return nil, errInvalid

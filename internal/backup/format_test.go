@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -24,7 +25,7 @@ func TestTheFormatIsUnchanged(t *testing.T) {
 		func() { v.size += block; v.write(2, 1).trim(3, 1).write(3*perSegment, 1) },
 	} {
 		change()
-		begun := record{Version: FormatVersion, Series: "5e41e500", Indexes: base.record.Indexes}
+		begun := record{Version: plainVersion, Series: "5e41e500", Indexes: base.record.Indexes}
 		begun.ID, begun.Volume, begun.Base = fmt.Sprintf("%08d-0123abcd", i+1), "masters", base.ID
 		begun.Origin, begun.Shape = v.Describe()
 		begun.Snapshot, _ = v.Take(t.Context(), fmt.Sprint("day", i))
@@ -33,7 +34,7 @@ func TestTheFormatIsUnchanged(t *testing.T) {
 		base, err = r.Create(t.Context(), v, Options{Snapshot: begun.Snapshot.Name})
 		r.must(err)
 	}
-	sample := &place.Directory{Path: fmt.Sprint("testdata/format", FormatVersion, "-own-indexes")} // in format1, c42e6f0d shared them
+	sample := &place.Directory{Path: fmt.Sprint("testdata/format", plainVersion, "-own-indexes")} // in format1, c42e6f0d shared them
 	for key, data := range r.objects {
 		if *writeGolden {
 			r.must(sample.Put(t.Context(), key, data))
@@ -54,10 +55,31 @@ func TestTheFormatIsUnchanged(t *testing.T) {
 	}
 }
 
+// No ciphertext repeats, so the sample of an encrypted backup is only restored. Its key guards nothing else.
+func TestTheEncryptedSampleRestores(t *testing.T) {
+	sample := rigAt(t, &place.Directory{Path: "testdata/encrypted2"})
+	keyFile := "testdata/encrypted2.key"
+	v := newVolume("a", 1).write(1, 3).write(perSegment, 1)
+	if *writeGolden {
+		key := newKeyPair(t)
+		sample.must(os.WriteFile(keyFile, fmt.Appendln(nil, key.secret[0]), 0o600))
+		sample.createWith(v, key.options)
+	}
+	text, err := os.ReadFile(keyFile)
+	sample.must(err)
+	sample.Keys, err = ParseIdentities(string(text))
+	sample.must(err)
+	b, err := sample.Choose(t.Context(), "", "elsewhere")
+	sample.must(err)
+	if sample.restores(b, v.live); b.record.Version != 2 {
+		t.Errorf("its version is %d", b.record.Version)
+	}
+}
+
 func TestALaterFormatIsLeftAlone(t *testing.T) {
 	r, v := newRig(t), newVolume("a", 1)
 	later := r.create(v.write(0, 1)).record
-	later.Version++
+	later.Version = FormatVersion + 1
 	r.must(r.writeRecord(t.Context(), &later, manifestSuffix))
 	before := maps.Clone(r.objects)
 	_, err := r.Create(t.Context(), v, Options{})

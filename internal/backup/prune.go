@@ -63,8 +63,8 @@ func (a *Archive) checkPresent(ctx context.Context, b Backup) error {
 			return err
 		}
 		for _, p := range x {
-			if present[p.Name] != p.Size {
-				return fmt.Errorf("%s %w", a.place.Name(a.objectKey(used[i], p.Name)), errNotPresent)
+			if err := a.checkListed(used[i], p, present); err != nil {
+				return err
 			}
 		}
 		return nil

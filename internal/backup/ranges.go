@@ -89,7 +89,7 @@ func (p *pack) add(r Range) {
 
 // without returns the same object, with only the extents that lie outside some ranges.
 func (p pack) without(cuts Ranges) pack {
-	left := pack{Name: p.Name, Size: p.Size}
+	left := pack{Name: p.Name, Size: p.Size, Plain: p.Plain}
 	for _, e := range p.Extents {
 		for _, r := range (Ranges{e.Range}).without(cuts) {
 			left.Extents = append(left.Extents, extent{r, e.At + r.Offset - e.Offset})

@@ -8,7 +8,8 @@ import (
 )
 
 // Restore makes a device of a backup's size read as that backup, whatever it had before.
-// It fetches no pack that the device has already, and so goes on where an earlier call stopped.
+// It fetches no plain pack that the device has already, and so goes on where an earlier call stopped. An encrypted pack is always
+// fetched: a checksum of its data would let whoever reads the place confirm a guess at that data.
 func (a *Archive) Restore(ctx context.Context, b Backup, to Device) error {
 	a.Total.Add(b.Data)
 	return each(ctx, segments(b.Snapshot.Size), questionsAtOnce, func(ctx context.Context, segment int64) error {
@@ -80,7 +81,7 @@ func (a *Archive) Earlier(ctx context.Context, b Backup) (older, deleted []Backu
 	return filter(all, func(e Backup) bool { return e.number() < b.number() && e.precedes(b) }), deleted, nil
 }
 
-// SameLayout reports whether two shapes differ at most in their access lists.
+// SameLayout reports whether two shapes have the same units, copies and sharing.
 func (s Shape) SameLayout(o Shape) bool {
 	sameUnits := s.UnitSize == o.UnitSize && s.Stripe == o.Stripe && s.StripeWidth == o.StripeWidth
 	return sameUnits && s.Copies == o.Copies && s.Shared == o.Shared
@@ -89,13 +90,9 @@ func (s Shape) SameLayout(o Shape) bool {
 func (a *Archive) restorePack(ctx context.Context, segment int64, p pack, memory []byte, to Device, written Ranges) error {
 	live := p.ranges()
 	defer a.Done.Add(live.bytes())
-	mayBeThere := live.bytes() == p.Size && len(live.without(written)) == 0
+	mayBeThere := !p.sealed() && live.bytes() == p.Size && len(live.without(written)) == 0
 	if mayBeThere && to.Read(ctx, p.pieces(memory)) == nil && matches(p.Name, memory) {
 		return nil
 	}
-	data, err := a.readPack(ctx, segment, p, memory)
-	if err != nil {
-		return err
-	}
-	return to.Write(ctx, p.pieces(data))
+	return a.withData(ctx, segment, p, memory, func(data []byte) error { return to.Write(ctx, p.pieces(data)) })
 }

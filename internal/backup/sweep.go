@@ -170,6 +170,9 @@ func (s *sweep) free(ctx context.Context, segment int64, u usage) (freed int64, 
 	}
 	return freed, each(ctx, len(names), questionsAtOnce, func(ctx context.Context, i int) error {
 		s.Done.Add(u.unused[names[i]])
+		if err := s.removeSpare(ctx, segment, names[i]); err != nil {
+			return err
+		}
 		return s.remove(ctx, s.objectKey(segment, names[i]))
 	})
 }

@@ -148,6 +148,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Three copies](three-copies.md)
 - [Three questions for many machines](three-questions-for-many-machines.md)
 - [TLS for clients](tls-for-clients.md)
+- [Backups that can be trusted: watched, encrypted and archived](trusting-backups.md)
 - [The cipher and the block checksum in vector instructions](vector-cipher.md)
 - [Video from disk](video.md)
 - [Stopping a node that was resumed from a snapshot](vm-generations.md)

@@ -33,6 +33,8 @@ func (t onlyS3) RoundTrip(q *http.Request) (*http.Response, error) {
 		fits = func(d document) bool { return r.Header.Get("ETag") != "" && !d.isError() }
 	case r.StatusCode < http.StatusMultipleChoices && q.Method == http.MethodDelete:
 		fits = func(document) bool { return r.StatusCode == http.StatusNoContent }
+	case isOK && q.Method == http.MethodPost: // a recall, which counts only once the object has been read
+		return r, nil
 	case isOK && r.Header.Get("Last-Modified") == "": // so it is no object, and can only be the bucket's region
 		fits = func(document) bool { return q.URL.Query().Has("location") }
 	default: // an error that the library knows as one, or an object, which has a checksum

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -11,12 +12,14 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
+	"os"
 	"path"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"causeway/internal/base/wait"
@@ -29,6 +32,10 @@ type Server struct {
 	// Region is asked of the server if it is empty.
 	Region                             string
 	AccessKey, SecretKey, SessionToken string
+	// CABundle, if set, names a file with the only authorities that may vouch for the server.
+	CABundle string
+	// Encryption, if set, asks the server to encrypt each object: "AES256", or "aws:kms" with the key KMSKey or its default one.
+	Encryption, KMSKey string
 }
 
 // callLimit bounds one call with the library's retries, so that a server which stops in mid-answer hangs nothing.
@@ -37,6 +44,7 @@ const callLimit = 30 * time.Minute
 type bucket struct {
 	client       *minio.Core
 	name, prefix string
+	encryption   encrypt.ServerSide // nil unless it is asked for
 }
 
 func openBucket(address string, s Server) (Place, error) {
@@ -56,6 +64,15 @@ func openBucket(address string, s Server) (Place, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.CABundle != "" && u.Scheme == "https" {
+		if transport.TLSClientConfig.RootCAs, err = readAuthorities(s.CABundle); err != nil {
+			return nil, fmt.Errorf("%w: correct AWS_CA_BUNDLE", err)
+		}
+	}
+	encryption, err := s.serverSide()
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.NewCore(u.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(s.AccessKey, s.SecretKey, s.SessionToken),
 		Secure: u.Scheme == "https", Region: s.Region, Transport: onlyS3{transport},
@@ -63,7 +80,30 @@ func openBucket(address string, s Server) (Place, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: correct AWS_ENDPOINT_URL", err)
 	}
-	return &bucket{client, name, prefix}, nil
+	return &bucket{client, name, prefix, encryption}, nil
+}
+
+func readAuthorities(file string) (*x509.CertPool, error) {
+	text, err := os.ReadFile(file)
+	pool := x509.NewCertPool()
+	if err == nil && !pool.AppendCertsFromPEM(text) {
+		err = fmt.Errorf("%s has no certificate in PEM form", file)
+	}
+	return pool, err
+}
+
+func (s Server) serverSide() (encrypt.ServerSide, error) {
+	switch {
+	case s.Encryption == "aws:kms":
+		return encrypt.NewSSEKMS(s.KMSKey, nil)
+	case s.KMSKey != "":
+		return nil, errors.New("--sse-kms-key-id goes with --sse aws:kms")
+	case s.Encryption == "AES256":
+		return encrypt.NewSSE(), nil
+	case s.Encryption != "":
+		return nil, fmt.Errorf("--sse cannot be %q: give AES256 or aws:kms", s.Encryption)
+	}
+	return nil, nil
 }
 
 func (b *bucket) object(key string) string { return path.Join("/", b.prefix, key)[1:] }
@@ -71,7 +111,7 @@ func (b *bucket) object(key string) string { return path.Join("/", b.prefix, key
 func (b *bucket) Name(key string) string { return "s3://" + path.Join(b.name, b.object(key)) }
 
 func (b *bucket) Put(ctx context.Context, key string, data []byte) error {
-	return b.put(ctx, key, data, minio.PutObjectOptions{})
+	return b.PutInClass(ctx, key, data, "")
 }
 
 // conflictRetries bounds how often PutNew asks again after a conflict. The waits double, and come to 6.3 s at most.
@@ -95,12 +135,12 @@ func (b *bucket) PutNew(ctx context.Context, key string, data []byte) error {
 	case refusal.StatusCode == http.StatusNotImplemented, refusal.Code == minio.NotImplemented:
 		return b.Put(ctx, key, data)
 	}
-	return err
+	return explainRefusal(err, http.MethodPut)
 }
 
 // put has the server check the object against its MD5 before it stores it.
 func (b *bucket) put(ctx context.Context, key string, data []byte, o minio.PutObjectOptions) error {
-	o.DisableContentSha256 = true
+	o.DisableContentSha256, o.ServerSideEncryption = true, b.encryption
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	sum := md5.Sum(data)
@@ -129,7 +169,7 @@ func (b *bucket) get(ctx context.Context, key string, into []byte) ([]byte, erro
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fs.ErrNotExist
 	} else if err != nil {
-		return nil, explainRefusal(err)
+		return nil, explainRefusal(err, http.MethodGet)
 	}
 	defer func() { _ = body.Close() }()
 	if info.Size > MaxObject {
@@ -155,7 +195,7 @@ func (b *bucket) List(ctx context.Context, dir string) (map[string]int64, error)
 	sizes := map[string]int64{}
 	for o := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
 		if o.Err != nil {
-			return nil, o.Err
+			return nil, explainRefusal(o.Err, http.MethodGet)
 		}
 		sizes[strings.TrimPrefix(o.Key, prefix)] = o.Size
 	}
@@ -169,5 +209,5 @@ func (b *bucket) Delete(ctx context.Context, key string) error {
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil
 	}
-	return err
+	return explainRefusal(err, http.MethodDelete)
 }

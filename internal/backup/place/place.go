@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
+	"path/filepath"
 	"strings"
 )
 
@@ -33,14 +35,24 @@ var ErrTooLarge = errors.New("it is larger than any object of a backup")
 
 // Open returns the place at a directory's path, or at s3://BUCKET/PREFIX.
 func Open(address string, server Server) (Place, error) {
-	path, isS3 := strings.CutPrefix(address, "s3://")
+	rest, isS3 := strings.CutPrefix(address, "s3://")
 	switch {
 	case isS3:
-		return openBucket(path, server)
+		return openBucket(rest, server)
 	case address == "", strings.Contains(address, "://"), strings.HasPrefix(address, "s3:"):
 		return nil, fmt.Errorf("%q is no place for backups: give a directory, or s3://BUCKET/PREFIX", address)
+	case server.Encryption != "" || server.KMSKey != "":
+		return nil, errors.New("only an S3 server can be asked to encrypt: leave out --sse, and give --recipient to encrypt the backups in a directory")
 	}
 	return &Directory{Path: address}, nil
+}
+
+// Canonical returns one spelling for all the addresses of a place.
+func Canonical(address string) (string, error) {
+	if rest, isS3 := strings.CutPrefix(address, "s3://"); isS3 {
+		return "s3://" + path.Clean(rest), nil
+	}
+	return filepath.Abs(address)
 }
 
 // sized returns n bytes, from memory if that has the room.

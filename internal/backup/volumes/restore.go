@@ -28,18 +28,30 @@ func (t Target) unfinished(cluster, ref string) string {
 	return fmt.Sprintf("%s%08x", t.unfinishedPrefix(), uint32(gateway.NonceFor(t.Name+" "+cluster+" "+ref)))
 }
 
+// withListsOf gives a target the backup's access lists, unless it has its own.
+func (t Target) withListsOf(b backup.Backup) Target {
+	if t.Readers == nil && t.Writers == nil && !t.Open {
+		t.Readers, t.Writers, t.Open = b.Readers, b.Writers, len(b.Readers)+len(b.Writers) == 0
+	}
+	return t
+}
+
+// CheckTarget refuses at the start a name or a list that would be refused at the end.
+func (c *Cluster) CheckTarget(ctx context.Context, b backup.Backup, t Target) error {
+	t = t.withListsOf(b)
+	if err := c.checkFree(ctx, t.Name); err != nil {
+		return err
+	}
+	return c.admin.CheckLists(ctx, t.Readers, t.Writers)
+}
+
 // Restore makes a new volume from a backup.
 //
 // Until it is whole it has another name, and only this client may open it. That name follows from the backup and the
 // target, so the same command finds it again.
 func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Backup, t Target) (admin.Volume, error) {
-	if t.Readers == nil && t.Writers == nil && !t.Open {
-		t.Readers, t.Writers, t.Open = b.Readers, b.Writers, len(b.Readers)+len(b.Writers) == 0
-	}
-	if err := c.checkFree(ctx, t.Name); err != nil {
-		return admin.Volume{}, err
-	}
-	if err := c.admin.CheckLists(ctx, t.Readers, t.Writers); err != nil {
+	t = t.withListsOf(b)
+	if err := cmp.Or(from.Keys.CheckOpen(b), c.CheckTarget(ctx, b, t)); err != nil {
 		return admin.Volume{}, err
 	}
 	if err := c.adopt(ctx, from, b, t); err != nil {
@@ -70,7 +82,41 @@ func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Ba
 		return admin.Volume{}, fmt.Errorf("%w: run the command again to go on, or give up with `causeway volume delete %s --now --force`",
 			cmp.Or(context.Cause(ctx), err), name)
 	}
-	return v, c.checkPublished(ctx, v)
+	if err := c.checkPublished(ctx, v); err != nil {
+		return v, err
+	}
+	return c.restoreSettings(ctx, v, b, from.Watcher), nil
+}
+
+// restoreSettings comes last, since a limit would slow the restore, and a scheduled snapshot would catch it half done.
+// The data is whole by then, so a failure is only noted. No lock is restored: it would keep a trial's volume from being deleted.
+func (c *Cluster) restoreSettings(ctx context.Context, v admin.Volume, b backup.Backup, w *backup.Watcher) admin.Volume {
+	for _, l := range b.Limits {
+		limited, err := c.admin.SetLimit(ctx, v.Name, admin.Limit(l))
+		if logged(err) != nil {
+			w.Notef("The volume lacks its limits (%v): set them with `causeway volume limit %s`.", err, v.Name)
+			break
+		}
+		v = limited
+	}
+	s := b.Schedule
+	if s.Hourly+s.Daily+s.Weekly == 0 {
+		return v
+	}
+	command := fmt.Sprintf("causeway snapshot schedule %s --hourly %d --daily %d --weekly %d", v.Name, s.Hourly, s.Daily, s.Weekly)
+	if s.LockSeconds > 0 {
+		command += fmt.Sprintf(" --lock %.0fs", s.LockSeconds)
+	}
+	_, err := c.admin.ScheduleSnapshots(ctx, admin.Retention{Volume: v.Name, Hourly: s.Hourly, Daily: s.Daily, Weekly: s.Weekly})
+	switch {
+	case logged(err) != nil:
+		w.Notef("The volume lacks its schedule of snapshots (%v): run `%s`.", err, command)
+	case s.LockSeconds > 0:
+		w.Notef("The volume has its schedule of snapshots, but not the lock, which would keep it from being deleted. To lock them, run `%s`.", command)
+	default:
+		w.Notef("The volume has its schedule of snapshots: %d hourly, %d daily and %d weekly.", s.Hourly, s.Daily, s.Weekly)
+	}
+	return v
 }
 
 var errLoss = errors.New("a loss of writes")
@@ -110,7 +156,6 @@ func (c *Cluster) checkNoLoss(ctx context.Context, v admin.Volume) error {
 	return nil
 }
 
-// checkFree refuses at the start a name that would be refused at the end.
 func (c *Cluster) checkFree(ctx context.Context, name string) error {
 	if err := placement.CheckVolumeName(name); err != nil {
 		return err

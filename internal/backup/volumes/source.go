@@ -2,6 +2,7 @@ package volumes
 
 import (
 	"context"
+	"time"
 
 	"causeway/internal/backup"
 	"causeway/internal/cluster"
@@ -10,17 +11,43 @@ import (
 
 type source struct {
 	*Cluster
-	volume admin.Volume
+	volume   admin.Volume
+	schedule admin.Retention
 }
 
 // Source returns the volume that now has a name.
 func (c *Cluster) Source(ctx context.Context, name string) (backup.Source, error) {
 	v, err := c.admin.Volume(ctx, name)
-	return source{c, v}, err
+	if err != nil {
+		return nil, err
+	}
+	schedule, err := c.admin.SnapshotSchedule(ctx, name)
+	return source{c, v, schedule.Retention}, err
+}
+
+// Report tells the cluster how a backup to a place has ended, so that it can raise the alarm. It takes no heed of a cluster that is too old for that.
+func (c *Cluster) Report(ctx context.Context, of backup.Source, place string, made backup.Backup, failure error) error {
+	origin, _ := of.Describe()
+	outcome := admin.BackupOutcome{Volume: origin.VolumeID, Place: place, Taken: made.Snapshot.Taken}
+	if failure != nil {
+		outcome.Taken, outcome.Failure = time.Time{}, failure.Error()
+	} else if outcome.Taken.IsZero() { // a restore of the managers has forgotten how old the snapshot is
+		return nil
+	}
+	_, err := c.admin.NoteBackup(ctx, outcome)
+	if admin.IsUnknownOperation(err) {
+		return nil
+	}
+	return logged(err)
 }
 
 func (s source) Describe() (backup.Origin, backup.Shape) {
-	return backup.Origin{Cluster: s.Name, VolumeID: s.volume.ID}, shapeOf(s.volume)
+	shape, r := shapeOf(s.volume), s.schedule
+	shape.Schedule = backup.Schedule{Hourly: r.Hourly, Daily: r.Daily, Weekly: r.Weekly, LockSeconds: r.LockSeconds}
+	for _, l := range s.volume.Limits {
+		shape.Limits = append(shape.Limits, backup.Limit(l))
+	}
+	return backup.Origin{Cluster: s.Name, VolumeID: s.volume.ID}, shape
 }
 
 func shapeOf(v admin.Volume) backup.Shape {

@@ -15,8 +15,8 @@ var verdictKinds = []cluster.VerdictKind{
 }
 
 // Collector returns the cluster's metrics. Only the leader has any, so that
-// sums over the managers count each thing once. The number of series is the
-// same for a cluster of any size.
+// sums over the managers count each thing once. The number of series has the
+// same bound for a cluster of any size.
 func (s *Service) Collector() prometheus.Collector { return collector{s} }
 
 type collector struct{ *Service }
@@ -72,6 +72,14 @@ func collect(s Status, space Capacity, cells string, out chan<- prometheus.Metri
 	count("snapshots", "Snapshots that are ready.", s.Snapshots.Ready)
 	count("snapshots_deleting", "Deleted snapshots whose space is not yet free.", s.Snapshots.Deleting)
 	count("snapshot_schedules_behind", "Schedules that are failing, plus those that missed a snapshot in the last day.", s.Snapshots.Overdue+s.Snapshots.Missed)
+	count("backups_overdue", "Volumes whose latest backup is older than is expected. `backup_overdue` names up to 50, by the label `volume`.", s.Backups.Overdue)
+	count("backups_failing", "Volumes whose last backup failed, within two days. `backup_failing` names them likewise.", s.Backups.Failing)
+	for _, name := range s.Backups.OverdueVolumes {
+		count("backup_overdue", "1 for a volume whose latest backup is older than is expected.", 1, "volume", name)
+	}
+	for _, name := range s.Backups.FailingVolumes {
+		count("backup_failing", "1 for a volume whose last backup failed.", 1, "volume", name)
+	}
 	count("faults_settling", "Faults that have no verdict yet.", len(s.Settling))
 	count("fences_pending", "Fences that are not yet in force for every unit.", len(s.PendingFences))
 	count("waits", "Groups of units that wait for a server or an operator.", len(s.Waits))

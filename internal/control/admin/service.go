@@ -71,6 +71,7 @@ func NewService(m *manager.Manager, l *link.Node, name string, o Options) *Servi
 	s.handleRevocations()
 	s.handleTrash()
 	s.handleSnapshots()
+	s.handleBackups()
 	s.handleOwners()
 	s.handleUpgrade()
 	link.Answer(l, wire.KindAdmin, func(ctx context.Context, _ cluster.Identity, c Call) (Reply, wire.Code) {

@@ -88,6 +88,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 		status.countMachines(e)
 		status.noteTrash(e.State)
 		status.noteSnapshots(e.State, s.manager)
+		status.noteBackups(e.State)
 		status.noteFileSystems(e)
 		status.countMissing(e)
 		status.noteLosses(e.State, s.knownQuarantinedData())

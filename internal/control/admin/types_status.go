@@ -60,6 +60,7 @@ type Status struct {
 	MissingBytes int64     `json:"missing_bytes"`
 
 	Snapshots SnapshotCounts `json:"snapshots"`
+	Backups   BackupCounts   `json:"backups"`
 	// Notes say what is held back, and what would release it.
 	Notes []string `json:"notes"`
 

@@ -185,6 +185,8 @@ func (t *txn) run() error {
 		return t.flattened(c.Flattened)
 	case c.RollBack != nil:
 		return t.rollBack(c.RollBack)
+	case len(c.Backups) > 0:
+		return t.noteBackups(c.Backups)
 	case c.Level != 0:
 		return t.raiseLevel(c.Level)
 	case c.Drain != nil:

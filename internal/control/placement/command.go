@@ -98,6 +98,8 @@ type Command struct {
 	Snapshots *snapshots.Command `cbor:",omitempty"`
 	Flattened *Flattened         `cbor:",omitempty"`
 	RollBack  *RollBack          `cbor:",omitempty"`
+	// Backups, from level 8, takes no epoch.
+	Backups []BackupNews `cbor:",omitempty"`
 	// Level raises the cluster's level.
 	Level cluster.Level `cbor:",omitempty"`
 	// Set changes settings by name: see cluster.Settings.Set.

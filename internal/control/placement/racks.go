@@ -69,7 +69,12 @@ func (s *State) checkRackAmong(a wire.Site, servers []*Node) error {
 			return fmt.Errorf("%s names the rack %s, and %s names %s, which would count as two racks: set its rack to %[4]s, or to a name that differs by more than case, separators and zeros",
 				a.Name, a.Rack, other.Name, other.Rack)
 		}
-		if sameMachine(a, other.site()) && !mayShareMachine(was, a.Address, other) {
+		oneMachine := sameMachine(a, other.site()) && !mayShareMachine(was, a.Address, other)
+		if oneMachine && cluster.Host(a.Addr) != cluster.Host(other.Addr) && s.Level() >= 8 { // earlier entries keep their words
+			return fmt.Errorf("%s names the rack %s, but runs on the same kernel as %s of rack %s, so one machine could hold both copies of a unit: "+
+				"set its rack to %[4]s, or run it on another machine; if the machine has changed racks, stop %[3]s first", a.Name, a.Rack, other.Name, other.Rack)
+		}
+		if oneMachine {
 			return fmt.Errorf("%s names the rack %s, but is at %s with %s of rack %s, so one machine could hold both copies of a unit: set its rack to %[5]s; if the machine has changed racks, stop %[4]s first; if %[4]s has left that address, restart or remove it",
 				a.Name, a.Rack, cluster.Host(other.Addr), other.Name, other.Rack)
 		}

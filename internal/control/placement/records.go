@@ -196,4 +196,6 @@ type volume struct {
 	Trash *trashed `cbor:",omitempty"`
 	// Written is set while SizesUnknown.
 	Written *written `cbor:",omitempty"`
+	// Backups are explained in backups.go.
+	Backups []BackupPlace `cbor:",omitempty" json:",omitempty"`
 }

@@ -67,3 +67,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: m2}
             exp_annotations: {summary: "m2 fails its health check: its /healthz says why.", runbook: "docs/monitoring.md#health-checks"}
+  - name: an overdue backup is named once across a change of leader, and until a backup is made
+    interval: 1m
+    input_series:
+      - {series: 'causeway_cluster_backup_overdue{instance="m1",volume="reel7"}', values: "1x4 stale"}
+      - {series: 'causeway_cluster_backup_overdue{instance="m2",volume="reel7"}', values: "_x5 1x3 stale"}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: CausewayBackupOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning, volume: reel7}
+            exp_annotations:
+              summary: "The latest backup of volume reel7 is too old: `causeway backup status` lists all such volumes."
+              runbook: docs/backup.md#schedule-and-watch
+      - {eval_time: 12m, alertname: CausewayBackupOverdue}
