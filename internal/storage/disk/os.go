@@ -102,6 +102,9 @@ func failure(f *os.File, op string, errno syscall.Errno) error {
 	return &os.PathError{Op: op, Path: f.Name(), Err: errno}
 }
 
+// Aligned reports whether a direct read or write can use some memory as it is.
+func Aligned(p []byte) bool { return misalignment(p) == 0 }
+
 func misalignment(p []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(p))) % Alignment }
 
 type osFile struct {

@@ -67,14 +67,18 @@ type osUncached struct {
 }
 
 func (f *osUncached) ReadAt(p []byte, off int64) (int, error) {
-	room, aligned := alignedRoom(len(p))
-	defer room.Release()
+	if !Aligned(p) {
+		room, aligned := alignedRoom(len(p))
+		defer room.Release()
+		n, err := f.ReadAt(aligned, off)
+		return copy(p, aligned[:n]), err
+	}
 	// One call is enough: a direct read is short only at the file's end, or before an error, and cannot go on from mid-sector.
-	n, errno := rawio.ReadDisk(f.fd, aligned, off)
+	n, errno := rawio.ReadDisk(f.fd, p, off)
 	if errno != 0 {
 		return 0, failure(f.file, "read", errno)
 	}
-	if copy(p, aligned[:n]); n < len(p) {
+	if n < len(p) {
 		return n, io.EOF
 	}
 	return n, nil

@@ -43,12 +43,12 @@ func (u *unit) readHedged(q *request) {
 	blocks := buf.Get(int(to - from))
 	s.procs.GiveWay(len(blocks.B))
 	runs, err := s.store.Locate(nil, u.id, q.IO.Snapshot, from, len(blocks.B))
-	for rest := blocks.B; len(runs) > 0 && err == nil; runs = runs[1:] {
-		part := rest[:runs[0].Size]
-		rest = rest[len(part):]
-		if !s.store.TryRead(u.id, runs[0].Offset, part) {
-			err = s.readStandingIn(u.id, runs[0].Offset, part)
-		}
+	switch {
+	case err != nil:
+	case len(runs) > 1:
+		err = s.readStandingIn(s.readingRuns(runs), u.id, runs[0].Offset, blocks.B)
+	case !s.store.TryRead(u.id, runs[0].Offset, blocks.B):
+		err = s.readStandingIn(s.store.Read, u.id, runs[0].Offset, blocks.B)
 	}
 	u.do(func(r *replica.Replica) {
 		if err == nil {
@@ -64,14 +64,14 @@ func (u *unit) readHedged(q *request) {
 const maxStandIns = maxHedges - 2
 
 // readStandingIn waits its turn briefly, so that an overloaded disk does not overload its partners too.
-func (s *Server) readStandingIn(id cluster.UnitID, offset int64, p []byte) error {
+func (s *Server) readStandingIn(read storeRead, id cluster.UnitID, offset int64, p []byte) error {
 	ctx, cancel := context.WithTimeout(s.ctx, timing.QuorumRead)
 	defer cancel()
 	if err := s.standIns.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.standIns.Release(1)
-	return s.readDisk(s.store.Read, id, offset, p)
+	return s.readDisk(read, id, offset, p)
 }
 
 // questions has the units that wait to ask the managers whether their records stand.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 )
 
@@ -26,18 +27,18 @@ func BenchmarkLayeredRead(b *testing.B) {
 	for _, c := range []struct{ snapshots, kib int }{{0, 1024}, {64, 1024}, {64, 256}, {64, 4}} {
 		b.Run(fmt.Sprintf("%d-snapshots-of-%dKiB", c.snapshots, c.kib), func(b *testing.B) {
 			s, size := stacked(b, c.snapshots, c.kib<<10)
-			p, runs := make([]byte, chunkSize), make([]Run, 0, ChunkBlocks)
+			p, runs := buf.Get(chunkSize).B, make([]Run, 0, ChunkBlocks)
 			read := func(off, step int64) {
 				runs, err := s.Locate(runs, 0, 0, off, int(step))
 				must(b, err)
-				for _, run := range runs {
-					if part := p[run.Offset%step:][:run.Size]; !s.TryRead(0, run.Offset, part) {
-						must(b, s.Read(0, run.Offset, part))
-					}
+				if len(runs) == 1 {
+					must(b, s.Read(0, runs[0].Offset, p[:step]))
+				} else if !s.Gather(0, runs, p[:step]) {
+					b.Fatal("a gather failed")
 				}
 			}
-			for off := int64(0); off < size; off += chunkSize {
-				read(off, chunkSize)
+			for off := int64(0); off < scatteredTimes*size; off += chunkSize {
+				read(off%size, chunkSize)
 			}
 			for _, step := range []int64{blockSize, chunkSize} {
 				b.Run(fmt.Sprintf("read-%dKiB", step>>10), func(b *testing.B) {

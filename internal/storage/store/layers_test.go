@@ -31,6 +31,7 @@ type timeline struct {
 	images    map[cluster.SnapshotID]image
 	writtenIn map[cluster.SnapshotID]*[imageChunks]Mask
 	newest    cluster.SnapshotID
+	gathers   uint64
 }
 
 func newTimeline(t *testing.T, seed uint64) *timeline {
@@ -150,10 +151,23 @@ func (l *timeline) checkImages() {
 					got = append(got, le.Uint64(Block(p, b))+badTag*bit(bad.Blocks.Has(BlockIn(run.Offset)+b)))
 				}
 			}
+			l.checkGather(id, i, want[i*ChunkBlocks:][:ChunkBlocks])
 		}
 		if !slices.Equal(got, want[:]) {
 			l.t.Fatalf("snapshot %d does not read as it was", id)
 		}
+	}
+}
+
+// checkGather gathers a range of a chunk, which must succeed unless it has a lost block.
+func (l *timeline) checkGather(id cluster.SnapshotID, chunk int64, tags []uint64) {
+	l.t.Helper()
+	l.gathers++
+	first := int(mix(l.gathers) % ChunkBlocks)
+	tags = tags[first:][:1+int(mix(^l.gathers)%uint64(ChunkBlocks-first))]
+	got, ok := gathered(l.t, l.s, id, (firstImageChunk+chunk)*chunkSize+int64(first)*blockSize, len(tags))
+	if ok == slices.Contains(tags, badTag) || ok && !slices.Equal(got, tags) {
+		l.t.Fatalf("a gather of snapshot %d gave %x (%v), and not %x", id, got, ok, tags)
 	}
 }
 

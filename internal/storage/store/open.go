@@ -175,11 +175,11 @@ func (c *committer) openFiles() (err error) {
 		}
 		return f
 	}
-	reads := c.fs.NewQueue(c.procs, c.log)
-	c.closers = append(c.closers, reads)
-	openUncached := func(name string) (f disk.Uncached) {
+	reads, largeReads := c.fs.NewQueue(c.procs, c.log), c.fs.NewQueue(c.procs, c.log)
+	c.closers = append(c.closers, reads, largeReads)
+	openUncached := func(queue disk.Queue, name string) (f disk.Uncached) {
 		if err == nil {
-			f, err = reads.Open(name)
+			f, err = queue.Open(name)
 		}
 		return f
 	}
@@ -188,11 +188,14 @@ func (c *committer) openFiles() (err error) {
 		if err == nil { // first, since every descriptor that is open by then would get the error too
 			c.forgetWriteError(c.blocks.data[stripe])
 		}
-		c.blocks.uncached[stripe] = openUncached(dataName(stripe))
+		c.blocks.uncached[stripe] = openUncached(reads, dataName(stripe))
+		c.large.data[stripe] = openUncached(largeReads, dataName(stripe))
 		c.blocks.direct[stripe] = openDirect(c.fs.OpenBulk, dataName(stripe))
 	}
 	c.blocks.sums.File, _ = open(sumsName)
-	c.blocks.sums.uncached = openUncached(sumsName)
+	c.blocks.sums.uncached = openUncached(reads, sumsName)
+	c.small.data, c.small.sums = c.blocks.uncached, c.blocks.sums.uncached
+	c.large.sums = openUncached(largeReads, sumsName)
 	if err == nil {
 		err = restoreBallast(c.fs)
 	}
@@ -201,7 +204,7 @@ func (c *committer) openFiles() (err error) {
 	c.space.ballastSize.Store(size)
 	for i := range c.journal.files {
 		f := &c.journal.files[i]
-		f.number, f.uncached = i, openUncached(journalName(i))
+		f.number, f.uncached = i, openUncached(reads, journalName(i))
 		f.direct = openDirect(c.fs.OpenLog, journalName(i))
 		f.filler = openDirect(c.fs.OpenDirect, journalName(i))
 		f.File, f.size = open(journalName(i))

@@ -59,7 +59,7 @@ func (a *readAhead) follow(key, next chunkKey) bool {
 }
 
 func (a *readAhead) find(key chunkKey) *earlyChunk {
-	if i := slices.IndexFunc(a.chunks, func(e *earlyChunk) bool { return e.chunkKey == key }); i >= 0 {
+	if i := slices.IndexFunc(a.chunks, func(e *earlyChunk) bool { return e.chunkKey() == key }); i >= 0 {
 		return a.chunks[i]
 	}
 	return nil
@@ -68,7 +68,7 @@ func (a *readAhead) find(key chunkKey) *earlyChunk {
 // admitted takes each task as it enters the queue.
 func (a *readAhead) admitted(t *task) {
 	for _, e := range slices.Backward(a.chunks) {
-		if t.touches(e.chunkKey) {
+		if t.touches(e.chunkKey()) {
 			a.forget(e)
 		}
 	}
@@ -105,7 +105,7 @@ func (a *readAhead) settle(e *earlyChunk) {
 func (s *Store) fetchLarge(f *fetch) {
 	a := &s.queue.ahead
 	s.queue.mu.Lock()
-	e := a.find(f.chunkKey)
+	e := a.find(f.chunkKey())
 	served := e != nil && e.chunk == f.chunk
 	if served {
 		e.waiting = append(e.waiting, f)
@@ -118,15 +118,15 @@ func (s *Store) fetchLarge(f *fetch) {
 	switch next := (chunkKey{f.unit, f.number + 1}); {
 	case s.large.serves(f.unit): // this reader keeps the disk busy by itself
 		a.stream(next).length = 0
-	case f.first == 0 && a.follow(f.chunkKey, next):
+	case f.first == 0 && a.follow(f.chunkKey(), next):
 		early = s.planEarly(next)
 	}
 	s.queue.mu.Unlock()
 	if !served {
-		s.large.add(f)
+		s.large.add(&f.ticket)
 	}
 	if early != nil {
-		s.large.add(early)
+		s.large.add(&early.ticket)
 	}
 }
 
@@ -143,6 +143,7 @@ func (s *Store) planEarly(key chunkKey) *fetch {
 		return nil
 	}
 	e := &earlyChunk{fetch: f}
+	f.early = true
 	f.unchecked = func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()

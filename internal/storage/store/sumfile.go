@@ -216,9 +216,9 @@ func (f *sumFile) inRAM(s slot, first int, sums []byte) bool {
 }
 
 // fetch is a read past the page cache.
-func (f *sumFile) fetch(s slot, first int, sums []byte, done func(ok bool)) {
+func (f *sumFile) fetch(through disk.Uncached, s slot, first int, sums []byte, done func(ok bool)) {
 	r, page := f.beginRead(s), buf.Get(disk.Alignment)
-	f.uncached.StartRead(page.B, r.page(), func(n int) {
+	through.StartRead(page.B, r.page(), func(n int) {
 		defer page.Release()
 		known, _ := r.end(first, sums, r.takeFrom(page.B[:n]), true)
 		done(known == fullMask)
