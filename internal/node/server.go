@@ -21,8 +21,9 @@ func (p *process) runServer(ctx context.Context) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	started := context.AfterFunc(ctx, stop)
+	memory := shareMemory(p.settings.MemoryBytes)
 	s, err := server.Start(running, server.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers,
-		ReadAhead: p.settings.MemoryBytes / readAheadShare, NeverPutBack: p.settings.NeverPutBack,
+		ReadAhead: memory.readAhead, SumCache: memory.checksums, NeverPutBack: p.settings.NeverPutBack,
 		FS: disk.OS(p.settings.Dir), Kind: kind, Kernel: nameKernel(), System: nameSystem(p.settings), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
 	if err != nil {
 		return err
@@ -52,6 +53,3 @@ func (p *process) startPortCloser() (closePorts func()) {
 		stopCloser()
 	}
 }
-
-// readAheadShare divides a server's memory, to give what it may read ahead.
-const readAheadShare = 16

@@ -45,7 +45,8 @@ func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
 	if err := checkDirectory(cfg.FS); err != nil {
 		return nil, err
 	}
-	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity, Procs: cfg.Procs, Kind: cfg.Kind, ReadAhead: cfg.ReadAhead}
+	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity, Procs: cfg.Procs, Kind: cfg.Kind,
+		ReadAhead: cfg.ReadAhead, SumCache: cfg.SumCache}
 	options.MayConvert = func() error {
 		cfg.Log.Info("waiting for the managers to accept this release, before it changes anything in the directory")
 		return member.AwaitLevel(ctx, member.Config{Link: cfg.Link, Self: cfg.Self.Identity, Managers: cfg.Managers})

@@ -53,6 +53,8 @@ type Options struct {
 	Capacity int64
 	// ReadAhead bounds the bytes that are read before they are asked for.
 	ReadAhead int64
+	// SumCache bounds the bytes of RAM that keep checksums. Zero means 64 MiB, and it is never less than about 1 MiB.
+	SumCache int64
 	// Kind describes the file system.
 	Kind disk.Kind
 }

@@ -36,6 +36,7 @@ func Open(directory disk.FS, o Options) (*Store, error) {
 		freed:  make(chan struct{}, 1),
 		quit:   make(chan struct{}),
 	}
+	s.blocks.sums.setCacheSize(cmp.Or(o.SumCache, defaultSumCache))
 	s.space.copyOnWrite.Store(o.Kind.CopyOnWrite)
 	s.closers = append(s.closers, lock)
 	c := &committer{Store: s, journal: &journal{}, turned: time.Now()}

@@ -13,13 +13,7 @@ import (
 // So a checksum that has changed is pinned in RAM until a checkpoint has synced it and its block, and
 // overrules the file. An old block then fails its check, whatever became of the writes.
 
-const (
-	// cacheLines bounds the cache at 64 MiB, which covers 64 GiB of data.
-	cacheLines  = 1 << 16
-	cacheShards = 64
-)
-
-// sumFile holds every slot's checksums, behind a direct-mapped cache.
+// sumFile holds every slot's checksums, behind a cache.
 type sumFile struct {
 	disk.File
 	uncached disk.Uncached
@@ -29,16 +23,11 @@ type sumFile struct {
 
 type sumShard struct {
 	sync.Mutex
-	lines map[slot]cacheLine // by slot modulo cacheLines; they include what is pinned
+	lines lineCache // they include what is pinned
 	// older waits for the checkpoint that is running, and recent for the next.
 	recent, older map[slot]pinned
 	// releases lets a reader see that what it read of the file may lack checksums that are no longer pinned.
 	releases uint64
-}
-
-type cacheLine struct {
-	slot slot
-	sums *[sumsSize]byte
 }
 
 // pinned has some of a slot's checksums, end to end.
@@ -55,7 +44,7 @@ func (p pinned) with(first int, sums []byte) pinned {
 	return pinned{p.blocks.Or(Span(first, n)), slices.Replace(p.sums, p.before(first), p.before(first+n), sums...)}
 }
 
-func (p pinned) copyTo(line *[sumsSize]byte) {
+func (p pinned) copyTo(line *sumLine) {
 	rest := p.sums
 	for first, n := range p.blocks.Runs() {
 		rest = rest[copy(line[first*sumSize:][:n*sumSize], rest):]
@@ -63,7 +52,7 @@ func (p pinned) copyTo(line *[sumsSize]byte) {
 }
 
 // overrule puts a slot's pinned checksums into its line, and returns their blocks.
-func (shard *sumShard) overrule(s slot, line *[sumsSize]byte) Mask {
+func (shard *sumShard) overrule(s slot, line *sumLine) Mask {
 	older, recent := shard.older[s], shard.recent[s]
 	older.copyTo(line)
 	recent.copyTo(line)
@@ -74,9 +63,16 @@ func (s slot) sumOffset(block int) int64 { return int64(s)*sumsSize + int64(bloc
 
 // lock returns a slot's shard, which the caller unlocks.
 func (f *sumFile) lock(s slot) *sumShard {
-	shard := &f.shards[s%cacheShards]
+	shard := &f.shards[s/blockLines%cacheShards]
 	shard.Lock()
 	return shard
+}
+
+// setCacheSize runs before any other method.
+func (f *sumFile) setCacheSize(bytes int64) {
+	for i := range f.shards {
+		f.shards[i].lines.mostBlocks = int(max(bytes/cacheShards/(blockLines*lineCost), 1))
+	}
 }
 
 func (f *sumFile) write(s slot, first int, sums []byte) error {
@@ -92,15 +88,15 @@ func (f *sumFile) pin(s slot, first int, sums []byte) {
 		shard.recent = map[slot]pinned{}
 	}
 	shard.recent[s] = shard.recent[s].with(first, sums)
-	if line := shard.lines[s%cacheLines]; line.sums != nil && line.slot == s {
-		copy(line.sums[first*sumSize:], sums)
+	if line := shard.lines.peek(s); line != nil {
+		copy(line[first*sumSize:], sums)
 	}
 }
 
 // age leaves what is pinned now to the checkpoint that is starting. The one before has released its own.
 func (f *sumFile) age() {
 	for i := range slot(cacheShards) {
-		shard := f.lock(i)
+		shard := f.lock(i * blockLines)
 		shard.older, shard.recent = shard.recent, nil
 		shard.Unlock()
 	}
@@ -109,7 +105,7 @@ func (f *sumFile) age() {
 // release runs once that checkpoint has synced the block files.
 func (f *sumFile) release() {
 	for i := range slot(cacheShards) {
-		shard := f.lock(i)
+		shard := f.lock(i * blockLines)
 		if shard.older != nil {
 			shard.older = nil
 			shard.releases++
@@ -129,65 +125,80 @@ func (f *sumFile) unsynced(s slot, block int) bool {
 func (f *sumFile) forget(s slot) {
 	shard := f.lock(s)
 	defer shard.Unlock()
-	delete(shard.lines, s%cacheLines)
+	shard.lines.forget(s)
 }
 
 // lookup fills sums, from a block on, if the cache has their line.
 func (f *sumFile) lookup(s slot, first int, sums []byte) bool {
 	shard := f.lock(s)
 	defer shard.Unlock()
-	line := shard.lines[s%cacheLines]
-	found := line.sums != nil && line.slot == s
-	if found {
-		copy(sums, line.sums[first*sumSize:])
+	line := shard.lines.use(s)
+	if line != nil {
+		copy(sums, line[first*sumSize:])
 	}
-	return found
+	return line != nil
 }
 
 // lineRead is one attempt to read a slot's line from the file.
 type lineRead struct {
 	f        *sumFile
-	line     cacheLine
+	slot     slot
 	releases uint64
+	// page is the part of the file that has the line. end releases it.
+	page buf.Buf
 }
 
 func (f *sumFile) beginRead(s slot) lineRead {
+	page := buf.Get(disk.Alignment)
 	shard := f.lock(s)
 	defer shard.Unlock()
-	return lineRead{f, cacheLine{s, new([sumsSize]byte)}, shard.releases}
+	return lineRead{f, s, shard.releases, page}
 }
+
+// offset returns where the page starts.
+func (r lineRead) offset() int64 { return pageOf(r.slot.sumOffset(0)) }
+
+func pageOf(off int64) int64 { return off / disk.Alignment * disk.Alignment }
+
+// line returns the place in the page of one of its slots.
+func (r lineRead) line(s slot) *sumLine { return (*sumLine)(r.page.B[s%pageSlots*sumsSize:]) }
+
+// hasLine reports whether so much of the page includes a slot's line. The file may end within the page.
+func hasLine(s slot, n int) bool { return n >= int(s%pageSlots+1)*sumsSize }
 
 // end fills sums from a block on, given whether the line could be read, and returns the blocks
 // whose checksums are known. Unless ok, the attempt is out of date and says nothing.
-func (r lineRead) end(first int, sums []byte, read, keep bool) (known Mask, ok bool) {
-	shard := r.f.lock(r.line.slot)
+// keep, if set, runs under the shard's lock once the line has been read.
+func (r lineRead) end(first int, sums []byte, read bool, keep func(*sumShard)) (known Mask, ok bool) {
+	defer r.page.Release()
+	shard := r.f.lock(r.slot)
 	defer shard.Unlock()
 	if shard.releases != r.releases {
 		return Mask{}, false
 	}
-	known = shard.overrule(r.line.slot, r.line.sums)
-	copy(sums, r.line.sums[first*sumSize:])
+	known = shard.overrule(r.slot, r.line(r.slot))
+	copy(sums, r.line(r.slot)[first*sumSize:])
 	if !read {
 		return known, true
 	}
-	if keep {
-		if shard.lines == nil {
-			shard.lines = map[slot]cacheLine{}
-		}
-		shard.lines[r.line.slot%cacheLines] = r.line
+	if keep != nil {
+		keep(shard)
 	}
 	return fullMask, true
 }
 
-// page returns where the page with the line starts.
-func (r lineRead) page() int64 { return pageOf(r.line.slot.sumOffset(0)) }
+func (r lineRead) keepLine(shard *sumShard) { shard.lines.add(r.slot, r.line(r.slot)) }
 
-func pageOf(off int64) int64 { return off / disk.Alignment * disk.Alignment }
-
-// takeFrom is given as much of that page as was read, and reports whether it has the line. The file may end within the page.
-func (r lineRead) takeFrom(page []byte) bool {
-	within := min(int(r.line.slot.sumOffset(0)-r.page()), len(page))
-	return copy(r.line.sums[:], page[within:]) == sumsSize
+// keepPage is given how much of the page was read. The other slots' lines take only space that is free.
+// So a cache that can hold all of a store fills in a quarter of the reads.
+func (r lineRead) keepPage(shard *sumShard, n int) {
+	r.keepLine(shard)
+	for i := range slot(pageSlots) {
+		if s := r.slot - r.slot%pageSlots + i; hasLine(s, n) && !shard.lines.full() && shard.lines.peek(s) == nil {
+			shard.overrule(s, r.line(s))
+			shard.lines.add(s, r.line(s))
+		}
+	}
 }
 
 // read fills sums from a block on, and returns the blocks whose checksums are known.
@@ -196,15 +207,16 @@ func (f *sumFile) read(s slot, first int, sums []byte, from source) Mask {
 		if from != diskOnly && f.lookup(s, first, sums) {
 			return fullMask
 		}
-		r, read := f.beginRead(s), false
+		r := f.beginRead(s)
+		var read bool
+		var keep func(*sumShard)
 		if from == diskOnly {
-			page := make([]byte, disk.Alignment)
-			n, _ := f.uncached.ReadAt(page, r.page())
-			read = r.takeFrom(page[:n])
+			n, _ := f.uncached.ReadAt(r.page.B, r.offset())
+			read = hasLine(s, n)
 		} else {
-			read = from.readAt(f, f.uncached, r.line.sums[:], s.sumOffset(0))
+			read, keep = from.readAt(f, f.uncached, r.line(s)[:], s.sumOffset(0)), r.keepLine
 		}
-		if known, ok := r.end(first, sums, read, from != diskOnly); ok {
+		if known, ok := r.end(first, sums, read, keep); ok {
 			return known
 		}
 	}
@@ -217,10 +229,9 @@ func (f *sumFile) inRAM(s slot, first int, sums []byte) bool {
 
 // fetch is a read past the page cache.
 func (f *sumFile) fetch(through disk.Uncached, s slot, first int, sums []byte, done func(ok bool)) {
-	r, page := f.beginRead(s), buf.Get(disk.Alignment)
-	through.StartRead(page.B, r.page(), func(n int) {
-		defer page.Release()
-		known, _ := r.end(first, sums, r.takeFrom(page.B[:n]), true)
+	r := f.beginRead(s)
+	through.StartRead(r.page.B, r.offset(), func(n int) {
+		known, _ := r.end(first, sums, hasLine(s, n), func(shard *sumShard) { r.keepPage(shard, n) })
 		done(known == fullMask)
 	})
 }

@@ -130,7 +130,7 @@ func (f *sumFile) rewrite(page *[disk.Alignment]byte, off int64) error {
 	for i := range pageSlots {
 		s := slot(off/sumsSize) + slot(i)
 		shard := f.lock(s)
-		shard.overrule(s, (*[sumsSize]byte)(page[i*sumsSize:]))
+		shard.overrule(s, (*sumLine)(page[i*sumsSize:]))
 		shard.Unlock()
 	}
 	if _, err := f.WriteAt(page[:], off); err != nil {

@@ -95,10 +95,13 @@ func (c *Cluster) keepCold(ctx context.Context) (stop func() error) {
 	return repeat(ctx, 100*time.Millisecond, c.dropCaches)
 }
 
-func (c *Cluster) dropCaches() error {
+func (c *Cluster) dropCaches() error { return c.dropCachesOf("data-*") }
+
+// dropCachesOf takes a pattern of the servers' files.
+func (c *Cluster) dropCachesOf(pattern string) error {
 	servers, err := c.Lab.Select("servers")
 	for _, s := range servers {
-		names, err := filepath.Glob(filepath.Join(s.Dir, "data-*"))
+		names, err := filepath.Glob(filepath.Join(s.Dir, pattern))
 		if len(names) == 0 {
 			return errors.Join(err, fmt.Errorf("found no data files in %s", s.Dir))
 		}
