@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/chap"
 	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
-	"causeway/internal/frontend/iscsi/chap"
 )
 
 func init() { registerUnder("credential", credentialCHAPCommand) }

@@ -205,7 +205,7 @@ func (a *admission) finish(p *piece, code wire.Code) {
 // learn passes on what the server said with its answer, once.
 func (a *admission) learn(now time.Duration, p *piece) {
 	if p.timed.Route.Primary != 0 {
-		a.scheduler.Learn(&p.turn, p.timed.Answer(p.sentAt, now))
+		a.scheduler.Learn(&p.turn, fair.AnswerOf(&p.timed, p.sentAt, now))
 		p.timed = wire.Timed{}
 	}
 }

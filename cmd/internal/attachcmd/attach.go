@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"causeway/internal/cluster/config"
-	"causeway/internal/frontend/iscsi/iqn"
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/node/host"
 	"causeway/internal/node/workstation"
 )

@@ -14,8 +14,8 @@ import (
 
 	"causeway/internal/base/quantity"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/chap"
 	"causeway/internal/cluster/pki"
-	"causeway/internal/frontend/iscsi/chap"
 )
 
 // MinCapacity is the least that leaves a server space for data beside its reserve.

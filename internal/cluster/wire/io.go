@@ -6,7 +6,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
-	"causeway/internal/transport/fair"
 )
 
 // Messages on the I/O path have fixed little-endian layouts. Each has an
@@ -75,7 +74,7 @@ type IO struct {
 	Judged Judged
 	// Scheduled asks for a Timed with the answer. Demand is what the sender's scheduler says of the client.
 	Scheduled bool
-	Demand    fair.Demand
+	Demand    Demand
 	// Waited is how long its request had waited there.
 	Waited time.Duration
 	// Doubted marks a read whose blocks a secondary may have changed since the primary's answer. The managers may not confirm it.

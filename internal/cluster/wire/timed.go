@@ -1,10 +1,30 @@
 package wire
 
-import (
-	"time"
+import "time"
 
-	"causeway/internal/transport/fair"
+// Need is what light clients ask of heavy ones.
+type Need uint8
+
+// The needs, from the least.
+const (
+	Easy    Need = iota
+	Delayed      // a light client has met a queue
+	Behind       // and cannot keep up
 )
+
+// Demand is what a piece says of its client. As a server's advice, it sums up those of all its clients.
+type Demand struct {
+	Need Need
+	// Use is the KiB that a heavy client has lately been served. A light one gives zero.
+	Use uint32
+}
+
+// Route names the servers that a piece's data crosses. The zero Route stands for any that is not yet known.
+type Route struct {
+	Primary uint32
+	// Followers is any number that differs with the servers to which a write is passed on.
+	Followers uint32
+}
 
 // TimedSize is the length of an encoded Timed.
 const TimedSize = 32 + demandSize
@@ -12,12 +32,12 @@ const TimedSize = 32 + demandSize
 // Timed tells a sender's scheduler what its call met. It begins the header of the OK reply to an IO that is Scheduled,
 // which a gateway passes on as it is. It also follows the flags in the reply to an Apply.
 type Timed struct {
-	Route fair.Route
+	Route Route
 	// Arrived and Answered are on the server's own clock.
 	Arrived, Answered time.Duration
 	// Onward is how long a write queued on its way to the followers.
 	Onward time.Duration
-	Advice fair.Demand
+	Advice Demand
 }
 
 // Append encodes the message.
@@ -34,7 +54,7 @@ func (m *Timed) Cut(b []byte) (rest []byte) {
 		return nil
 	}
 	*m = Timed{
-		Route:    fair.Route{Primary: le.Uint32(b), Followers: le.Uint32(b[4:])},
+		Route:    Route{Primary: le.Uint32(b), Followers: le.Uint32(b[4:])},
 		Arrived:  time.Duration(le.Uint64(b[8:])),
 		Answered: time.Duration(le.Uint64(b[16:])),
 		Onward:   max(time.Duration(le.Uint64(b[24:])), 0),
@@ -43,18 +63,12 @@ func (m *Timed) Cut(b []byte) (rest []byte) {
 	return b[TimedSize:]
 }
 
-// Answer adds the caller's own times.
-func (m *Timed) Answer(sent, returned time.Duration) fair.Answer {
-	trip := fair.Trip{Sent: sent, Arrived: m.Arrived, Answered: m.Answered, Returned: returned}
-	return fair.Answer{Route: m.Route, Trip: trip, Onward: m.Onward, Advice: m.Advice}
-}
-
 const demandSize = 5
 
-func appendDemand(b []byte, d fair.Demand) []byte {
+func appendDemand(b []byte, d Demand) []byte {
 	return le.AppendUint32(append(b, byte(d.Need)), d.Use)
 }
 
-func parseDemand(b []byte) fair.Demand {
-	return fair.Demand{Need: min(fair.Need(b[0]), fair.Behind), Use: le.Uint32(b[1:])}
+func parseDemand(b []byte) Demand {
+	return Demand{Need: min(Need(b[0]), Behind), Use: le.Uint32(b[1:])}
 }

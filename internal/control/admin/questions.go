@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
 	"causeway/internal/control/policy"
 	"causeway/internal/control/wording"
-	"causeway/internal/frontend/iscsi/iqn"
 )
 
 func (s *Service) handleQuestions() {

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
 	"causeway/internal/control/snapshots"
-	"causeway/internal/frontend/iscsi/iqn"
 )
 
 // The states of a Snapshot.

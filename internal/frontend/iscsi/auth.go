@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
-	"causeway/internal/frontend/iscsi/chap"
+	"causeway/internal/cluster/chap"
 	"causeway/internal/frontend/iscsi/pdu"
 )
 

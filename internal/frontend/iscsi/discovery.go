@@ -5,7 +5,7 @@ import (
 	"net"
 	"slices"
 
-	"causeway/internal/frontend/iscsi/iqn"
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/frontend/iscsi/pdu"
 )
 

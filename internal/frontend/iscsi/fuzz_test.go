@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/cluster/chap"
 	"causeway/internal/frontend"
-	"causeway/internal/frontend/iscsi/chap"
 	"causeway/internal/frontend/iscsi/pdu"
 	"causeway/internal/testbed/iscsiclient"
 )

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/core"
-	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/frontend/iscsi/pdu"
 )
 

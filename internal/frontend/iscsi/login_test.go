@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/frontend/iscsi/chap"
+	"causeway/internal/cluster/chap"
 	"causeway/internal/frontend/iscsi/pdu"
 	"causeway/internal/testbed/iscsiclient"
 )

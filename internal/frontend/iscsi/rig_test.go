@@ -9,10 +9,10 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/iscsi"
-	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/testbed/iscsiclient"
 	"causeway/internal/testbed/nbdtest"
 )

@@ -9,9 +9,9 @@ import (
 	"net/netip"
 
 	"causeway/internal/base/procs"
+	"causeway/internal/cluster/chap"
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/core"
-	"causeway/internal/frontend/iscsi/chap"
 )
 
 // Server serves a Backend.

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/core"
-	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/frontend/iscsi/pdu"
 	"causeway/internal/frontend/scsi"
 )

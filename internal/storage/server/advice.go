@@ -62,7 +62,7 @@ func (st *stream) noteTrip(sent time.Duration, reply []byte) {
 		return
 	}
 	t.Cut(reply[1:])
-	trip := t.Answer(sent, st.u.s.adviser.now()).Trip
+	trip := fair.AnswerOf(&t, sent, st.u.s.adviser.now()).Trip
 	st.peer.mu.Lock()
 	defer st.peer.mu.Unlock()
 	st.onward, _ = st.peer.gauge.Queues(trip)

@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causeway/internal/cluster/config"
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/control/admin"
-	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/testbed/lab"
 )
 

@@ -19,8 +19,8 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/control/admin"
-	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/storage/store"
 	"causeway/internal/testbed/bench"
 	"causeway/internal/testbed/lab"

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"causeway/internal/cluster/config"
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/control/admin"
-	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/testbed/lab"
 )
 

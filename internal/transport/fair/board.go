@@ -1,23 +1,23 @@
 package fair
 
-import "time"
+import (
+	"time"
 
-// Need is what light clients ask of heavy ones.
-type Need uint8
-
-// The needs, from the least.
-const (
-	Easy    Need = iota
-	Delayed      // a light client has met a queue
-	Behind       // and cannot keep up
+	"causeway/internal/cluster/wire"
 )
 
-// Demand is what a piece says of its client. As a server's advice, it sums up those of all its clients.
-type Demand struct {
-	Need Need
-	// Use is the KiB that a heavy client has lately been served. A light one gives zero.
-	Use uint32
-}
+// These travel with each piece and its answer, so package wire defines them.
+type (
+	// Need is what light clients ask of heavy ones.
+	Need = wire.Need
+	// Demand is what a piece says of its client.
+	Demand = wire.Demand
+	// Route names the servers that a piece's data crosses.
+	Route = wire.Route
+)
+
+// The needs, from the least.
+const Easy, Delayed, Behind = wire.Easy, wire.Delayed, wire.Behind
 
 const (
 	// delayedLasts is long, since short queues are what keeps a client from being delayed again.

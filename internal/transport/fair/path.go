@@ -24,13 +24,6 @@ var heavyTargets = [...]time.Duration{Easy: 10 * time.Millisecond, Delayed: 2 * 
 // A write's data crosses more ports than a read's, and so has writeTimes the target.
 var writeTimes = [...]float64{Easy: 3, Delayed: 1.5, Behind: 1.5}
 
-// Route names the servers that a piece's data crosses. The zero Route stands for any that is not yet known.
-type Route struct {
-	Primary uint32
-	// Followers is any number that differs with the servers to which a write is passed on.
-	Followers uint32
-}
-
 type pathKey struct {
 	Route
 	writes bool

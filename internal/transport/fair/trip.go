@@ -1,9 +1,19 @@
 package fair
 
-import "time"
+import (
+	"time"
+
+	"causeway/internal/cluster/wire"
+)
 
 // Trip is the times of one call. Sent and Returned are on the caller's clock, and the other two on the server's.
 type Trip struct{ Sent, Arrived, Answered, Returned time.Duration }
+
+// AnswerOf adds the caller's own times to what a server has said.
+func AnswerOf(m *wire.Timed, sent, returned time.Duration) Answer {
+	trip := Trip{Sent: sent, Arrived: m.Arrived, Answered: m.Answered, Returned: returned}
+	return Answer{Route: m.Route, Trip: trip, Onward: m.Onward, Advice: m.Advice}
+}
 
 // held is the time that the call spent in the server.
 func (t Trip) held() time.Duration { return min(max(t.Answered-t.Arrived, 0), t.took()) }

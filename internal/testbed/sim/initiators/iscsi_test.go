@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/control/admin"
-	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/frontend/iscsi/pdu"
 	"causeway/internal/frontend/scsi"
 	"causeway/internal/testbed/iscsiclient"

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/frontend/iscsi/iqn"
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/testbed/iscsiclient"
 	"causeway/internal/testbed/sim"
 )

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/control/admin"
-	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/frontend/iscsi/pdu"
 	"causeway/internal/testbed/iscsiclient"
 	"causeway/internal/testbed/sim"

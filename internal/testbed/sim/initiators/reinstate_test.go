@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
-	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/testbed/iscsiclient"
 	"causeway/internal/testbed/sim"
 )

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/cluster/iqn"
 	"causeway/internal/control/admin"
-	"causeway/internal/frontend/iscsi/iqn"
 	"causeway/internal/testbed/iscsiclient"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
