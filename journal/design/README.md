@@ -92,6 +92,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A greedy client or a narrow port should hurt nobody else](overload.md)
 - [Writing a large overwrite once](overwrites-once.md)
 - [Who may write to a volume](owners.md)
+- [The owners' rules have a package of their own](a-package-for-owners.md)
 - [Placing by bytes, and evening out unasked](placing-by-bytes.md)
 - [The leader places copies, and the log checks them](placing-on-the-leader.md)
 - [Can the tests fail? Seventeen planted bugs](planted-bugs.md)
