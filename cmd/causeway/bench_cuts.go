@@ -76,6 +76,7 @@ func benchCutsCommand(a *app) *cobra.Command {
 	flags.IntVar(&config.Servers, "servers", 6, "servers in each lab")
 	flags.IntVar(&config.Gateways, "gateways", 3, "gateways in each lab, each with one client and its volume")
 	flags.Int64Var(&config.Units, "units", 12, "units in each volume")
+	flags.Int64Var(&config.IdleUnits, "idle-units", 0, "more units, of 32 GiB each, that nobody uses (314400 are 10 PB)")
 	flags.IntVar(&config.Copies, "copies", 0, "copies of each unit; 3 has targets and rows of its own (default 2)")
 	flags.BoolVar(&config.Small, "small", false, "send only 4 KiB requests")
 	flags.BoolVar(&config.Reads, "reads", false, "measure reads and writes apart, beside a film, all read from disk")
