@@ -128,9 +128,7 @@ func (u *unit) perform(out replica.Output) {
 		u.doubt = out.Round
 		wait.Signal(s.doubts)
 	case replica.Probe:
-		p := s.partner(out.To)
-		p.noteAwaited()
-		p.main.Probe()
+		s.probe(s.partner(out.To))
 	case replica.ProbeBulk:
 		s.partner(out.To).bulk.Probe()
 	case replica.Awaited:
