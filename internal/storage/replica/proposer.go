@@ -49,6 +49,8 @@ func (t Topic) slot() wire.ChangeKind {
 
 func (p *proposer) ready(t Topic) bool { return p.pending[t.slot()] != p.rec.Epoch && p.due(*p.of(t)) }
 
+func (p *proposer) awaitsAnswer(kind wire.ChangeKind) bool { return p.pending[kind] == p.rec.Epoch }
+
 // propose may do nothing. Its callers ask again at each step, for as long as they have cause.
 func (p *proposer) propose(t Topic, claim wire.Claim) {
 	if p.ready(t) {

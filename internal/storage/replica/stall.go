@@ -35,7 +35,7 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 		answered := f.tick(p.lastRead, diskWaited, limit)
 		worked = worked || answered && f.required
 		p.stalled = p.stalled || f.required && f.stall.stuck >= limit && !f.stall.overtaken // that one may be only slow
-		waiting = waiting || f.owes(p.lastRead) && r.trust.trusted
+		waiting = waiting || f.owes(p.lastRead) && r.trust.trusted && !f.stall.inLine
 	}
 	if wasStalled && worked && p.longestWait() < waited {
 		r.stallsEnded++
@@ -74,6 +74,14 @@ func (r *Replica) SaysOvertaken(session wire.Session, overtaken bool) {
 	}
 }
 
+// InLine says whether a session's Open still waits its turn at this server. Its follower is not late meanwhile, and needs no ticks.
+func (r *Replica) InLine(session wire.Session, waits bool) {
+	if f := r.primary.in(session); f != nil {
+		f.stall.inLine = waits
+		f.wantTick()
+	}
+}
+
 // stallTimer tells a follower that has stopped from one that is only slow. That one is for its own server to find.
 type stallTimer struct {
 	// waited is how long it has owed answers and its server has given none.
@@ -81,6 +89,8 @@ type stallTimer struct {
 	waited, stuck time.Duration
 	// overtaken is its word that it waits for a write which its disk has left behind. An answer to a change ends that.
 	overtaken bool
+	// inLine is explained at Replica.InLine.
+	inLine bool
 	// What the last tick saw.
 	acks      uint64
 	work      uint32
@@ -113,7 +123,7 @@ func (f *follower) tick(lastRead ReadNumber, ownWait, limit time.Duration) bool 
 	if (worked || confirmed) && f.required && t.stuck > 0 {
 		f.Host.NotePause(t.stuck)
 	}
-	if worked || confirmed || !f.owes(lastRead) {
+	if worked || confirmed || !f.owes(lastRead) || t.inLine {
 		t.waited, t.stuck = 0, 0
 		if t.awaitedFor > 0 && t.awaitedFor%askOvertakenEvery == 0 {
 			f.confirm(lastRead)

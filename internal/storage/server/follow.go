@@ -21,6 +21,20 @@ type arrivingOpen struct {
 	Record cbor.RawMessage
 }
 
+// holdOpensUntil returns the handler for a server that is starting. Its partners hear of the new process before it has
+// its records, and if they were told Busy, each of their units would ask fifty times a second.
+func (s *Server) holdOpensUntil(started <-chan struct{}) func(*link.Request) {
+	return func(call *link.Request) {
+		s.spawn(func() {
+			if wait.Happens(s.ctx, started) {
+				s.handleOpen(call)
+			} else {
+				call.Reply(wire.Busy, nil, buf.Buf{})
+			}
+		})
+	}
+}
+
 func (s *Server) handleOpen(call *link.Request) {
 	var msg arrivingOpen
 	if wire.Unmarshal(call.Header, &msg) != nil {

@@ -11,10 +11,10 @@ import (
 )
 
 // A server that returns must first shake hands with every gateway, and once a copy is filled clients wait
-// for it. So its partners let it do that, and each starts at a moment of its own. The spread grows with the
-// fleet and with the number of servers that are down, and is a few milliseconds in a small cluster.
+// for it. So it is left to do that, and each pair begins to fill copies and to open idle units at a moment of its own.
+// The spread grows with the fleet and with the number of servers that are down, and is a few milliseconds in a small cluster.
 
-// returnDelay is how long a partner's next copies wait.
+// returnDelay is how long a pair's next sessions wait. A unit that a client comes to is opened at once.
 type returnDelay struct {
 	mu    sync.Mutex
 	next  time.Duration // counts from the first copy after its return

@@ -78,10 +78,14 @@ func (u *unit) openInLine(st *stream, o opening) {
 		return
 	}
 	u.inLine = true
+	u.replica.InLine(st.session, true)
 	st.peer.opens.Add(st.openInTurn, u.s.spawn)
 }
 
 func (st *stream) openInTurn() {
+	if !wait.Sleep(st.ctx, st.peer.returning.left()) {
+		return
+	}
 	endTurn, err := st.peer.mainOpenings.await(st.ctx)
 	if err != nil {
 		return
@@ -100,6 +104,7 @@ func (st *stream) sendOpen() {
 	if o == nil || st.closed {
 		return
 	}
+	st.u.replica.InLine(st.session, false)
 	id := st.peer.main.Call(o.kind, wire.Marshal(o.msg), buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
 		close(st.opened)
 		st.u.do(func(r *replica.Replica) {

@@ -69,6 +69,7 @@ func (u *unit) flush() {
 	u.s.activeUnits.note(u)
 	if u.inLine && u.replica.Awaited() {
 		u.leaveLines()
+		u.flush()
 	}
 }
 
