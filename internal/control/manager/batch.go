@@ -22,11 +22,15 @@ type ticket[Q, A any] struct {
 	answer  chan A // has room for the one answer
 }
 
+func newTicket[Q, A any](ctx context.Context, request Q) *ticket[Q, A] {
+	return &ticket[Q, A]{ctx, request, make(chan A, 1)}
+}
+
 func newQueue[Q, A any]() *queue[Q, A] { return &queue[Q, A]{wake: make(chan struct{}, 1)} }
 
 // ask waits for the worker's answer. It reports false if ctx ends first.
 func (q *queue[Q, A]) ask(ctx context.Context, request Q) (answer A, answered bool) {
-	t := &ticket[Q, A]{ctx, request, make(chan A, 1)}
+	t := newTicket[Q, A](ctx, request)
 	q.mu.Lock()
 	q.waiting = append(q.waiting, t)
 	q.mu.Unlock()

@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
+	"causeway/internal/control/policy"
 )
 
 // entryClaims bounds the units in one entry, which every manager applies without a break.
@@ -14,8 +16,8 @@ const entryClaims = 8192
 // admitted is a change that the leader lets through.
 type admitted struct {
 	placement.Change
-	// down, if set, is the verdict on the partner. It goes into the same entry.
-	down *placement.Reaction
+	// downs may have the verdict on the partner, and then those on the rest of its rack. They go into the same entry.
+	downs []*placement.Reaction
 }
 
 type committed struct {
@@ -30,6 +32,14 @@ func (l *leader) commit(ctx context.Context, a admitted) (wire.Changed, error) {
 		return wire.Changed{}, wire.Busy
 	}
 	return c.Changed, c.err
+}
+
+// gatherRejoins has the rejoins of one interval share an entry. No client waits for them, and a fleet is told of them no oftener.
+func (l *leader) gatherRejoins(ctx context.Context) {
+	var nodes int
+	l.View(func(s *placement.State) { nodes = len(s.Nodes()) })
+	interval := min(announceSpread(nodes), policy.Tick)
+	wait.Sleep(ctx, interval-l.now()%interval)
 }
 
 // commitWaiting commits the changes whose askers still wait. However many servers ask when a rack dies,
@@ -69,8 +79,10 @@ func nextEntry(waiting []*ticket[admitted, committed]) *placement.Command {
 		a := waiting[i].request
 		claims += len(a.Claims)
 		c.Changes = append(c.Changes, a.Change)
-		if a.down != nil && !slices.Contains(verdicts, a.down) {
-			verdicts, c.Reactions = append(verdicts, a.down), append(c.Reactions, *a.down)
+		for _, down := range a.downs {
+			if !slices.Contains(verdicts, down) {
+				verdicts, c.Reactions = append(verdicts, down), append(c.Reactions, *down)
+			}
 		}
 	}
 	return c

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -50,11 +51,13 @@ const queueSilence, queueMemory = 750 * time.Millisecond, 3 * time.Second
 type noise struct {
 	mu                  sync.Mutex
 	machines, processes hiccups
+	racks               map[string]hiccups // of each as a whole
 	queuedUntil         map[cluster.NodeID]time.Duration
 }
 
 func newNoise() *noise {
-	return &noise{machines: machineHiccups, processes: processHiccups, queuedUntil: map[cluster.NodeID]time.Duration{}}
+	return &noise{machines: machineHiccups, processes: processHiccups,
+		racks: map[string]hiccups{}, queuedUntil: map[cluster.NodeID]time.Duration{}}
 }
 
 // patience is the least time for which probers must miss a server, given what its machine does.
@@ -82,6 +85,23 @@ func (n *noise) note(now time.Duration, id cluster.NodeID, machine wire.Machine,
 	} else {
 		n.machines.note(now, silence, convicted)
 	}
+}
+
+// rackPatience is the least time for which probers must miss a whole rack.
+func (n *noise) rackPatience(now time.Duration, rack string) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	h := cmp.Or(n.racks[rack], machineHiccups)
+	return h.patience(now)
+}
+
+// noteRack takes a whole rack's silence that has ended.
+func (n *noise) noteRack(now time.Duration, rack string, silence time.Duration, convicted bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	h := cmp.Or(n.racks[rack], machineHiccups)
+	h.note(now, silence, convicted)
+	n.racks[rack] = h
 }
 
 func (n *noise) noteQueue(now time.Duration, id cluster.NodeID) {

@@ -64,3 +64,37 @@ func (l *leader) chooseWitnesses(suspect, asker cluster.NodeID) []witness {
 	}
 	return chosen
 }
+
+// rackProber is a witness, and the server of a rack that it probes.
+type rackProber struct {
+	witness
+	server cluster.NodeID
+}
+
+// chooseRackPanel gives each of a rack's servers a gateway and one of its partners, if any have reported lately.
+func (l *leader) chooseRackPanel(r *rackRound) (panel []rackProber) {
+	l.withEvidence(func(s *placement.State) {
+		unfit := func(id cluster.NodeID) bool {
+			n := s.Node(id)
+			return n.Removed || n.Down || n.Fenced != 0 || n.Rack == r.rack || !l.matrix.Fresh(id)
+		}
+		var gateways []cluster.NodeID
+		for _, n := range s.Nodes() {
+			if n.Role == cluster.Gateway && !unfit(n.ID) {
+				gateways = append(gateways, n.ID)
+			}
+		}
+		first := rand.N(len(gateways) + 1)
+		for i, server := range r.servers {
+			add := func(among []cluster.NodeID) {
+				if len(among) > 0 {
+					id := among[(first+i)%len(among)]
+					panel = append(panel, rackProber{witness{id, s.Name(id)}, server})
+				}
+			}
+			add(gateways)
+			add(slices.DeleteFunc(slices.Clone(s.Partners(server)), unfit))
+		}
+	})
+	return panel
+}

@@ -108,7 +108,9 @@ func (l *leader) runRound(r *round, asker cluster.NodeID) {
 		back = reaches(l.ctx, r.peer, 2*wire.ReportEvery)
 	} else {
 		defer close(r.done)
-		go l.examinePort(r.suspect)
+		if rack := l.runningRackRound(r.suspect); rack == nil || !rack.hasConvicted() {
+			go l.examinePort(r.suspect)
+		}
 	}
 	restarted := process != "" && process != r.peer.Process() // so it was dead, and that is no hiccup
 	if back && !restarted {

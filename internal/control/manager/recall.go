@@ -118,16 +118,20 @@ func (l *leader) surveyAbsent(names map[cluster.NodeID]string) absentees {
 //
 // That takes a connection from every node to every suspect. For a rack of a large fleet the witnesses are quicker.
 func (l *leader) hasEnded(ctx context.Context, suspect cluster.NodeID) bool {
-	var nodes int
-	l.View(func(s *placement.State) { nodes = len(s.Nodes()) })
 	l.mu.Lock()
 	suspects := len(l.rounds)
 	l.mu.Unlock()
-	if suspects > 1 && suspects*nodes > mostConnections {
+	if !l.mayConnectToAll(suspects) {
 		return false
 	}
 	heard, answered := l.recalls.ask(ctx, recallOf{suspect: suspect, refusing: true})
 	return answered && heard.Answer >= endedSilence
+}
+
+func (l *leader) mayConnectToAll(suspects int) bool {
+	var nodes int
+	l.View(func(s *placement.State) { nodes = len(s.Nodes()) })
+	return suspects <= 1 || suspects*nodes <= mostConnections
 }
 
 // recall asks, at a time on the manager's clock, how long ago a round's suspect last answered anybody. No answer comes
@@ -139,6 +143,7 @@ func (l *leader) recall(r *round, shut bool, at time.Duration) <-chan recollecti
 	answer := make(chan recollection, 1)
 	go func() {
 		wait.Sleep(r.ctx, at-l.now())
+		l.yieldToRack(r.ctx, r.suspect)
 		q := recallOf{suspect: r.suspect}
 		if shut {
 			q.awaited = l.askersOf(r)
