@@ -21,19 +21,26 @@ type arrivingOpen struct {
 	Record cbor.RawMessage
 }
 
-// holdOpensUntil returns the handler for a server that is starting. Its partners hear of the new process before it has
-// its records, and if they were told Busy, each of their units would ask fifty times a second.
-func (s *Server) holdOpensUntil(started <-chan struct{}) func(*link.Request) {
-	return func(call *link.Request) {
-		s.spawn(func() {
-			if wait.Happens(s.ctx, started) {
-				s.handleOpen(call)
-			} else {
-				call.Reply(wire.Busy, nil, buf.Buf{})
-			}
-		})
-	}
+// earlyOpens holds the Opens that come while a server starts. Its partners hear of the new process before it has its
+// records, and if they were told Busy, each of their units would ask fifty times a second.
+type earlyOpens struct {
+	released chan struct{}
+	// handle takes them then. It refuses them unless the server has started.
+	handle func(*link.Request)
 }
+
+func holdOpens(l *link.Node) *earlyOpens {
+	e := &earlyOpens{make(chan struct{}), func(call *link.Request) { call.Reply(wire.Busy, nil, buf.Buf{}) }}
+	l.Handle(wire.KindOpen, func(call *link.Request) {
+		go func() {
+			<-e.released
+			e.handle(call)
+		}()
+	})
+	return e
+}
+
+func (e *earlyOpens) release() { close(e.released) }
 
 func (s *Server) handleOpen(call *link.Request) {
 	var msg arrivingOpen

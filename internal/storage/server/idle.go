@@ -13,6 +13,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
+	"causeway/internal/transport/link"
 )
 
 // When a partner falls silent, every unit that it shares wants to go on without it. A rack at 10 PB has over 30,000, and
@@ -152,9 +153,12 @@ func (s *Server) hurry(id cluster.UnitID) {
 func (s *Server) outwait(partner cluster.NodeID, look <-chan struct{}) {
 	absence, end := context.WithCancel(s.ctx)
 	defer end()
-	answered := s.partner(partner).main.NextAnswer()
+	peer := s.partner(partner).main
+	process, answered := peer.Process(), peer.NextAnswer()
 	s.spawn(func() {
-		wait.Happens(absence, answered)
+		if wait.Happens(absence, answered) && peer.Process() != process {
+			awaitStart(absence, peer)
+		}
 		end()
 	})
 
@@ -179,6 +183,12 @@ func (s *Server) outwait(partner cluster.NodeID, look <-chan struct{}) {
 			s.proposed(p.Topic, p.Claim)
 		}
 	}
+}
+
+// awaitStart returns once a new process serves. Its links answer well before that, and meanwhile a client that comes to
+// an idle unit had better go on without it. A server that is starting holds every Open, even this one of no unit.
+func awaitStart(ctx context.Context, server *link.Peer) {
+	_, _ = link.Ask[wire.Open, wire.Opened](ctx, server, wire.KindOpen, wire.Open{})
 }
 
 func (s *Server) sendInTurns(ctx context.Context, units []cluster.UnitID) {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/testbed/simnet"
 )
@@ -22,20 +24,15 @@ func returnUnderAVerdict(s *sim.Story) {
 
 func TestIdleUnitsDoNotPollAServerThatIsBack(t *testing.T) {
 	withIdleUnits(t, func(s *sim.Story) {
-		sentInHalfASecond := func() int64 {
-			before := s.Net.Sent(s.A, s.B)
-			time.Sleep(500 * time.Millisecond)
-			return s.Net.Sent(s.A, s.B) - before
-		}
+		const polling = 100 << 10 // a padded probe at each tick comes to over twice this, and the routine ones to a seventh
 		returnUnderAVerdict(s)
-		underTheVerdict := sentInHalfASecond()
+		before := s.Net.Sent(s.A, s.B)
+		time.Sleep(500 * time.Millisecond)
 		if len(s.Status().Verdicts) == 0 {
 			s.Fatal("the verdict has gone already")
 		}
-		time.Sleep(3 * verdictTime)
-		atRest := sentInHalfASecond()
-		if underTheVerdict > 3*atRest {
-			s.Errorf("the survivor sent %d bytes under the verdict, and %d at rest", underTheVerdict, atRest)
+		if sent := s.Net.Sent(s.A, s.B) - before; sent > polling {
+			s.Errorf("the survivor sent %d bytes in half a second", sent)
 		}
 	})
 }
@@ -73,4 +70,31 @@ func TestIdleUnitsDoNotKeepAskingAServerThatIsSlowToStart(t *testing.T) {
 			s.Errorf("its partner sent %d bytes, and %d at a quick start", slow, quick)
 		}
 	})
+}
+
+func TestNoClientWaitsForAServerThatIsStillStarting(t *testing.T) {
+	for _, role := range []string{"primary", "secondary"} {
+		t.Run(role, func(t *testing.T) {
+			withIdleUnits(t, func(s *sim.Story) {
+				lost := map[string]string{"primary": s.A, "secondary": s.B}[role]
+				c := s.Connect("w1", "g1")
+				s.Write(c, '1')
+				loseServer(s, lost)
+				for _, manager := range s.Named("m") {
+					s.Net.Impair(manager, lost, simnet.Damage{MaxPacket: 20_000}) // its records do not arrive
+				}
+				joined := func() (epoch cluster.Epoch) {
+					s.View(func(state *placement.State) { epoch = state.Named(lost).Joined })
+					return epoch
+				}
+				before := joined()
+				s.Must(s.Start(lost))
+				s.Await("its new process", func() bool { return joined() > before })
+				time.Sleep(300 * time.Millisecond)
+				s.Within(100*time.Millisecond, "a write to a unit that was idle", func() { s.Write(c, '2') })
+				s.Whole()
+				s.Expect(c, '2')
+			})
+		})
+	}
 }
