@@ -31,12 +31,13 @@ func (m *Manager) AllSnapshotsSpace(ctx context.Context) (bytes int64, partial b
 	return bytes, partial
 }
 
-// SnapshotSpace asks the primaries what some volumes' snapshots hold. silent counts the units whose servers did not say.
+// SnapshotSpace asks a current copy of each unit what some volumes' snapshots hold. silent counts the units whose servers did not say.
 func (m *Manager) SnapshotSpace(ctx context.Context, volumes ...cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotSpace, silent int) {
-	return m.askPrimaries(ctx, wire.KindSnapshotSpace, m.unitsOf(volumes...))
+	return m.askCopies(ctx, wire.KindSnapshotSpace, m.unitsOf(volumes...), anyCurrentCopy)
 }
 
 // SnapshotUnits is SnapshotSpace for one who needs only Units and Whole, and so need not wait for the bytes to be counted.
+// Only a primary can say Whole.
 func (m *Manager) SnapshotUnits(ctx context.Context, volume cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotSpace, silent int) {
 	if m.countsDownServer(volume) {
 		m.wakeUnits(ctx, volume)
@@ -46,7 +47,7 @@ func (m *Manager) SnapshotUnits(ctx context.Context, volume cluster.VolumeID) (_
 
 // SnapshotUnitsIn is SnapshotUnits for single units.
 func (m *Manager) SnapshotUnitsIn(ctx context.Context, units []cluster.UnitID) (_ map[cluster.SnapshotID]wire.SnapshotSpace, silent int) {
-	return m.askPrimaries(ctx, wire.KindSnapshotUnits, units)
+	return m.askCopies(ctx, wire.KindSnapshotUnits, units, onlyThePrimary)
 }
 
 func (m *Manager) unitsOf(volumes ...cluster.VolumeID) (units []cluster.UnitID) {
@@ -60,7 +61,13 @@ func (m *Manager) unitsOf(volumes ...cluster.VolumeID) (units []cluster.UnitID) 
 	return units
 }
 
-func (m *Manager) askPrimaries(ctx context.Context, kind wire.Kind, units []cluster.UnitID,
+func onlyThePrimary(u *placement.Unit) []cluster.NodeID { return []cluster.NodeID{u.Primary} }
+
+// anyCurrentCopy has the primary first. An idle unit keeps a dead one for a while.
+func anyCurrentCopy(u *placement.Unit) []cluster.NodeID { return u.CurrentCopies() }
+
+// askCopies asks, for each unit, the first of its candidates that is not down.
+func (m *Manager) askCopies(ctx context.Context, kind wire.Kind, units []cluster.UnitID, candidates func(*placement.Unit) []cluster.NodeID,
 ) (_ map[cluster.SnapshotID]wire.SnapshotSpace, silent int) {
 	type rooms = map[cluster.SnapshotID]wire.SnapshotSpace
 	questions, sums := map[string][]cluster.UnitID{}, rooms{}
@@ -70,8 +77,11 @@ func (m *Manager) askPrimaries(ctx context.Context, kind wire.Kind, units []clus
 			if u == nil || u.Lost || u.Lacking {
 				continue
 			}
-			if n := s.Node(u.Primary); !n.Down {
-				questions[n.Name] = append(questions[n.Name], id)
+			for _, server := range candidates(u) {
+				if n := s.Node(server); !n.Down {
+					questions[n.Name] = append(questions[n.Name], id)
+					break
+				}
 			}
 		}
 	})

@@ -122,3 +122,33 @@ func TestARollbackDoesNotFailForIdleUnitsOfAnAbsentServer(t *testing.T) {
 		s.ExpectIn("v", map[int64]byte{0: '1'})
 	})
 }
+
+func TestASnapshotIsListedWholeWhileIdleUnitsKeepADeadPrimary(t *testing.T) {
+	withIdleUnits(t, func(s *sim.Story) {
+		s.WriteTo("v", map[int64]byte{0: '1'})
+		_, err := s.Admin().CreateSnapshot(s.Context(), admin.NewSnapshot{Volume: "v", Name: "a"})
+		s.Must(err)
+		s.WriteTo("v", map[int64]byte{0: '2'})
+		loseServer(s, s.A)
+		list, err := s.Admin().Snapshots(s.Context(), "v")
+		s.Must(err)
+		if p := list[0]; p.SilentUnits != 0 || p.LostUnits != 0 || p.Held != 4096 || unitCounts(s).Degraded != 0 {
+			s.Errorf("the snapshot is %+v, and the units are %+v", p, unitCounts(s))
+		}
+	})
+}
+
+// That is the bound on the time in which an idle unit needs the managers.
+func TestIdleUnitsAreServedWithoutManagersOnceTheAbsenceHasLasted(t *testing.T) {
+	withIdleUnits(t, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		loseServer(s, s.A)
+		time.Sleep(lastingAbsence)
+		for _, manager := range s.Named("m") {
+			s.Must(s.Stop(manager, true))
+		}
+		s.Write(c, '2')
+		s.Expect(c, '2')
+	})
+}
