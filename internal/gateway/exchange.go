@@ -17,8 +17,8 @@ type exchange struct {
 	attempt int
 	sentAt  time.Duration
 	form
-	// parallel is set if the gateway confirms the read, and large if it then asks only after the primary's answer.
-	parallel, large bool
+	// parallel is set if the gateway confirms the read, and asksLater if it then asks only after the primary's answer.
+	parallel, asksLater bool
 
 	// These callbacks are made at their first use.
 	onPrimary   outcome
@@ -34,7 +34,8 @@ func (d *dispatcher) beginExchange(p *piece) *exchange {
 		x = new(exchange)
 	}
 	x.d, x.p, x.attempt, x.sentAt = d, p, p.attempt, p.sentAt
-	x.form, x.parallel, x.large = formOf(&p.io), p.to.confirmers[0] != nil, p.io.Length > wire.ParallelLimit
+	x.form, x.parallel = formOf(&p.io), p.to.confirmers[0] != nil
+	x.asksLater = p.io.Length > wire.ParallelLimit || p.rereadsParent()
 	if x.onPrimary == nil {
 		x.onPrimary = x.primaryReplied
 	}

@@ -14,7 +14,7 @@ import (
 // An attach never does, so a client of a clone needs no access to the parent. storage/replica/clones.go says why this is safe.
 // A call to the parent is a piece like any other, so that may be a clone too.
 
-// heir makes the further calls that one piece of a clone needs. Each blocks.
+// heir makes the further calls that one piece of a clone needs. Each blocks, except in leaveToAncestor.
 type heir struct {
 	d      *dispatcher
 	p      *piece
@@ -28,37 +28,73 @@ type reply struct {
 	body   buf.Buf
 }
 
-func (d *dispatcher) setParent(id cluster.VolumeID, parent cluster.Parent) {
-	if parent == (cluster.Parent{}) {
-		delete(d.parents, id)
-	} else {
-		d.parents[id] = parent
-	}
-}
-
 // inherit runs as a piece is submitted. If that is a clone's, its outcome will have the parent's part too.
 func (d *dispatcher) inherit(p *piece) {
-	parent, isClone := d.parents[p.io.Unit.Volume()]
+	c := d.ancestry.clones[p.io.Unit.Volume()]
 	// A map of layer 0 tells a flattening what is still inherited. It must say so through any gateway that passes it on.
-	if !isClone || p.withoutParent || p.io.Snapshot == cluster.Bottom {
+	if c == nil || p.withoutParent || p.io.Snapshot == cluster.Bottom {
 		return
 	}
-	h, done := heir{d, p, parent}, p.done
-	p.passedOn, p.reusable = false, nil // the answer is opened here, and the piece outlasts it
+	h, done := heir{d, p, c.parent}, p.done
+	p.passedOn = false // the answer is opened here
 	p.done = func(code wire.Code, header []byte, body buf.Buf) {
 		own := reply{code, header, body}
 		if p.seeksRoute || !own.needsParent(&p.io) {
 			done(code, header, body)
 			return
 		}
-		own.header, own.body = slices.Clone(header), body.Retain()
+		p.reusable, own.header = nil, slices.Clone(header) // the piece outlasts its answer
+		if p.io.Op == wire.Read && wire.Overlay(body.B).Empty(&p.io) {
+			h.leaveToAncestor(own.header, done)
+			return
+		}
+		body.Retain()
 		go func() {
 			whole := h.complete(own)
 			own.body.Release()
-			done(whole.code, whole.header, whole.body)
-			whole.body.Release()
+			h.finish(whole, done)
 		}()
 	}
+}
+
+// leaveToAncestor completes a read of which the clone has no block. That is the usual case, so it takes a goroutine only after a failure.
+func (h heir) leaveToAncestor(ownHeader []byte, done outcome) {
+	if h.p.child != nil {
+		h.d.notePassed(h.p)
+	}
+	p, sentAt := sparePiece(), h.d.admission.now()
+	offset, length := h.p.io.Offset, h.p.io.Length
+	h.aimAtParent(p, wire.Read, offset, length)
+	passesOver := h.passOver(p)
+	p.done = func(code wire.Code, _ []byte, body buf.Buf) {
+		h.heardFrom(p, sentAt, code)
+		if code == wire.OK && int64(len(body.B)) == length {
+			done(code, ownHeader, body)
+			return
+		}
+		below := reply{code: cmp.Or(code, wire.NeedsParent)} // as in readParent
+		go func() {
+			if passesOver && h.mustAskParent(below.code) {
+				below = h.readParent(h.toParent(wire.Read, offset, length))
+			}
+			if below.code == wire.OK {
+				below.header = ownHeader
+			}
+			h.finish(below, done)
+		}()
+	}
+	h.d.submit(p)
+}
+
+// finish ends the first piece.
+func (h heir) finish(whole reply, done outcome) {
+	if whole.code == wire.NotFound { // the clone may have been flattened meanwhile, and its parent deleted
+		again := h.repeat()
+		again.withoutParent = true
+		whole = h.call(again)
+	}
+	done(whole.code, whole.header, whole.body)
+	whole.body.Release()
 }
 
 func (r reply) needsParent(io *wire.IO) bool {
@@ -79,32 +115,18 @@ func (r reply) extents() (extents []wire.Extent) {
 	return extents
 }
 
-func (h heir) complete(own reply) (whole reply) {
+func (h heir) complete(own reply) reply {
 	switch h.p.io.Op {
 	case wire.Read:
-		whole = h.completeRead(own)
+		return h.completeRead(own)
 	case wire.Map:
-		whole = h.completeMap(own)
-	default:
-		whole = h.completeWrite()
+		return h.completeMap(own)
 	}
-	if whole.code == wire.NotFound { // the clone may have been flattened meanwhile, and its parent deleted
-		again := h.repeat()
-		again.withoutParent = true
-		return h.call(again)
-	}
-	return whole
+	return h.completeWrite()
 }
 
 func (h heir) completeRead(own reply) reply {
 	io, overlay := &h.p.io, wire.Overlay(own.body.B)
-	if overlay.Empty(io) {
-		below := h.readParent(h.toParent(wire.Read, io.Offset, io.Length))
-		if below.code == wire.OK {
-			below.header = own.header
-		}
-		return below
-	}
 	data := buf.Get(int(io.Length))
 	if code := h.readRuns(overlay.Inherited(io), data.B); code != wire.OK {
 		data.Release()
@@ -120,9 +142,7 @@ func (h heir) readRuns(runs []wire.Run, data []byte) wire.Code {
 		return wire.OK
 	}
 	from, to, hasGaps := runs[0].From, runs[len(runs)-1].To, len(runs) > 1
-	p := h.toParent(wire.Read, h.p.io.Offset+from, to-from)
-	p.yieldsNumber = p.yieldsNumber || hasGaps
-	below := h.readParent(p)
+	below := h.readAncestor(h.p.io.Offset+from, to-from, hasGaps)
 	copy(data[from:], below.body.B)
 	below.body.Release()
 	if metBadBlock := below.code == wire.Corrupt || below.code == wire.Busy; !metBadBlock || !hasGaps {
@@ -224,6 +244,43 @@ func (h heir) fill(offset, length int64, data buf.Buf) wire.Code {
 	return h.call(p).code
 }
 
+// readAncestor reads from the parent, or from an earlier ancestor that is known to have the blocks. See ancestry.go.
+func (h heir) readAncestor(offset, length int64, yieldsNumber bool) reply {
+	newRead := func() *piece {
+		p := h.toParent(wire.Read, offset, length)
+		p.yieldsNumber = p.yieldsNumber || yieldsNumber
+		return p
+	}
+	p := newRead()
+	passesOver := h.passOver(p)
+	below := h.readParent(p)
+	if passesOver && below.code != wire.OK && h.mustAskParent(below.code) {
+		return h.readParent(newRead())
+	}
+	return below
+}
+
+// mustAskParent takes the failure of a read that has passed over the parent.
+func (h heir) mustAskParent(code wire.Code) bool {
+	h.d.mu.Lock()
+	defer h.d.mu.Unlock()
+	h.d.ancestry.doubt(h.parent.Volume)
+	return code != wire.Superseded
+}
+
+// passOver turns a read of the parent into one of an earlier ancestor, if it can.
+func (h heir) passOver(p *piece) bool {
+	d, index := h.d, p.io.Unit.Index()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	holder := d.ancestry.holder(h.parent, index, p.io.Offset, p.io.Length)
+	if holder == h.parent {
+		return false
+	}
+	p.io.Unit, p.io.Snapshot, p.passesOver = cluster.UnitOf(holder.Volume, index), holder.Snapshot, true
+	return true
+}
+
 // readParent returns all the data, or only a code.
 func (h heir) readParent(p *piece) reply {
 	below := h.call(p)
@@ -238,11 +295,17 @@ func (h heir) readParent(p *piece) reply {
 }
 
 func (h heir) toParent(op wire.IOOp, offset, length int64) *piece {
+	p := new(piece)
+	h.aimAtParent(p, op, offset, length)
+	return p
+}
+
+// aimAtParent fills in an empty piece.
+func (h heir) aimAtParent(p *piece, op wire.IOOp, offset, length int64) {
 	unit := cluster.UnitOf(h.parent.Volume, h.p.io.Unit.Index())
-	p := h.piece(wire.IO{Op: op, Unit: unit, Offset: offset, Length: length, Snapshot: h.parent.Snapshot})
+	h.prepare(p, wire.IO{Op: op, Unit: unit, Offset: offset, Length: length, Snapshot: h.parent.Snapshot})
 	p.child = cmp.Or(h.p.child, h.p)
 	p.yieldsNumber = h.p.yieldsNumber && !h.p.io.Op.Writes() // a younger clone's read may not need these blocks
-	return p
 }
 
 // repeat returns the first piece again.
@@ -255,11 +318,16 @@ func (h heir) repeat() *piece {
 
 // piece returns one that goes in the first one's turn.
 func (h heir) piece(io wire.IO) *piece {
+	p := new(piece)
+	h.prepare(p, io)
+	return p
+}
+
+func (h heir) prepare(p *piece, io wire.IO) {
 	first, began := h.p, h.began()
 	io.Epoch, io.Scheduled, io.Demand, io.Waited = 0, first.io.Scheduled, first.io.Demand, first.io.Waited
-	p := newPiece(io, terms{givenUp: first.givenUp}.lasting(began, first.timeout()))
+	p.io, p.terms = io, terms{givenUp: first.givenUp}.lasting(began, first.timeout())
 	p.child, p.source, p.again = first.child, first.source, first.again
-	return p
 }
 
 // began returns when a further call's deadline starts: with its request's, or when the clone's unit was last seen at work.
@@ -274,7 +342,6 @@ func (h heir) began() time.Time {
 	return later(later(first.began, first.flow.workedAt), now.Add(min(grace-first.timeout(), 0)))
 }
 
-// call has the first piece's scheduler hear from the last server that was asked, since the data has come from there.
 func (h heir) call(p *piece) reply {
 	replied, sentAt := make(chan reply, 1), h.d.admission.now()
 	p.done = func(code wire.Code, header []byte, body buf.Buf) {
@@ -282,7 +349,12 @@ func (h heir) call(p *piece) reply {
 	}
 	h.d.submit(p)
 	r := <-replied
-	lacksParent := p.child != nil && r.code == wire.NoRoute
-	h.p.timed, h.p.sentAt, h.p.awaitsCopy = p.timed, sentAt, p.awaitsCopy || p.yielded || lacksParent
+	h.heardFrom(p, sentAt, r.code)
 	return r
+}
+
+// heardFrom has the first piece's scheduler hear from the last server that was asked, since the data has come from there.
+func (h heir) heardFrom(p *piece, sentAt time.Duration, code wire.Code) {
+	lacksParent := p.child != nil && code == wire.NoRoute
+	h.p.timed, h.p.sentAt, h.p.awaitsCopy = p.timed, sentAt, p.awaitsCopy || p.yielded || lacksParent
 }

@@ -11,7 +11,7 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// piece is one call's worth of a request. Only newPiece makes one.
+// piece is one call's worth of a request.
 type piece struct {
 	io   wire.IO
 	body buf.Buf // borrowed until done
@@ -116,6 +116,8 @@ type wishes struct {
 	seeksRoute bool
 	// withoutParent is set if a clone's own answer is all that is wanted. See inherit.
 	withoutParent bool
+	// passesOver is set for a read of an ancestor beyond the parent. If that is away, it ends with Busy. See ancestry.go.
+	passesOver bool
 	// yieldsNumber is set for a piece that ends with Busy if it must await a copy. See numbering.yieldNumber and heir.readRuns.
 	yieldsNumber bool
 	// passedOn is set if done only hands the answer's body to another link, so that it need not be opened here.

@@ -25,12 +25,12 @@ func (d *dispatcher) yield(p *piece, now time.Time) (ends bool) {
 	}
 	d.admission.releaseWithRest(p.child)
 	givesNumberUp := p.child.yieldsNumber && now.Before(p.child.deadline)
-	return p.keepsSendersRoom() || givesNumberUp
+	return p.keepsSendersRoom() || givesNumberUp || p.passesOver
 }
 
 // mustYield reviews a piece that is under way.
 func (d *dispatcher) mustYield(p *piece, now time.Time) bool {
-	return !p.yielded && (p.awaitsParent(now) || d.findReread(p, now))
+	return !p.yielded && (p.awaitsParent(now) || d.passesOverInVain(p) || d.findReread(p, now))
 }
 
 func (p *piece) awaitsParent(now time.Time) bool {
@@ -53,7 +53,7 @@ func (d *dispatcher) endsAtOnce(p *piece) bool {
 // so the clones' calls in it yield now. It returns those that must end.
 func (d *dispatcher) noteAway(p *piece, now time.Time) (ended []*piece) {
 	f := p.flow
-	if len(d.parents) == 0 || f.awayAt.Equal(now) || !d.deadlines.hasNoRoute(p) || d.deadlines.works(f, now, 0) {
+	if len(d.ancestry.clones) == 0 || f.awayAt.Equal(now) || !d.deadlines.hasNoRoute(p) || d.deadlines.works(f, now, 0) {
 		return nil
 	}
 	if !f.isAway(now) {

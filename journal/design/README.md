@@ -38,6 +38,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [When `unavailable` is 0](counting-unavailable.md)
 - [CPU for each request](cpu-per-request.md)
 - [How soon a silent server is given up](deaths.md)
+- [Reading a deep clone](deep-clones.md)
 - [The demo judges every decision, not just the verdict that it shows](demo.md)
 - [Detours: time out, then switch](detours.md)
 - [Calls to the disk, and Go's monitor thread](disk-calls.md)
@@ -65,6 +66,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [An iSCSI target, and who an initiator is](iscsi.md)
 - [Joins share a ring and a delta](joins-share-a-ring-and-a-delta.md)
 - [Judging fences, releases and given-up writes exactly](judging-barriers-exactly.md)
+- [A body's key comes from the processor](keys-from-the-processor.md)
 - [A killed or stopped server](killed-servers.md)
 - [One supervisor, in two networks](lab-namespace.md)
 - [Starting 523 processes on 32 cores](lab-start-up.md)

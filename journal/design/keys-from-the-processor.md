@@ -1,0 +1,37 @@
+# A body's key comes from the processor
+
+## The problem
+
+A process that is reverted with its memory draws the same keys again. So a [large body's](sealing.md) key depended on the body, through a GMAC of all of it.
+That pass took 110 µs a MiB on an EPYC, beside 135 for the sealing itself, at every node that sends.
+
+## Options
+
+| option | what it showed |
+| --- | --- |
+| The kernel's generator, reseeded by the hypervisor's generation ID | Rejected. Not every hypervisor has one, the guest learns of it late, and a checkpointed process gets none. |
+| The time | It is mixed in already, but a snapshot may hold the clock too. |
+| A nonce from the peer | Rejected. A reverted server answers the same call with other data. |
+| **`RDRAND`, after the body is fixed** | Chosen. It takes 1.3 µs, with the HMAC. |
+| The same for records of under 16 KiB | Not built. Their pass is 1% of a node under small requests. |
+
+`transport/seal/fresh.go` has the argument. A reviewer (a model) attacked it, and found it sound for bodies in private memory, which all are.
+
+We first kept the pass for bodies under 64 KiB. At 20 KiB it already took 4.5 µs, so that limit went.
+
+## What it gains alone
+
+These are µs of all nodes. One lab on four busy EPYC cores changed a switch every 200 ms. Ratios are the median of 12 rounds, and the worst.
+
+| load | with the pass | without | ratio |
+| --- | --- | --- | --- |
+| 1 MiB reads from disk | 1,850 | 1,640 | **1.12** (1.08) |
+| 256 KiB reads from disk | 693 | 642 | 1.07 (0.92) |
+| 1 MiB writes | 4,389 | 4,154 | 1.06 (0.88) |
+
+## What it gives up
+
+A hypervisor that replays the instruction, such as QEMU without KVM under `-seed`, would repeat keys after a revert. Whoever had recorded both histories could then read and forge those bodies.
+`GODEBUG=cpu.rdrand=off` restores the pass. Go's runtime then prints that it does not know the feature, but `x/sys/cpu` obeys.
+
+Arm and the build tag `purego` keep the pass. Arm's `RNDR` would do as well, but we had no such processor to test on.
