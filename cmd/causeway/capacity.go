@@ -54,6 +54,9 @@ func (a *app) printCapacity(c admin.Capacity) {
 	a.printf("promised   %s (%s) to %s\n", formatSize(c.Promised), percentOf(c.Promised, c.Capacity), words.Count(c.Volumes, "volume"))
 	a.printf("snapshots  %s in %s\n", formatSize(c.Reclaimable.Snapshots), words.Count(c.Snapshots, "snapshot"))
 	a.printf("trash      %s in %s\n", formatSize(c.Reclaimable.Trash), words.Count(c.Trashed, "volume"))
+	if c.Shards > 0 || c.Archives > 0 {
+		a.printf("archives   %s in %s\n", formatSize(c.Shards), words.Count(c.Archives, "archive"))
+	}
 	if c.Reclaimable.Partial {
 		a.printf("           snapshots and the trash may hold more, on servers that did not answer\n")
 	}

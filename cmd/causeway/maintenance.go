@@ -126,7 +126,7 @@ func recoveryProgress(ctx context.Context, c *admin.Client, server string) (prog
 	s, err := c.Status(ctx)
 	weak := s.Units.Degraded + s.Units.Unavailable - s.Units.Unknown // doubt about a gateway's clients endangers no copy
 	for _, n := range s.Attention {
-		awaited := n.Name == server || server == "" && n.Copies > 0
+		awaited := n.Name == server || server == "" && n.Copies+n.Shards > 0
 		switch {
 		case awaited && !n.Reporting:
 			return n.Name + " is not reporting yet", false, err
@@ -135,6 +135,9 @@ func recoveryProgress(ctx context.Context, c *admin.Client, server string) (prog
 		case !n.Reporting && n.Copies > 0:
 			weak = s.Units.Degraded + s.Units.Unavailable
 		}
+	}
+	if weak == 0 && s.Archives.Spare != nil && *s.Archives.Spare < 1 {
+		return "an archive still has no shard to spare: see `causeway archive list`", false, err
 	}
 	lacking := "two current copies"
 	if s.Units.TwoOfThree > 0 {

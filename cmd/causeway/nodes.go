@@ -111,6 +111,9 @@ func drainProgress(ctx context.Context, c *admin.Client, name string) (progress 
 	case n.Role == cluster.Gateway:
 		return fmt.Sprintf("%s still has %s", name, words.Count(n.Clients, "client")), n.Clients == 0, nil
 	}
+	if n.Copies == 0 && n.Shards > 0 {
+		return fmt.Sprintf("%s still holds %s of archives: see `causeway archive list`", name, words.Count(n.Shards, "shard")), false, nil
+	}
 	if n.Copies == 0 {
 		if n.Spares > 0 {
 			return fmt.Sprintf("%s keeps a spare of %s until each has two current copies: see `causeway status`", name, words.Count(n.Spares, "unit")), false, nil
@@ -228,6 +231,7 @@ func asOneNode(servers []admin.Node, machine string) admin.Node {
 	}
 	sum := admin.Node{Name: machine}
 	for _, n := range servers {
+		sum.Shards += n.Shards
 		sum.Copies, sum.Aside, sum.Unheard = sum.Copies+n.Copies, sum.Aside+n.Aside, sum.Unheard || n.Unheard
 	}
 	return sum
@@ -238,6 +242,9 @@ func diskLoss(n admin.Node, onlyCopies []admin.Risk) string {
 	loss := fmt.Sprintf("this gives up %s's copies of %s, each of which has a current copy elsewhere", n.Name, words.Count(n.Copies, "unit"))
 	if len(onlyCopies) > 0 {
 		loss = fmt.Sprintf("no other working server has a current copy of %s, so this may give up the last one", describeRisks(onlyCopies))
+	}
+	if n.Shards > 0 {
+		loss += fmt.Sprintf(". It also gives up %s of archives", words.Count(n.Shards, "shard"))
 	}
 	if n.Aside > 0 {
 		loss += fmt.Sprintf(". Its disk also has quarantined copies of %s, which may have writes and snapshots that no other copy has", words.Count(n.Aside, "unit"))

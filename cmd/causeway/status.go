@@ -66,6 +66,9 @@ func (a *app) printSummary(s admin.Status) {
 	line("gateways", "%d of %d reporting, %d fenced", s.Gateways.Reporting, s.Gateways.Total, len(s.FencedGateways))
 	line("units", "%d in %s: %s, %s, %d moving",
 		s.Units.Total, words.Count(s.Volumes, "volume"), describeDegraded(s.Units), describeUnavailable(s.Units), s.Units.Moving)
+	if s.Archives != (admin.ArchiveCounts{}) {
+		line("archives", "%s", describeArchiveCounts(s.Archives))
+	}
 	line("copied", "%s by moves, %s by resyncs", formatSize(s.BytesMoved), formatSize(s.BytesResynced))
 
 	byState := map[string][]string{}

@@ -164,6 +164,7 @@ func (a *app) volumeShow() *cobra.Command {
 				if v.Snapshots > 0 {
 					a.printf("Snapshots: %d, whose space counts as used.\n", v.Snapshots)
 				}
+				a.printArchiveOf(v)
 				a.printLimits(v)
 				a.printVolumeBackups(backups)
 				a.printf("Connected: %s.\n", orNone(some(shown.Clients)))

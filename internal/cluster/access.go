@@ -53,5 +53,5 @@ func (c Caller) rights(readers, writers []string) (read, write bool) {
 func (v *Volume) Equal(o *Volume) bool {
 	return v.ID == o.ID && v.Name == o.Name && v.Size == o.Size && v.Layout() == o.Layout() && v.Shared == o.Shared && v.SharedAt == o.SharedAt &&
 		v.Swapped == o.Swapped && slices.Equal(v.Readers, o.Readers) && slices.Equal(v.Writers, o.Writers) &&
-		slices.Equal(v.Limits, o.Limits) && v.Parent == o.Parent
+		slices.Equal(v.Limits, o.Limits) && v.Parent == o.Parent && slices.Equal(v.Archives, o.Archives)
 }

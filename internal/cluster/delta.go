@@ -33,6 +33,8 @@ type Delta struct {
 	DeletedVolumes []VolumeID
 	// Routes goes only to gateways, from level 8, in place of Units.
 	Routes []Route `cbor:",omitempty" json:",omitempty"`
+	// Sets, from level 8, has archives' sets: for a gateway those that are checked, and for a server those that it holds or has just stopped holding.
+	Sets []*ShardSet `cbor:",omitempty" json:",omitempty"`
 	// Trashed goes only to gateways: those of DeletedVolumes that are in the trash, and so may come back.
 	Trashed []VolumeID `cbor:",omitempty"`
 	// Ended goes only to gateways. For each of Volumes that is shared, it has the fence's horizon as of the last release, restore or the like.

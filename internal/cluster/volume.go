@@ -34,6 +34,8 @@ type Volume struct {
 	Flattened Flattening `cbor:",omitzero" json:",omitzero"`
 	// Rollback is its last.
 	Rollback Rollback `cbor:",omitzero" json:",omitzero"`
+	// Archives, from level 8, is never changed in place.
+	Archives []Archive `cbor:",omitempty" json:",omitempty"`
 }
 
 // CopyCount returns how many copies each unit should have.

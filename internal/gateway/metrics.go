@@ -92,6 +92,10 @@ func (g *Gateway) Collector() prometheus.Collector {
 	counter("hedged_reads", "Pieces of reads that were late, and were sent once more to do without a slow copy.", asFloat(hedger.hedged.Load))
 	counter("diverted_reads", "Pieces of reads that went to a secondary first, because the primary was slow.", asFloat(hedger.diverted.Load))
 	counter("rescued_reads", "Pieces of reads, hedged or diverted, that were answered without the slow copy.", asFloat(hedger.won.Load))
+	archives := g.dispatcher.archives
+	counter("archive_reads", "Pieces of clients' reads that were of archives.", func() float64 { return float64(archives.Counts().Reads) })
+	counter("decoded_reads", "Those of them that were decoded from other shards.", func() float64 { return float64(archives.Counts().Decoded) })
+	counter("shard_bytes", "Bytes written to shards, to encode, repair or move them.", func() float64 { return float64(archives.Counts().BuiltBytes) })
 	counter("forwarded", "Calls served for workstations and fenced gateways.", asFloat(c.forwarded.Load))
 	counter("rounds", "Exchanges of receipts with the managers.", asFloat(rounds.Made.Load))
 	counter("late_managers", "Times that the managers were late, so that their rounds were left to the servers.", asFloat(rounds.FoundLate.Load))

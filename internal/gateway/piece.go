@@ -122,6 +122,8 @@ type wishes struct {
 	yieldsNumber bool
 	// passedOn is set if done only hands the answer's body to another link, so that it need not be opened here.
 	passedOn bool
+	// handedOver is set for a piece of an archive that a fenced gateway leaves to another. See archives.go.
+	handedOver bool
 }
 
 // setbacks are what a piece has met on its way. A healthy request has none.

@@ -126,6 +126,8 @@ type Status struct {
 	Stalls []CopyStall `cbor:",omitempty"`
 	// Copied counts the bytes that a server's process has sent for moves and resyncs.
 	Copied int64 `cbor:",omitempty"`
+	// Shards is nil unless a server has some.
+	Shards *ShardReport `cbor:",omitempty"`
 	// Margin is how far below Capacity a server becomes Full.
 	Margin int64 `cbor:",omitempty"`
 	// Damaged is set while the directory keeps the files of a store that would not open.

@@ -13,6 +13,8 @@ type Inventory struct {
 	Holdings []Holding
 	// Catalog is nil if the disk has none. Holdings then lacks the units that were never written.
 	Catalog *Catalog `cbor:",omitempty"`
+	// Shards has those of archives.
+	Shards []ShardHolding `cbor:",omitempty" json:",omitempty"`
 }
 
 // InventoryPart is a piece of a deflated Inventory, which may be too large for one call. The answer says whether it was

@@ -10,7 +10,11 @@ type Clients struct {
 }
 
 // Usage asks a server how many bytes it stores of some units. The answer has a number for each.
-type Usage struct{ Units []cluster.UnitID }
+type Usage struct {
+	Units []cluster.UnitID
+	// Snapshot, from level 8, counts only its layers.
+	Snapshot cluster.SnapshotID `cbor:",omitempty"`
+}
 
 // LookUp asks the leader for the volume that has a name. The answer is a cluster.Volume. The code
 // is NotFound if there is none, and Denied if the client's credential is revoked.

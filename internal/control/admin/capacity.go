@@ -32,6 +32,9 @@ type Capacity struct {
 	Volumes   int   `json:"volumes"`
 	Snapshots int   `json:"snapshots"`
 	Trashed   int   `json:"trashed_volumes"`
+	// Shards is the part of Used that is archives', in the trash too, and Archives counts those that are not.
+	Shards   int64 `json:"archive_bytes,omitempty"`
+	Archives int   `json:"archives,omitempty"`
 	// Reclaimable is left out unless it was asked for.
 	Reclaimable *Reclaimable `json:"reclaimable,omitempty"`
 	// RackLossFits means that LossFits holds for every rack.
@@ -99,7 +102,7 @@ func (s *Service) capacity(ctx context.Context, _ Call, o CapacityOptions) (Capa
 		return c, nil
 	}
 	var trash []cluster.VolumeID
-	silentCopies := 0
+	silentCopies, r := 0, new(Reclaimable)
 	s.manager.View(func(state *placement.State) {
 		for _, v := range state.Trash() {
 			trash = append(trash, v.ID)
@@ -107,8 +110,8 @@ func (s *Service) capacity(ctx context.Context, _ Call, o CapacityOptions) (Capa
 				silentCopies += len(u.Holders())
 			}
 		}
+		r.Trash = archivedInTrash(state)
 	})
-	r := new(Reclaimable)
 	r.Snapshots, r.Partial = s.manager.AllSnapshotsSpace(ctx)
 	for _, usage := range s.manager.Usage(ctx, trash...) {
 		r.Trash += usage.Held
@@ -133,13 +136,17 @@ func (s *Service) measureSpace() (c Capacity) {
 				c.Unheard = append(c.Unheard, n.Name)
 			}
 			c.Room, c.Servers = c.plus(space), append(c.Servers, ServerRoom{n.Name, n.Rack, space, freeOn(e, n)})
-			meanCopy[n.ID] = space.Used / int64(max(1, e.State.Load(n.ID).Copies))
+			shards := shardBytesOn(e, n)
+			c.Shards, meanCopy[n.ID] = c.Shards+shards, max(space.Used-shards, 0)/int64(max(1, e.State.Load(n.ID).Copies))
 		}
 		for v := range e.State.EachVolume() {
 			volumes, promised = append(volumes, v.ID), promised+promisedTo(v)
 			c.Snapshots += len(e.State.SnapshotsOf(v.ID).IDs(cluster.SnapshotReady))
 		}
 		c.Volumes = len(volumes)
+		for _, a := range e.State.Archives() {
+			c.Archives += one(!e.State.ArchiveInTrash(a))
+		}
 		for _, v := range e.State.Trash() {
 			volumes, c.Trashed = append(volumes, v.ID), c.Trashed+1
 		}
@@ -149,6 +156,7 @@ func (s *Service) measureSpace() (c Capacity) {
 		return cmp.Or(cmp.Compare(b.Full(), a.Full()), compareNames(a.Name, b.Name))
 	})
 	c.judgeRacks(s.lossesOfRacks(volumes, meanCopy))
+	s.judgeRacksForShards(&c)
 	return c
 }
 
@@ -156,7 +164,7 @@ func promisedTo(v *cluster.Volume) float64 { return float64(v.Size) * float64(v.
 
 func useUnknown(e manager.Evidence, n *placement.Node) bool {
 	report, _ := e.Matrix.Latest(n.ID)
-	return report == nil && (e.State.Load(n.ID).Copies > 0 || len(e.State.QuarantinedUnits(n.ID)) > 0)
+	return report == nil && (e.State.Load(n.ID).Copies+e.State.ShardsOn(n.ID) > 0 || len(e.State.QuarantinedUnits(n.ID)) > 0)
 }
 
 func spaceOf(e manager.Evidence, n *placement.Node) Room {

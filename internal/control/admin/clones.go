@@ -54,7 +54,7 @@ func (s *Service) cloneVolume(ctx context.Context, c Call, n NewClone) (Volume, 
 	if s.repeated(c) {
 		return s.commitSize(ctx, c, placement.Command{CreateVolume: create})
 	}
-	v, snapshot, err := s.findSnapshot(SnapshotRef{Volume: n.Volume, Name: n.Snapshot})
+	v, snapshot, err := s.findExport(SnapshotRef{Volume: n.Volume, Name: n.Snapshot})
 	if err != nil {
 		return Volume{}, err
 	}

@@ -15,7 +15,9 @@ func (s *Service) handleDrains() {
 	handle(s, opDrain, func(ctx context.Context, c Call, t nodeToggle) (Done, error) {
 		return s.switchNodes(ctx, c, cmd{Drain: &placement.Switch{Name: t.Name, On: t.On}}, t.On && !t.Force)
 	})
-	commit(s, opDrainServers, func(t serversToggle) cmd { return cmd{DrainAll: &placement.DrainAll{Servers: t.Servers, On: t.On}} })
+	handle(s, opDrainServers, func(ctx context.Context, c Call, t serversToggle) (Done, error) {
+		return s.switchNodes(ctx, c, cmd{DrainAll: &placement.DrainAll{Servers: t.Servers, On: t.On}}, false)
+	})
 
 	maintain := func(ctx context.Context, c Call, t maintenanceToggle) (Done, error) {
 		return s.switchNodes(ctx, c, cmd{Maintain: &placement.Maintain{Servers: t.Servers, On: t.On}}, t.On && !t.Force)
@@ -40,7 +42,7 @@ func (s *Service) switchNodes(ctx context.Context, c Call, cmd placement.Command
 		})
 		cmd.KeepGateway = &placement.KeepGateway{OthersSilent: len(others) > 0 && !s.manager.AnyAnswers(ctx, others)}
 	}
-	result, err := s.commit(ctx, c, cmd)
+	result, err := s.commitGuarded(ctx, c, cmd)
 	return Done{result.Epoch}, err
 }
 

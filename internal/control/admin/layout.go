@@ -69,6 +69,6 @@ func (s *Service) statedParent(r Recovery, isOrphan bool) (cluster.Parent, error
 		return cluster.Parent{}, errorf(Invalid, "%s is a clone: recover its parent first, and add `--parent VOLUME@SNAPSHOT`. "+
 			"If that snapshot is gone, add `--parent lost`, and what the clone has not written gives I/O errors", r.Name)
 	}
-	parent, snapshot, err := s.findSnapshot(SnapshotRef{Volume: volume, Name: name})
+	parent, snapshot, err := s.findExport(SnapshotRef{Volume: volume, Name: name})
 	return cluster.Parent{Volume: parent.volume.ID, Snapshot: snapshot.ID}, err
 }

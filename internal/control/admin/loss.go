@@ -202,7 +202,7 @@ func (s *Service) diskLost(ctx context.Context, c Call, a acceptance) (Done, err
 			return Done{}, err
 		}
 	}
-	result, err := s.commit(ctx, c, placement.Command{DiskLost: a.Name, Confirmed: &placement.Confirmed{Units: a.units(), KeepCopies: true}})
+	result, err := s.commitGuarded(ctx, c, placement.Command{DiskLost: a.Name, Confirmed: &placement.Confirmed{Units: a.units(), KeepCopies: true}})
 	return Done{result.Epoch}, err
 }
 

@@ -34,7 +34,9 @@ type Service struct {
 	handlers map[string]handler
 	running  singleflight.Group  // commands, by ID
 	checking *semaphore.Weighted // see commitChecked
-	large    largeAnswers
+	// archiving and guarding are held by createArchive and commitGuarded.
+	archiving, guarding *semaphore.Weighted
+	large               largeAnswers
 
 	admitted   admitted
 	turnedAway turnedAway
@@ -72,6 +74,7 @@ func NewService(m *manager.Manager, l *link.Node, name string, o Options) *Servi
 	s.handleTrash()
 	s.handleSnapshots()
 	s.handleBackups()
+	s.handleArchives()
 	s.handleOwners()
 	s.handleUpgrade()
 	link.Answer(l, wire.KindAdmin, func(ctx context.Context, _ cluster.Identity, c Call) (Reply, wire.Code) {

@@ -61,6 +61,7 @@ func (s *Service) status(ctx context.Context, c Call, _ none) (Status, error) {
 // summarise returns all of a Status that this manager knows without asking the others.
 func (s *Service) summarise(stale bool) (status Status) {
 	undecided := s.manager.Status().Undecided
+	var archives archiveView
 	s.manager.Inspect(func(me manager.Evidence) {
 		e := evidence{me, stale}
 		judged, totals, switches := e.judgement(), e.State.Totals(), e.State.Switches()
@@ -92,8 +93,11 @@ func (s *Service) summarise(stale bool) (status Status) {
 		status.noteFileSystems(e)
 		status.countMissing(e)
 		status.noteLosses(e.State, s.knownQuarantinedData())
+		status.noteUnknownShards(me)
 		status.judgeServing(e.Traffic())
+		archives = s.viewArchives(me, 0)
 	})
+	status.noteArchives(archives.describeAll())
 	if sentence := s.manager.Restoring(); sentence != "" {
 		status.Waits = append(status.Waits, Wait{Node: s.name, Units: status.Units.Total, Reason: sentence, Command: "causeway managers finish-restore"})
 	}

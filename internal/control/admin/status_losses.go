@@ -57,7 +57,7 @@ func bereft(state *placement.State) (units []*placement.Unit) {
 	anyLoss := len(state.Incomplete()) > 0
 	for v := range state.EachVolume() {
 		if v.Parent != (cluster.Parent{}) {
-			_, found := state.SnapshotsOf(v.Parent.Volume).Ready(v.Parent.Snapshot)
+			_, found := state.ParentSnapshot(v.Parent)
 			clones, anyLoss = append(clones, v.ID), anyLoss || !found
 		}
 	}

@@ -24,6 +24,8 @@ type Node struct {
 	Primaries int   `json:"primaries"`
 	Used      int64 `json:"used_bytes"`
 	Capacity  int64 `json:"capacity_bytes"`
+	// Shards counts those of archives that a server holds, moves' targets too.
+	Shards int `json:"shards,omitempty"`
 	// UseUnknown means that a server has copies and has not reported to this manager, so that Used says nothing.
 	UseUnknown bool `json:"use_unknown,omitempty"`
 	// Connections counts a gateway's, with each attach as one. Clients leaves out the idle attaches, which no drain waits for.

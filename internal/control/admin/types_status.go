@@ -61,6 +61,8 @@ type Status struct {
 
 	Snapshots SnapshotCounts `json:"snapshots"`
 	Backups   BackupCounts   `json:"backups"`
+	// Archives is left out if there is none.
+	Archives ArchiveCounts `json:"archives,omitzero"`
 	// Notes say what is held back, and what would release it.
 	Notes []string `json:"notes"`
 

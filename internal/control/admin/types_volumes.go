@@ -52,6 +52,8 @@ type Volume struct {
 	Limits []Limit `json:"limits,omitempty"`
 	// Snapshots counts those that are ready.
 	Snapshots int `json:"snapshots"`
+	// Archive is left out unless it has one that is not in the trash, and from the answers to commands.
+	Archive *Archive `json:"archive,omitempty"`
 	// Parent is the VOLUME@SNAPSHOT that a clone reads from, until it is flattened.
 	Parent string `json:"parent,omitempty"`
 	// Warning is set only in the answer to create-volume, clone-volume or resize-volume, if the volume is too large for the cluster.

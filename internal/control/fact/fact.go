@@ -30,6 +30,17 @@ type Kind string
 
 // The kinds.
 const (
+	ArchiveBegun            Kind = "archive-begun"
+	ArchiveReady            Kind = "archive-ready"
+	ArchiveVerified         Kind = "archive-verified"
+	ArchiveFailed           Kind = "archive-failed"
+	ArchiveTrashed          Kind = "archive-trashed"
+	ArchiveUndeleted        Kind = "archive-undeleted"
+	ArchiveDestroyed        Kind = "archive-destroyed"
+	ArchiveFound            Kind = "archive-found"
+	ShardMoveStarted        Kind = "shard-move-started"
+	ShardMoveCancelled      Kind = "shard-move-cancelled"
+	ShardMoved              Kind = "shard-moved"
 	Began                   Kind = "began"
 	QuarantinedDiscarded    Kind = "aside-discarded"
 	AloneSinceUnreachable   Kind = "alone-since-unreachable"

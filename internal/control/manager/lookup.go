@@ -26,8 +26,10 @@ func (l *leader) lookUp(ctx context.Context, from cluster.Identity, q wire.LookU
 			err = wire.NotFound
 		default:
 			found.Volume = *v
-			found.Snapshot, _ = s.SnapshotsOf(v.ID).Named(q.Snapshot)
-			found.Earlier = s.SnapshotsOf(v.ID).Before(found.Snapshot.ID)
+			found.Snapshot, _ = s.Export(v.ID, q.Snapshot)
+			if _, isArchive := found.Snapshot.ID.Archive(); !isArchive {
+				found.Earlier = s.SnapshotsOf(v.ID).Before(found.Snapshot.ID)
+			}
 		}
 	})
 	return found, err

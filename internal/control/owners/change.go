@@ -11,7 +11,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/fact"
-	"causeway/internal/control/snapshots"
 )
 
 // Clients is what the log stores under volumes' names. Clients return by name, so it outlasts the volumes.
@@ -46,7 +45,8 @@ type Cluster interface {
 	// VolumeByID also finds a volume in the trash, and VolumeByName does not.
 	VolumeByID(cluster.VolumeID) (Volume, bool)
 	VolumeByName(string) (Volume, bool)
-	SnapshotsOf(cluster.VolumeID) snapshots.Set
+	// Export returns the ready snapshot or the readable archive that has a name.
+	Export(id cluster.VolumeID, name string) (_ cluster.Snapshot, found bool)
 	// Name returns a gateway's.
 	Name(cluster.NodeID) string
 	// Runs reports whether the process of a writer's gateway is still the one that has joined.

@@ -44,7 +44,7 @@ func (t Change) listSnapshotReader(v Volume, q *wire.Register) wire.Refusal {
 		Export: cluster.SnapshotExport(v.Name, q.Reads.Name), Volume: v.ID, Snapshot: q.Reads.ID}
 	systemInitiator := q.Reinstates && q.Boot != 0
 	own.Stays = !q.Writer.Untagged && !systemInitiator
-	named, _ := t.cluster.SnapshotsOf(v.ID).Named(q.Reads.Name)
+	named, _ := t.cluster.Export(v.ID, q.Reads.Name)
 	if named.ID != own.Snapshot || named.ID == 0 {
 		return wire.Retaken
 	}

@@ -11,7 +11,6 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/fact"
-	"causeway/internal/control/snapshots"
 )
 
 // world is one volume, its clients' connections, and a Cluster whose gateway never stops.
@@ -25,8 +24,10 @@ type world struct {
 	said        []string
 }
 
-func (*world) Level() cluster.Level                            { return cluster.NewestLevel }
-func (*world) SnapshotsOf(cluster.VolumeID) snapshots.Set      { return snapshots.Set{} }
+func (*world) Level() cluster.Level { return cluster.NewestLevel }
+func (*world) Export(cluster.VolumeID, string) (cluster.Snapshot, bool) {
+	return cluster.Snapshot{}, false
+}
 func (*world) Name(cluster.NodeID) string                      { return "g1" }
 func (*world) Runs(cluster.Writer) bool                        { return true }
 func (*world) Connected(cluster.Writer) bool                   { return true }

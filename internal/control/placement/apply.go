@@ -181,6 +181,8 @@ func (t *txn) run() error {
 		return t.deleteVolume(c.DeleteVolume)
 	case c.Snapshots != nil:
 		return t.changeSnapshots(c.Snapshots)
+	case c.Archive != nil:
+		return t.changeArchives(c.Archive)
 	case c.Flattened != nil:
 		return t.flattened(c.Flattened)
 	case c.RollBack != nil:
@@ -261,6 +263,7 @@ func (t *txn) close() {
 		t.dateOwners()
 		for _, id := range slices.Concat(t.open.volumes, t.open.snapshots) {
 			t.open.noteHolders(t.UnitsOf(id))
+			t.open.noteServers(t.shards.holdersOf(id))
 		}
 		t.history.add(t.open)
 		t.open, t.touched = nil, nil

@@ -40,7 +40,7 @@ func (s *State) Check() error {
 			}
 		}
 	}
-	return nil
+	return s.checkArchives()
 }
 
 func (s *State) fault(u *Unit) string {

@@ -37,7 +37,7 @@ func (s *State) Clones(id cluster.VolumeID) map[cluster.SnapshotID][]string {
 
 // ParentName returns VOLUME@SNAPSHOT, "lost" if a restore or an accepted loss has left none, or nothing for the zero Parent.
 func (s *State) ParentName(p cluster.Parent) string {
-	snapshot, found := s.SnapshotsOf(p.Volume).Ready(p.Snapshot)
+	snapshot, found := s.ParentSnapshot(p)
 	switch {
 	case p == cluster.Parent{}:
 		return ""
@@ -50,7 +50,7 @@ func (s *State) ParentName(p cluster.Parent) string {
 // inherit makes a new volume, whose layout is set, a clone.
 func (s *State) inherit(v *volume, p cluster.Parent, size int64) error {
 	parent := s.volumes[p.Volume]
-	snapshot, found := s.SnapshotsOf(p.Volume).Ready(p.Snapshot)
+	snapshot, found := s.ParentSnapshot(p)
 	if !found || parent.Trash != nil {
 		return snapshots.ErrGone
 	}
@@ -75,12 +75,15 @@ func (s *State) inherit(v *volume, p cluster.Parent, size int64) error {
 // noteClones follows a change in a volume's clones.
 func (t *txn) noteClones(id cluster.VolumeID) {
 	if v := t.volumes[id]; v != nil {
-		t.setSnapshots(v, v.Snapshots.WithClones(t.Clones(id)))
+		t.setSnapshots(v, v.Snapshots.WithClones(t.pins(v)))
 	}
 }
 
 // guardClones refuses a command if it would harm a snapshot that has clones.
 func (s *State) guardClones(v *volume, harms func(cluster.SnapshotID) bool) error {
+	if err := s.guardArchives(v, harms); err != nil {
+		return err
+	}
 	for _, p := range v.Snapshots.List {
 		if p.Cloned && p.State == cluster.SnapshotReady && harms(p.ID) {
 			clones := s.Clones(v.ID)[p.ID]

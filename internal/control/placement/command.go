@@ -100,6 +100,8 @@ type Command struct {
 	RollBack  *RollBack          `cbor:",omitempty"`
 	// Backups, from level 8, takes no epoch.
 	Backups []BackupNews `cbor:",omitempty"`
+	// Archive is an operator's, or the leader's own.
+	Archive *ArchiveCommand `cbor:",omitempty"`
 	// Level raises the cluster's level.
 	Level cluster.Level `cbor:",omitempty"`
 	// Set changes settings by name: see cluster.Settings.Set.

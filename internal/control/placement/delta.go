@@ -39,10 +39,13 @@ type changed struct {
 	unsettled map[cluster.NodeID]bool
 	// holders has the servers with a part of one of volumes or snapshots.
 	holders map[cluster.NodeID]bool
+	// sets has the archives' sets that gateways must hear of, and setsByServer those that each server held before or after.
+	sets         []cluster.SetID
+	setsByServer map[cluster.NodeID][]cluster.SetID
 }
 
 func (c *changed) weight() int {
-	return 8 + len(c.nodes) + len(c.volumes) + len(c.fences) + len(c.owners) + max(len(c.units), len(c.holders))
+	return 8 + len(c.nodes) + len(c.volumes) + len(c.fences) + len(c.owners) + max(len(c.units), len(c.holders), len(c.setsByServer))
 }
 
 func (h *history) add(c *changed) {
@@ -113,7 +116,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	for _, id := range distinct(c.nodes) {
 		d.Nodes = append(d.Nodes, s.Node(id).Node)
 	}
-	described := slices.Clone(d.Entrusted)
+	described := slices.Concat(d.Entrusted, s.addSets(d, n, since))
 	for _, id := range distinct(c.volumes) {
 		if v := s.Volume(id); v == nil || !server && s.inTrash(id) {
 			d.DeletedVolumes = append(d.DeletedVolumes, id)
@@ -164,7 +167,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		d.Described = append(d.Described, s.description(s.volumes[id]))
 	}
 	records := len(d.Nodes) + len(d.Volumes) + len(d.Described) + len(d.DeletedVolumes) + len(d.Units) +
-		len(d.Fences) + len(d.Vacated) + len(d.Done) + len(d.Tenures)
+		len(d.Fences) + len(d.Vacated) + len(d.Done) + len(d.Tenures) + len(d.Sets)
 	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || d.Groups != nil || records > 0
 }
 
@@ -186,6 +189,9 @@ func (s *State) needsFull(since cluster.Epoch) bool {
 
 // holdsPartOf looks through the volume's units or the server's, whichever are fewer.
 func (s *State) holdsPartOf(server cluster.NodeID, v cluster.VolumeID) bool {
+	if s.shards.byVolume[v][server] > 0 {
+		return true
+	}
 	units, held := s.UnitsOf(v), s.index.server(server).held
 	if len(units) <= len(held) {
 		return slices.ContainsFunc(units, func(u *Unit) bool { return u.Holds(server) })

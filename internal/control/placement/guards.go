@@ -33,7 +33,7 @@ func (s *State) GuardSnapshots(id cluster.VolumeID, now time.Duration, destroyed
 
 // guardVolume refuses to delete a volume that has a guarded snapshot.
 func (s *State) guardVolume(v *volume) error {
-	return s.guardSnapshots(v, func(cluster.SnapshotID) bool { return true })
+	return cmp.Or(s.guardSnapshots(v, func(cluster.SnapshotID) bool { return true }), s.guardArchiveClones(v))
 }
 
 func (s *State) guardSnapshots(v *volume, harms func(cluster.SnapshotID) bool) error {

@@ -10,7 +10,7 @@ import (
 // InheritedBy returns the unit of its parent that a clone's unit reads from, or nil. The two volumes have one layout.
 func (s *State) InheritedBy(u *Unit) *Unit {
 	v := s.volumes[u.ID.Volume()]
-	if !v.inherits(u) {
+	if !v.inherits(u) || v.readsArchive() {
 		return nil
 	}
 	if units := s.UnitsOf(v.Parent.Volume); u.ID.Index() < len(units) {
@@ -37,7 +37,7 @@ func (s *State) Ancestors(id cluster.VolumeID) iter.Seq2[cluster.VolumeID, int] 
 		reach := len(s.UnitsOf(id))
 		for v := s.volumes[id]; v != nil; v = s.volumes[v.Parent.Volume] {
 			reach = min(reach, v.inheritedUnits())
-			if reach == 0 || !yield(v.Parent.Volume, reach) {
+			if reach == 0 || v.readsArchive() || !yield(v.Parent.Volume, reach) {
 				return
 			}
 		}
@@ -60,7 +60,10 @@ func (s *State) LacksData(u *Unit) bool {
 		return true
 	}
 	for v := s.volumes[u.ID.Volume()]; v.inherits(u); v = s.volumes[u.ID.Volume()] {
-		_, found := s.SnapshotsOf(v.Parent.Volume).Ready(v.Parent.Snapshot)
+		_, found := s.ParentSnapshot(v.Parent)
+		if v.readsArchive() {
+			return !found
+		}
 		u = s.InheritedBy(u)
 		if !found || u == nil || u.Incomplete { // a snapshot from after the loss lacks what had not been written again
 			return true
@@ -73,8 +76,8 @@ func (s *State) LacksData(u *Unit) bool {
 func (s *State) WithClones(names []string) []string {
 	all := slices.Clip(names)
 	for v := range s.EachVolume() {
-		for a := s.volumes[v.Parent.Volume]; a != nil; a = s.volumes[a.Parent.Volume] {
-			if _, named := slices.BinarySearch(names, a.Name); named {
+		for c := s.volumes[v.ID]; s.volumes[c.Parent.Volume] != nil && !c.readsArchive(); c = s.volumes[c.Parent.Volume] {
+			if _, named := slices.BinarySearch(names, s.volumes[c.Parent.Volume].Name); named {
 				all = append(all, v.Name)
 			}
 		}

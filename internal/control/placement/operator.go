@@ -148,6 +148,9 @@ func (t *txn) remove(name string) error {
 	if slices.ContainsFunc(held, func(u *Unit) bool { return u.Target != n.ID }) {
 		return t.stillHolds(name, held)
 	}
+	if err := t.checkNoShards(n); err != nil {
+		return err
+	}
 	if kept := t.SourceFor(n.ID); len(kept) > 0 {
 		return fmt.Errorf("%s may have blocks of %s that it could not read for their new copies: mend its disk, or run `causeway node give-up %[1]s`", name, words.Count(len(kept), "unit"))
 	}

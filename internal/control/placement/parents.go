@@ -20,7 +20,7 @@ func (s *State) needsFormerParent(u *Unit, server cluster.NodeID, h wire.Holding
 }
 
 func (s *State) isReadable(p cluster.Parent) bool {
-	_, found := s.SnapshotsOf(p.Volume).Ready(p.Snapshot)
+	_, found := s.ParentSnapshot(p)
 	return found && !s.inTrash(p.Volume)
 }
 
@@ -32,7 +32,7 @@ func (t *txn) rejoinParents(a *Accept, server cluster.NodeID) {
 			continue
 		}
 		from := v.Flattened.From
-		if _, exists := t.SnapshotsOf(from.Volume).Ready(from.Snapshot); exists { // even in the trash, which it may leave
+		if _, exists := t.ParentSnapshot(from); exists { // even in the trash, which it may leave
 			open := t.epoch()
 			v.Parent, open.volumes = v.Flattened.From, append(open.volumes, v.ID)
 			t.noteClones(v.Parent.Volume)
@@ -57,7 +57,7 @@ func (s *State) statedInheritance(v *volume, found *written, c *StateSizes, layo
 		return 0, snapshots.ErrGone
 	}
 	parent := s.volumes[c.Parent.Volume]
-	snapshot, _ := parent.Snapshots.Ready(c.Parent.Snapshot)
+	snapshot, _ := s.ParentSnapshot(c.Parent)
 	switch {
 	case !found.Inherits:
 		return 0, fmt.Errorf("the restore did not find that %s reads from a parent: leave --parent out", v.Name)

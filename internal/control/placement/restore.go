@@ -50,7 +50,7 @@ type Inventory struct {
 
 // Blank reports whether the disk has never been part of a cluster.
 func (in *Inventory) Blank() bool {
-	return in.Join.Cluster == 0 && len(in.Holdings) == 0 && in.Catalog == nil
+	return in.Join.Cluster == 0 && len(in.Holdings)+len(in.Shards) == 0 && in.Catalog == nil
 }
 
 // BeginRestore turns a backup's state into the first state of a new log.

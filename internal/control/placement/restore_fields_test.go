@@ -23,6 +23,10 @@ func (f *fixture) changeEverything() cluster.Volume {
 	v := f.volumes[before.ID]
 	v.Parent, v.Inherited, v.Rollback = cluster.Parent{Volume: 9, Snapshot: 1}, before.Size, cluster.Rollback{Epoch: v.Swapped, Snapshot: 2, Units: 1}
 	v.Flattened = cluster.Flattening{Epoch: v.Swapped, From: v.Parent}
+	f.p.LastVolume++
+	origin := cluster.ArchiveOrigin{ID: f.p.LastVolume, Key: 1, Volume: v.ID, Code: 6, Snapshot: 2, Size: before.Size}
+	v.Archives = []cluster.Archive{{ArchiveOrigin: origin, State: cluster.ArchiveReady}}
+	swap.putSet(&cluster.ShardSet{ID: cluster.SetOf(origin.ID, 0), Servers: make([]cluster.NodeID, origin.Code.Shards())}, v.ID)
 	swap.close()
 	f.must(Command{TrashVolume: &TrashVolume{Name: "v"}})
 	f.must(Command{Undelete: &Undelete{Name: "v", As: "w"}})

@@ -39,6 +39,8 @@ type restoration struct {
 	// gone names the servers that are given up, and wentOnWithout has the units that had set the copies of them all aside.
 	gone          []string
 	wentOnWithout map[cluster.UnitID]bool
+	// archivesInBackup has the key of each.
+	archivesInBackup map[cluster.VolumeID]cluster.Nonce
 	// anyOld is set if some server's disk was reverted to before its last start.
 	anyOld bool
 	// earlyRivals is set if the catalogs may be of two restores by an earlier release.
@@ -161,6 +163,7 @@ func (r *restoration) checkServers(givenUp []string) ([]Inventory, error) {
 
 func (r *restoration) rebuild(servers []Inventory, q RestoreRequest, backupFormat byte) {
 	r.recallSnapshotNames()
+	r.recallArchives()
 	if r.line.backupIsRival {
 		r.forgetBackup()
 	}
@@ -170,6 +173,7 @@ func (r *restoration) rebuild(servers []Inventory, q RestoreRequest, backupForma
 	r.backup = &State{p: r.p, named: r.named}
 	r.recallDestroyed()
 	r.p.RestoreHistories = append(slices.Clip(r.line.followed.restoreHistories), r.line.restoreHistory(r.gone))
+	r.passArchives(heard)
 	r.skipPast(heard, q)
 	r.startSeries(servers[0].Join.Boot)
 
@@ -178,6 +182,7 @@ func (r *restoration) rebuild(servers []Inventory, q RestoreRequest, backupForma
 	r.restoreVolumes()
 	r.restoreGroups()
 	r.restoreSnapshots()
+	r.restoreArchives(servers)
 	r.placeUnits()
 	r.markStandIns()
 	r.derive()
@@ -198,7 +203,7 @@ func (r *restoration) rebuild(servers []Inventory, q RestoreRequest, backupForma
 // forgetBackup makes a backup of a rival history as good as one from before any volume was made.
 // Its keys stay spent, and its revocations hold.
 func (r *restoration) forgetBackup() {
-	r.p.Volumes, r.p.Destroyed, r.p.DestroyedIn = nil, nil, nil
+	r.p.Volumes, r.p.ShardSets, r.p.Destroyed, r.p.DestroyedIn = nil, nil, nil, nil
 	for i := range r.p.Answers {
 		r.p.Answers[i].Refusal, r.p.Answers[i].Loss = unknownAfterRestore, nil
 	}

@@ -23,7 +23,7 @@ func (s *State) retired(name string, bearer *volume) (names []string) {
 	add := func(was wire.NamedSnapshot) {
 		var now cluster.Snapshot
 		if bearer != nil {
-			now, _ = bearer.Snapshots.Named(was.Name)
+			now, _ = bearer.export(was.Name)
 		}
 		if now.ID == 0 || now.ID != was.ID {
 			names = append(names, was.Name)

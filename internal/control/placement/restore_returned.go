@@ -97,6 +97,7 @@ func (r *restoration) catchUp(d wire.Described) {
 	}
 	v.Flattened = cmp.Or(v.Flattened, d.Flattened)
 	r.catchUpRollback(v, d, *unseen)
+	v.catchUpArchives(d.Archives)
 	v.Swapped, v.SharedAt = max(v.Swapped, d.Swapped), max(v.SharedAt, d.SharedAt)
 	if max(v.Dates.Defined, v.Dates.Listed, v.Dates.Handed) <= unseen.After && !r.writtenSince(v, *unseen) {
 		r.takeMissed(v, d, *unseen)

@@ -17,6 +17,8 @@ func (s *State) Snapshot() []byte { return encode(s.Level(), &s.p) }
 func (s *State) Freeze() (snapshot func() []byte) {
 	rest, level, decisions := s.p, s.Level(), slices.Clone(s.p.Decisions)
 	rest.Volumes, rest.Decisions = slices.Clone(s.p.Volumes), nil
+	sets := slices.Clone(rest.ShardSets) // they never change either
+	rest.ShardSets = nil
 	records := make([][]*Unit, len(rest.Volumes))
 	for i, v := range rest.Volumes {
 		copies := make([]Unit, len(v.Records))
@@ -33,7 +35,7 @@ func (s *State) Freeze() (snapshot func() []byte) {
 		if err := wire.Unmarshal(encoded, &p); err != nil {
 			panic(fmt.Sprint("placement: cannot decode the state's own encoding: ", err))
 		}
-		p.Decisions = decisions
+		p.Decisions, p.ShardSets = decisions, sets
 		for i, v := range p.Volumes {
 			v.Records = records[i]
 		}
@@ -79,6 +81,7 @@ func (s *State) derive() {
 			s.index.count(u, 1)
 		}
 	}
+	s.deriveShards()
 	for _, d := range s.p.Decisions {
 		s.decisionUnits += len(d.Units)
 	}

@@ -62,6 +62,9 @@ type persistent struct {
 	DestroyedIn cluster.SeriesSpans `cbor:",omitempty"`
 	Choices     []choice5           `cbor:",omitempty"`
 
+	// ShardSets, from level 8, is sorted by ID.
+	ShardSets []*cluster.ShardSet `cbor:",omitempty" json:",omitempty"`
+
 	// Format is that of the last upgrade, or zero before format 5.
 	Format byte `cbor:",omitempty"`
 }
@@ -77,6 +80,7 @@ type State struct {
 	volumeNames   map[string]*volume // those that are not in the trash
 	trash         []*volume          // in the order of their deletion
 	index         index
+	shards        shardIndex
 	history       history
 	decisionUnits int
 }

@@ -211,7 +211,7 @@ func (t *txn) emptyTrash(deletions []cluster.Epoch) error {
 // after a restore: the log that was lost may have brought it back into use. Nor once a clone has got it back as its parent.
 func (s *State) expires(v *volume) bool {
 	isParent := s.p.Format >= 7 && slices.ContainsFunc(v.Snapshots.List, func(p cluster.Snapshot) bool { return p.Cloned })
-	return !s.p.Restoring && v.Trash.Epoch > s.p.Restored && !isParent
+	return !s.p.Restoring && v.Trash.Epoch > s.p.Restored && !isParent && s.guardArchiveClones(v) == nil
 }
 
 func (s *State) due(v *volume, now time.Duration) bool { return s.expires(v) && now >= v.Trash.Until }

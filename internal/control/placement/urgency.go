@@ -115,7 +115,7 @@ func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) 
 			highest = max(highest, Elsewhere)
 		case c.canWait && !slices.Contains(c.nodes, n.ID) && !mustKnow:
 			highest = CanWait
-		case c.settings || c.managers || c.revoked || c.groups || len(c.nodes) > 0,
+		case c.settings || c.managers || c.revoked || c.groups || len(c.nodes) > 0 || c.concernsShards(n),
 			len(c.volumes) > 0 && (n.Role != cluster.Server || c.holders[n.ID]),
 			n.Role == cluster.Server && len(c.byServer[n.ID])+len(c.fences) > 0,
 			n.Role != cluster.Server && len(c.units) > 0:

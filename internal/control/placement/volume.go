@@ -209,6 +209,9 @@ func (t *txn) destroy(v *volume, why fact.Kind) {
 	for _, u := range v.Records {
 		t.index.count(u, -1)
 	}
+	for _, a := range v.Archives {
+		t.forgetArchive(a)
+	}
 	i, _ := slices.BinarySearchFunc(t.p.Volumes, v.ID, func(v *volume, id cluster.VolumeID) int { return cmp.Compare(v.ID, id) })
 	t.p.Volumes = slices.Delete(t.p.Volumes, i, i+1)
 	t.withdraw(v)

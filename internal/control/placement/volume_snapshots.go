@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -58,7 +59,7 @@ func (s *State) CheckSnapshot(id cluster.VolumeID, q *snapshots.Request) error {
 	if err := v.needsSizes(); err != nil {
 		return err
 	}
-	return v.Snapshots.Check(q, v.Name)
+	return cmp.Or(v.checkSnapshotName(q.Name), v.Snapshots.Check(q, v.Name))
 }
 
 // MayPrune reports whether a volume's units may be told of deletions. A log that has lost its end may give up a
@@ -92,6 +93,9 @@ func (t *txn) changeSnapshots(c *snapshots.Command) error {
 	}
 	if err := t.guardClones(v, func(id cluster.SnapshotID) bool { return id == c.Delete }); err != nil {
 		return err
+	}
+	if c.Ready != nil && v.checkSnapshotName(c.Ready.Name) != nil {
+		return snapshots.ErrOvertaken
 	}
 	outcome, err := v.Snapshots.Apply(c, snapshots.Entry{
 		Moment:  snapshots.Moment{Now: t.p.Clock.Now, Wall: t.cmd.Stamp.Wall},

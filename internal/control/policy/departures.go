@@ -48,7 +48,7 @@ func (b *Planner) brakes(fails func(*placement.Node) bool) func(*placement.Node)
 	away := func(n *placement.Node) time.Duration { return b.state.Away(n, b.stamp(b.now)) }
 	var empty, failing []*placement.Node
 	for _, n := range servers {
-		if fails(n) && b.state.Load(n.ID).Copies == 0 {
+		if fails(n) && b.state.Load(n.ID).Copies+b.state.ShardsOn(n.ID) == 0 {
 			if n.Down && !n.DiskLost { // any other has a fault of its own, which may last for ever
 				empty = append(empty, n)
 			}

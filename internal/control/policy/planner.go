@@ -39,6 +39,9 @@ type Planner struct {
 	term       uint64
 	start, now time.Duration
 
+	// unevenShards is as NoteUnevenShards was last told.
+	unevenShards bool
+
 	result verdict.Result
 	faults map[verdict.Key]*fault
 	// cutOff has, for each server, the gateways that have no route to it, and since when.

@@ -67,7 +67,7 @@ func (p *plan) rebalance() {
 	switch {
 	case slices.ContainsFunc(p.state.Moves(), func(u *placement.Unit) bool { return u.Cause == placement.MoveRebalance }):
 		s.projected = true
-	case len(p.reactions) > 0 || p.running > 0:
+	case len(p.reactions) > 0 || p.running > 0 || p.unevenShards:
 	case s.projected: // measure what came of the moves
 		s.projected = false
 		clear(p.measures)

@@ -52,7 +52,7 @@ func (c *catalog) nextEdit(s *Server) (edit *catalogEdit, whole bool) {
 		c.editCopy(&edit.savedCopies, s, id, newest)
 		c.noteHeld(id, edit.Standings[id] != nil)
 	}
-	c.editVolumes(edit)
+	c.editVolumes(edit, s)
 	whole = c.rewrite
 	c.rewrite, c.nodesChanged, c.unsavedDone, c.unsavedVolumes = false, false, nil, map[cluster.VolumeID]bool{}
 	return edit, whole
@@ -122,10 +122,10 @@ func (c *catalog) noteHeld(id cluster.UnitID, held bool) {
 	}
 }
 
-func (c *catalog) editVolumes(edit *catalogEdit) {
+func (c *catalog) editVolumes(edit *catalogEdit, s *Server) {
 	for id := range c.unsavedVolumes {
 		v, described := c.volumes[id]
-		if described && (len(c.held[id]) > 0 || c.entrusted[id]) {
+		if described && (len(c.held[id]) > 0 || c.entrusted[id] || slices.ContainsFunc(v.Archives, s.shards.Keeps)) {
 			edit.Volumes, edit.Entrusted[id] = append(edit.Volumes, v), c.entrusted[id]
 		} else {
 			delete(c.volumes, id)

@@ -170,7 +170,7 @@ func (s *Server) clearDamaged(cfg Config) {
 // not make it so, since its source may yet be lost. But one that needs their space gets it: the product cannot read them.
 func (s *Server) mayNeedDamaged() bool {
 	needsSpace := s.store.Usage().Full
-	return slices.ContainsFunc(s.allUnits(), func(u *unit) bool {
+	return !needsSpace && s.shards.Lacks() || slices.ContainsFunc(s.allUnits(), func(u *unit) bool {
 		return look(u, func(r *replica.Replica) bool {
 			rec := r.Record()
 			return r.InDoubt() || rec.Incomplete || slices.Contains(rec.Retained(), s.id) || s.store.Shortfall(u.id).Blocks > 0 ||

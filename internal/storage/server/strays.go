@@ -52,7 +52,7 @@ func (s *Server) blank(id cluster.UnitID) bool {
 
 // findStrays begins with every copy in the store as a stray, until a record claims it.
 func (s *Server) findStrays() {
-	for _, id := range s.store.Units() {
+	for _, id := range s.storedUnits() {
 		s.strays[id] = stray{origin: s.foundOrigin(id)}
 	}
 	wait.Signal(s.strayed)

@@ -1,5 +1,5 @@
 // The views of the hardware: its room, and its machines.
-import { $, el, fill, table, tile, badge, share, number, some, bytes, percent } from "./dom.js";
+import { $, el, fill, table, tile, badge, share, number, count, some, bytes, percent } from "./dom.js";
 import { ask, linkTo } from "./place.js";
 import { pager } from "./pager.js";
 
@@ -23,6 +23,7 @@ export const capacity = {
       tile(`Used, of ${bytes(c.capacity_bytes)}`, c.use_unknown ? stored(c) : `${stored(c)} · ${percent(c.used_bytes, c.capacity_bytes)}`, c.use_unknown && "warn"),
       tile("Promised to volumes", `${bytes(c.promised_bytes)} · ${percent(c.promised_bytes, c.capacity_bytes)}`),
       tile("The loss of a rack", c.rack_loss_fits ? "would fit" : "may not fit", !c.rack_loss_fits && "warn"),
+      c.archives > 0 && tile(`In ${count(c.archives, "archive")}`, bytes(c.archive_bytes ?? 0)),
       tile("Snapshots", number(c.snapshots)),
       tile("Volumes in the trash", number(c.trashed_volumes)));
     fill($("racks"), table(["Rack", "#Servers", "Used", "#Stored", "Its loss"],

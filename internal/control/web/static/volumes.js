@@ -13,14 +13,21 @@ function owner(v) {
   return [v.owner.identity, !v.owner.connected && el("span.warn", v.owner.gateway_down ? " (its gateway is down)" : " (not connected)")];
 }
 
+function archive(a) {
+  if (!a) return el("span.dim", "none");
+  if (a.state !== "ready") return badge(a.state === "failed" ? "bad" : "warn", a.state);
+  if (a.unreadable_sets > 0) return badge("bad", "unreadable");
+  return badge(a.spare === 3 ? "good" : "warn", `survives ${count(Math.max(a.spare, 0), "lost disk")}`);
+}
+
 export const volumes = {
   load: params => ask(withParams("volumes", params)),
   show(page) {
     fill($("volume-list"), silence(page), table(
-      ["Volume", "Health", "Owner", "Clients", "#Traffic", "#Size", "#Copies", "#Snapshots", "History"],
+      ["Volume", "Health", "Owner", "Clients", "#Traffic", "#Size", "#Copies", "#Snapshots", "Archive", "History"],
       page.rows.map(v => [el("strong", v.name), health(v), owner(v),
         v.client_count ? linkTo("clients", "volume", v.name, some(v.clients, v.client_count, 3)) : el("span.dim", "none"),
-        rate(v.bytes_per_second), bytes(v.size), v.copies, number(v.snapshots), linkTo("incidents", "volume", v.name, "incidents")])));
+        rate(v.bytes_per_second), bytes(v.size), v.copies, number(v.snapshots), archive(v.archive), linkTo("incidents", "volume", v.name, "incidents")])));
     fill($("volume-pager"), pager(page));
   },
 };

@@ -1,0 +1,160 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+)
+
+// The rule: a machine has at most one shard of a set, and a rack at most cluster.Parity. Each shard goes
+// to a rack with the fewest, so that a rack has no more than its even share wherever the machines allow that.
+
+// spread counts some of a set's shards by where they are.
+type spread struct {
+	machines []cluster.Machine
+	racks    map[string]int
+}
+
+func (p *spread) add(s *server) {
+	if p.racks == nil {
+		p.racks = map[string]int{}
+	}
+	p.machines = append(p.machines, s.Machine())
+	p.racks[s.Rack]++
+}
+
+func (p *spread) admits(s *server) bool {
+	return p.racks[s.Rack] < cluster.Parity && !slices.Contains(p.machines, s.Machine())
+}
+
+// spreadWithout counts a set's other shards. One that moves counts at both ends, since the move may be given up.
+func (f *Fleet) spreadWithout(set *cluster.ShardSet, shard int) (p spread) {
+	for i, id := range set.Servers {
+		source := f.server(id)
+		move, moves := set.MoveOf(i)
+		target := f.server(move.Server)
+		if i == shard {
+			continue
+		}
+		if target != nil {
+			p.add(target)
+		}
+		switch {
+		case source == nil || source.DiskLost || moves && move.Cause.Loss():
+		case target != nil && target.Rack == source.Rack:
+			p.machines = append(p.machines, source.Machine())
+		default:
+			p.add(source)
+		}
+	}
+	return p
+}
+
+// spare returns a server's room below full-percent that no shard is promised.
+func (f *Fleet) spare(s *server) int64 { return s.Status.Spare(f.Settings.FullPercent) - s.reserved }
+
+// fullness is a server's share in use, with some more bytes.
+func (s *server) fullness(more int64) float64 {
+	return float64(s.Status.Used+s.reserved+more) / float64(max(s.Status.Capacity, 1))
+}
+
+func (s *server) takes() bool { return s != nil && s.Takes && s.works() }
+
+// choose returns the emptiest server that may have another shard, of the racks with the fewest. It returns nil if there is none.
+func (f *Fleet) choose(p *spread, bytes int64, unless func(*server) bool) (best *server) {
+	for _, s := range f.servers {
+		if !s.takes() || f.spare(s) < bytes+cluster.ChunkSize {
+			continue
+		}
+		if best != nil {
+			if ahead := p.racks[s.Rack] - p.racks[best.Rack]; ahead > 0 || ahead == 0 && s.fullness(bytes) >= best.fullness(bytes) {
+				continue
+			}
+		}
+		if p.admits(s) && (unless == nil || !unless(s)) {
+			best = s
+		}
+	}
+	return best
+}
+
+// places returns how many shards of one set some servers could have.
+func (f *Fleet) places(counts func(*server) bool) int {
+	var p spread
+	for _, s := range f.servers {
+		if s != nil && counts(s) && p.admits(s) {
+			p.add(s)
+		}
+	}
+	return len(p.machines)
+}
+
+// Allows returns why the servers that take new copies cannot hold a set of a code, if so.
+func (f *Fleet) Allows(c cluster.Code) error {
+	places := f.places((*server).takes)
+	if places >= c.Shards() {
+		return nil
+	}
+	advice := "add machines"
+	if f.places(func(*server) bool { return true }) >= c.Shards() {
+		advice = "bring back the servers that are down, draining or in maintenance"
+	}
+	return fmt.Errorf("the code %v needs %d machines, with at most %d counted in a rack, and the servers that take new data are on %d such: %s",
+		c, c.Shards(), cluster.Parity, places, advice)
+}
+
+// Estimate returns the bytes that all the shards of some data take, if few of its rows are partly empty.
+func Estimate(c cluster.Code, data int64) int64 {
+	return data + (data+int64(c.Data())-1)/int64(c.Data())*cluster.Parity
+}
+
+// Place chooses the servers of a new archive's sets, given the bytes of data in each, and reserves their room.
+func (f *Fleet) Place(c cluster.Code, data []int64) ([]*cluster.ShardSet, error) {
+	if err := f.Allows(c); err != nil {
+		return nil, err
+	}
+	var needs, spare int64
+	for _, bytes := range data {
+		needs += Estimate(c, bytes)
+	}
+	for _, s := range f.servers {
+		if s.takes() {
+			spare += max(f.spare(s), 0)
+		}
+	}
+	sets := make([]*cluster.ShardSet, len(data))
+	for i, bytes := range data {
+		set := &cluster.ShardSet{Data: bytes, Stored: Estimate(c, bytes)}
+		var p spread
+		for range c.Shards() {
+			s := f.choose(&p, set.Room(), nil)
+			if s == nil {
+				return nil, f.errNoRoom(c, needs, spare)
+			}
+			p.add(s)
+			// Even an empty shard counts for something, so that the empty sets are spread too.
+			set.Servers, s.reserved = append(set.Servers, s.ID), s.reserved+max(set.Room(), cluster.BlockSize)
+		}
+		sets[i] = set
+	}
+	return sets, nil
+}
+
+func (f *Fleet) errNoRoom(c cluster.Code, needs, spare int64) error {
+	why := fmt.Sprintf("the servers have %s", humanize.IBytes(uint64(spare)))
+	if spare > needs {
+		why += fmt.Sprintf(", but not spread over %s", words.Count(c.Shards(), "machine"))
+	}
+	return fmt.Errorf("the archive needs about %s below full-percent (%d%%), and %s: free some space, or add servers; see `causeway capacity`",
+		humanize.IBytes(uint64(needs)), f.Settings.FullPercent, why)
+}
+
+// CanDoWithout reports whether the sets of a code would still have places, if some servers were drained too.
+func (f *Fleet) CanDoWithout(c cluster.Code, drained []cluster.NodeID) bool {
+	stays := func(s *server) bool { return !s.Draining && !s.DiskLost && !slices.Contains(drained, s.ID) }
+	return f.places(stays) >= c.Shards()
+}

@@ -1,0 +1,144 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"causeway/internal/archive/plan"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+)
+
+// Reports may be old, and silence proves nothing. So whatever declares an archive ready, deletes a shard
+// or takes a server away first asks the servers what they have.
+
+// shardOn is one of a set's shards, on a server.
+type shardOn struct {
+	set cluster.SetID
+	cluster.ShardAt
+}
+
+// shardStates asks the servers about some shards. One that does not answer has none.
+func (m *Manager) shardStates(ctx context.Context, shards map[*cluster.ShardSet][]cluster.ShardAt) map[shardOn]wire.ShardState {
+	questions, asked := map[string][]wire.ShardRef{}, map[string][]shardOn{}
+	names := map[cluster.NodeID]string{}
+	m.View(func(s *placement.State) {
+		for _, n := range s.Nodes() {
+			if !n.Removed && !n.Down && !n.DiskLost {
+				names[n.ID] = n.Name
+			}
+		}
+	})
+	for set, places := range shards {
+		for _, at := range places {
+			if name := names[at.Server]; name != "" && set.Encoded() {
+				questions[name], asked[name] = append(questions[name], wire.RefOf(set, at.Shard)), append(asked[name], shardOn{set.ID, at})
+			}
+		}
+	}
+	states := map[shardOn]wire.ShardState{}
+	for name, answer := range askEachWithin[[]wire.ShardRef, []wire.ShardState](ctx, m, holdingsWait, wire.KindShardStates, questions) {
+		for i := range min(len(answer), len(asked[name])) {
+			states[asked[name][i]] = answer[i]
+		}
+	}
+	return states
+}
+
+// ShardStates asks the servers of some sets, and returns the state of each shard.
+func (m *Manager) ShardStates(ctx context.Context, sets []*cluster.ShardSet) map[cluster.SetID][]wire.ShardState {
+	places := map[*cluster.ShardSet][]cluster.ShardAt{}
+	for _, set := range sets {
+		for shard, id := range set.Servers {
+			places[set] = append(places[set], cluster.ShardAt{Shard: shard, Server: id})
+		}
+	}
+	states, bySet := m.shardStates(ctx, places), map[cluster.SetID][]wire.ShardState{}
+	for set, all := range places {
+		for _, at := range all {
+			bySet[set.ID] = append(bySet[set.ID], states[shardOn{set.ID, at}])
+		}
+	}
+	return bySet
+}
+
+// makeReady waits for every label, so that a restore of the managers finds the archive whatever the catalogs have heard.
+func (k *archivist) makeReady(ctx context.Context, a ArchiveState) error {
+	for _, states := range k.l.ShardStates(ctx, a.Sets) {
+		if slices.Min(states) < wire.ShardLabelled {
+			return errors.New("not every server has shown its shard")
+		}
+	}
+	return k.propose(ctx, placement.ArchiveCommand{Ready: &placement.ArchiveRef{Volume: a.Volume, Archive: a.ID}})
+}
+
+// dropSurplusSoon has the shards that moves have left behind deleted, in the sets that look whole.
+func (k *archivist) dropSurplusSoon(all Archives) {
+	surplus := all.Surplus()
+	if len(surplus) == 0 || !k.dropping.TryLock() {
+		return
+	}
+	archives := map[cluster.VolumeID]ArchiveState{}
+	for _, a := range all.List {
+		archives[a.ID] = a
+	}
+	var sets []*cluster.ShardSet
+	for unit := range surplus {
+		id, _ := unit.Shard()
+		if a, found := archives[id.Archive()]; found && id.Index() < len(a.Sets) {
+			if set := a.Sets[id.Index()]; all.Health(set)[plan.Whole] == len(set.Servers) && set.Checked {
+				sets = append(sets, set)
+			}
+		}
+	}
+	k.tasks.Go(func() {
+		defer k.dropping.Unlock()
+		k.dropSurplus(sets, surplus, archives)
+	})
+}
+
+// dropSurplus deletes a shard only once all n servers of its set have just shown theirs, whole and labelled.
+// Each new one was read back before its move ended. Package archive/keeper says why a late call does no harm.
+func (k *archivist) dropSurplus(sets []*cluster.ShardSet, surplus map[cluster.UnitID][]cluster.NodeID, archives map[cluster.VolumeID]ArchiveState) {
+	states, drops := k.l.ShardStates(k.l.ctx, slices.Compact(sets)), map[string][]wire.ShardDrop{}
+	k.l.View(func(s *placement.State) {
+		for unit, servers := range surplus {
+			id, _ := unit.Shard()
+			if len(states[id]) == 0 || slices.Min(states[id]) < wire.ShardLabelled {
+				continue
+			}
+			for _, server := range servers {
+				drops[s.Name(server)] = append(drops[s.Name(server)], wire.ShardDrop{Unit: unit, Key: archives[id.Archive()].Key})
+			}
+		}
+	})
+	askEachWithin[[]wire.ShardDrop, struct{}](k.l.ctx, k.l.Manager, holdingsWait, wire.KindShardDrop, drops)
+}
+
+// SnapshotBytes asks the servers for the most that each of a volume's units stores of a snapshot, or with zero of the volume as it is.
+// silent counts the units of which no current copy answered.
+func (m *Manager) SnapshotBytes(ctx context.Context, id cluster.VolumeID, snapshot cluster.SnapshotID) (bytes []int64, silent int) {
+	questions := map[string]wire.Usage{}
+	m.View(func(s *placement.State) {
+		bytes = slices.Repeat([]int64{-1}, len(s.UnitsOf(id)))
+		for _, u := range s.UnitsOf(id) {
+			for _, server := range u.CurrentCopies() {
+				if n := s.Node(server); !n.Down && !n.DiskLost && !u.Lost {
+					questions[n.Name] = wire.Usage{Units: append(questions[n.Name].Units, u.ID), Snapshot: snapshot}
+				}
+			}
+		}
+	})
+	for name, answer := range askEachWithin[wire.Usage, []int64](ctx, m, holdingsWait, wire.KindUsage, questions) {
+		units := questions[name].Units
+		for i := range min(len(answer), len(units)) {
+			bytes[units[i].Index()] = max(bytes[units[i].Index()], answer[i])
+		}
+	}
+	for i := range bytes {
+		silent, bytes[i] = silent+one(bytes[i] < 0), max(bytes[i], 0)
+	}
+	return bytes, silent
+}

@@ -1,0 +1,2 @@
+// Package archives has the simulated stories of erasure-coded archives.
+package archives
