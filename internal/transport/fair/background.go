@@ -17,7 +17,7 @@ const (
 	// Beside clients, a chunk may take the disks spareForDisks more than twice the least that one has.
 	spareForDisks = 5 * time.Millisecond
 	// A piece is up to a quarter of its window, within these bounds.
-	leastSparePiece, mostSparePiece = 2 * Block, 256 << 10
+	leastSparePiece, mostSparePiece = 2 * Block, 1 << 20
 	// A window that is smaller than one piece is kept by resting after each, for up to mostRest times its time.
 	mostRest    = 7
 	longestRest = 100 * time.Millisecond
