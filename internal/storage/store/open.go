@@ -32,6 +32,7 @@ func Open(directory disk.FS, o Options) (*Store, error) {
 		log:    cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		space:  space{fs: directory, capacity: o.Capacity, start: time.Now(), ballastTurn: make(chan struct{}, 1)},
 		blocks: blockFiles{dirty: dirtySlots{}, allocateFirst: o.Kind.AllocateFirst},
+		slots:  allocator{stock: stock{wanted: make(chan struct{}, 1)}},
 		work:   make(chan struct{}, 1),
 		freed:  make(chan struct{}, 1),
 		quit:   make(chan struct{}),
@@ -48,6 +49,7 @@ func Open(directory disk.FS, o Options) (*Store, error) {
 	s.workers.Go(c.run)
 	s.workers.Go(s.keepJoining)
 	s.workers.Go(s.reclaim)
+	s.workers.Go(s.keepStocked)
 	if o.Kind.MayShare {
 		s.workers.Go(func() { s.watchSharing(sharingRest) })
 	}

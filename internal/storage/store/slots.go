@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -28,6 +29,7 @@ type allocator struct {
 	salt  uint16
 	// reused says that a stale slot was taken since the reclaimer last asked.
 	reused bool
+	stock  stock
 }
 
 // rebuild frees each slot that the index does not use. A crash may have left data in any below extent.
@@ -72,22 +74,33 @@ func (a *allocator) take(whole bool) (p place, ok bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.salt++
-	pop := func(list *[]slot) (s slot) {
-		s, *list = (*list)[len(*list)-1], (*list)[:len(*list)-1]
-		return s
+	if whole {
+		a.stock.taken(len(a.stale))
 	}
-	switch {
-	case whole && len(a.stale) > 0:
+	if whole && len(a.stale) > 0 {
 		a.reused = true
 		return place{pop(&a.stale), a.salt}, true
-	case len(a.clean) > 0:
-		return place{pop(&a.clean), a.salt}, true
+	}
+	p.slot, ok = a.takeClean()
+	p.salt = a.salt
+	return p, ok
+}
+
+// takeClean needs the lock.
+func (a *allocator) takeClean() (_ slot, ok bool) {
+	if len(a.clean) > 0 {
+		return pop(&a.clean), true
 	}
 	if a.next > maxSlot {
-		return place{}, false
+		return 0, false
 	}
 	a.next++
-	return place{a.next - 1, a.salt}, true
+	return a.next - 1, true
+}
+
+func pop(list *[]slot) (s slot) {
+	s, *list = (*list)[len(*list)-1], (*list)[:len(*list)-1]
+	return s
 }
 
 // release takes back slots. Clean ones are handed out again in the order given.
@@ -163,17 +176,28 @@ func (s *Store) reclaimSoon() (freed bool, _ error) {
 	return len(slots) > 0, s.punch(slots)
 }
 
-func (s *Store) punch(slots []slot) error {
-	for rest := slots; len(rest) > 0; {
-		n := 1
-		for n < min(len(rest), punchSlots) && rest[n] == rest[0]+slot(n) {
-			n++
+// adjacent yields the first slot and the length of each run in some sorted slots, up to punchSlots.
+func adjacent(slots []slot) iter.Seq2[slot, int] {
+	return func(yield func(slot, int) bool) {
+		for len(slots) > 0 {
+			n := 1
+			for n < min(len(slots), punchSlots) && slots[n] == slots[0]+slot(n) {
+				n++
+			}
+			if !yield(slots[0], n) {
+				return
+			}
+			slots = slots[n:]
 		}
+	}
+}
+
+func (s *Store) punch(slots []slot) error {
+	for first, n := range adjacent(slots) {
 		// Splitting an extent can itself need space. The slot then keeps its space until reused.
-		if err := s.blocks.punch(rest[0], n); err != nil && !disk.Passing(err) {
+		if err := s.blocks.punch(first, n); err != nil && !disk.Passing(err) {
 			return err
 		}
-		rest = rest[n:]
 		s.space.expire()
 	}
 	s.slots.release(slots, nil)
