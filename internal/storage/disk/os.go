@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/procs"
 	"causeway/internal/base/rawio"
 )
 
@@ -170,7 +171,14 @@ func (f *osFile) Truncate(size int64) error {
 	return call(f.File, "truncate", func() error { return ftruncate(f.fd, size) })
 }
 
+// Allocate takes a small range as WriteAt does: on some file systems, each first write comes with one.
 func (f *osFile) Allocate(off, length int64) error {
+	if began := time.Now(); length <= procs.Small {
+		defer f.writes.noteCall(began)
+		if f.writes.shown(began) {
+			return call(f.File, "fallocate", func() error { return unix.Fallocate(f.fd, 0, off, length) })
+		}
+	}
 	return call(f.File, "fallocate", func() error { return fallocate(f.fd, 0, off, length) })
 }
 
