@@ -85,7 +85,11 @@ func (c *Client) Transmit(o Options) *Conn {
 	}
 	to := stream.NewWriter(o.Conn, o.Procs)
 	to.AwaitRoom = o.AwaitRoom
-	conn.sender.Go(func() { conn.send(to, o.ReadsToEnd) })
+	endLoans := stream.Lend(conn.In, to)
+	conn.sender.Go(func() {
+		defer endLoans()
+		conn.send(to, o.ReadsToEnd)
+	})
 	return conn
 }
 

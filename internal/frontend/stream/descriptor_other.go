@@ -10,7 +10,13 @@ import (
 
 // Other systems serve only iSCSI on loopback, and read and write through package net.
 
-type vector struct{}
+type (
+	vector struct{}
+	lender struct{}
+)
+
+// Lend does nothing.
+func Lend(*Reader, *Writer) (release func()) { return func() {} }
 
 func (*Reader) useDescriptor()    {}
 func (*Writer) useDescriptor()    {}
