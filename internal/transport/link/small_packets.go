@@ -101,5 +101,6 @@ func (s *socket) abort() {
 			limit.noteLost(s.packets.opened)
 		}
 	}
+	s.endLoans()
 	abort(s.Conn)
 }
