@@ -5,7 +5,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"causeway/internal/base/zerocopy"
 	"causeway/internal/frontend/stream"
 	"causeway/internal/transport/link"
 )
@@ -27,8 +26,6 @@ func (c linkCollector) Collect(out chan<- prometheus.Metric) {
 	emit("races_total", "Silences that set off a search for a detour.", prometheus.CounterValue, s.Searches)
 	emit("detours_total", "Detours taken.", prometheus.CounterValue, s.Detours)
 	emit("handshakes_total", "TLS handshakes made.", prometheus.CounterValue, s.Handshakes)
-	emit("zero_copy_sends_total", "Sends with MSG_ZEROCOPY, to clients or nodes.", prometheus.CounterValue, zerocopy.Sends.Load())
-	emit("zero_copy_copied_total", "Those of them that Linux copied after all.", prometheus.CounterValue, zerocopy.Copied.Load())
 	emit("detoured", "Peers now reached by a detour.", prometheus.GaugeValue, uint64(s.Detoured))
 }
 

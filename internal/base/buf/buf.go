@@ -29,8 +29,6 @@ type allocation struct {
 	home interface{ Put(any) } // a sync.Pool or a region
 	mem  []byte
 	note any
-	// disowned is set if the kernel may still read mem.
-	disowned atomic.Bool
 }
 
 var pools [maxShift + 1]sync.Pool
@@ -90,7 +88,6 @@ func (b Buf) Release() {
 	switch refs := b.owner.refs.Add(-1); {
 	case refs == 0:
 		b.owner.note = nil
-		b.owner.renewIfDisowned()
 		b.owner.home.Put(b.owner)
 	case refs < 0:
 		panic("buf: released twice")

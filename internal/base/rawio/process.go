@@ -24,13 +24,6 @@ func SetTimer(fd uintptr, d time.Duration) syscall.Errno {
 	return errno
 }
 
-// DropPages gives some whole pages of memory new ones, of zeros.
-func DropPages(mem []byte) {
-	if err := unix.Madvise(mem, unix.MADV_DONTNEED); err != nil {
-		panic(err) // only for memory that is locked or not aligned
-	}
-}
-
 // UseHugePages asks for huge pages under mem, which is aligned to them and holds only zeros. It is only advice.
 func UseHugePages(mem []byte) {
 	_ = unix.Madvise(mem, unix.MADV_HUGEPAGE)

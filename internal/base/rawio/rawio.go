@@ -45,21 +45,6 @@ func Writev(fd uintptr, vectors []unix.Iovec) (int, syscall.Errno) {
 	return call(unix.SYS_WRITEV, fd, unsafe.Pointer(unsafe.SliceData(vectors)), len(vectors), 0, 0)
 }
 
-// SendMessage is Writev with flags.
-func SendMessage(fd uintptr, vectors []unix.Iovec, flags int) (int, syscall.Errno) {
-	message := unix.Msghdr{Iov: unsafe.SliceData(vectors)}
-	message.SetIovlen(len(vectors))
-	return call(unix.SYS_SENDMSG, fd, unsafe.Pointer(&message), flags, 0, 0)
-}
-
-// ReceiveError takes one control message from a socket's error queue. It never waits.
-func ReceiveError(fd uintptr, control unsafe.Pointer, size int) syscall.Errno {
-	message := unix.Msghdr{Control: (*byte)(control)}
-	message.SetControllen(size)
-	_, errno := call(unix.SYS_RECVMSG, fd, unsafe.Pointer(&message), unix.MSG_ERRQUEUE, 0, 0)
-	return errno
-}
-
 // ReadCached reads as much of a file's range as is in the page cache.
 func ReadCached(fd uintptr, p []byte, off int64) (int, syscall.Errno) {
 	vector := Vector(p)
@@ -93,14 +78,13 @@ func queued(fd, queue uintptr) (int, syscall.Errno) {
 	return int(n), errno
 }
 
-// Ready reports, without waiting, whether a descriptor has one of poll's events, or a hang-up.
-// An error that ends a connection comes with a hang-up. One alone is a notice of MSG_ZEROCOPY.
+// Ready reports, without waiting, whether a descriptor has one of poll's events, an error or a hang-up.
 func Ready(fd uintptr, events int16) bool {
 	polled, now := unix.PollFd{Fd: int32(fd), Events: events}, unix.Timespec{}
 	for {
 		_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&polled)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
 		if errno != unix.EINTR {
-			return polled.Revents&^unix.POLLERR != 0
+			return polled.Revents != 0
 		}
 	}
 }

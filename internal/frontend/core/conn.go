@@ -85,11 +85,7 @@ func (c *Client) Transmit(o Options) *Conn {
 	}
 	to := stream.NewWriter(o.Conn, o.Procs)
 	to.AwaitRoom = o.AwaitRoom
-	endLoans := stream.Lend(conn.In, to)
-	conn.sender.Go(func() {
-		defer endLoans()
-		conn.send(to, o.ReadsToEnd)
-	})
+	conn.sender.Go(func() { conn.send(to, o.ReadsToEnd) })
 	return conn
 }
 

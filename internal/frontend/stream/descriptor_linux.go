@@ -2,7 +2,6 @@ package stream
 
 import (
 	"io"
-	"net"
 	"os"
 	"syscall"
 
@@ -10,7 +9,6 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/rawio"
-	"causeway/internal/base/zerocopy"
 )
 
 // On Linux, a plain socket is read and written through its descriptor.
@@ -74,32 +72,13 @@ func (w *Writer) useDescriptor() {
 	}
 }
 
-type lender = *zerocopy.Socket
-
-// Lend has a plain TCP socket send large buffers with no copy. It returns what must follow the last send.
-func Lend(in *Reader, out *Writer) (release func()) {
-	if _, isTCP := out.conn.(*net.TCPConn); !isTCP {
-		return func() {}
-	}
-	out.lender = zerocopy.New(out.socket)
-	in.socket = out.lender
-	return out.lender.Release
-}
-
-func (w *Writer) writev(fd uintptr) (int, syscall.Errno) {
-	if w.lender == nil {
-		return rawio.Writev(fd, w.vectors)
-	}
-	return w.lender.Writev(fd, w.vectors, w.unsent)
-}
-
 func (w *Writer) trySocket(fd uintptr) (done bool) {
 	for len(w.unsent) > 0 {
 		w.vectors = append(w.vectors[:0], rawio.Vector(w.unsent[0].B[w.sent:]))
 		for _, part := range w.unsent[1:] {
 			w.vectors = append(w.vectors, rawio.Vector(part.B))
 		}
-		n, errno := w.writev(fd)
+		n, errno := rawio.Writev(fd, w.vectors)
 		clear(w.vectors)
 		if errno == syscall.EAGAIN {
 			return false

@@ -10,13 +10,7 @@ import (
 
 // Other systems serve only iSCSI on loopback, and read and write through package net.
 
-type (
-	vector struct{}
-	lender struct{}
-)
-
-// Lend does nothing.
-func Lend(*Reader, *Writer) (release func()) { return func() {} }
+type vector struct{}
 
 func (*Reader) useDescriptor()    {}
 func (*Writer) useDescriptor()    {}

@@ -31,7 +31,6 @@ type Writer struct {
 	unsent  []buf.Buf
 	sent    int // of unsent[0]
 	vectors []vector
-	lender  lender
 	err     error
 }
 
@@ -55,7 +54,7 @@ func (w *Writer) write(parts []buf.Buf) (err error) {
 		w.fitting = w.fitting[:0]
 		for len(parts) > 0 && w.room > 0 {
 			n := min(len(parts[0].B)-sent, w.room)
-			w.fitting = append(w.fitting, parts[0].Slice(sent, sent+n))
+			w.fitting = append(w.fitting, buf.Buf{B: parts[0].B[sent : sent+n]})
 			if sent, w.room = sent+n, w.room-n-recordOverhead; sent == len(parts[0].B) {
 				parts, sent = parts[1:], 0
 			}

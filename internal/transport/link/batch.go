@@ -91,9 +91,6 @@ func (out outside) encode(cipher *seal.Body, sock *socket) error {
 	if u := unopenedNote(out.body); u != nil {
 		return sock.gather(u.onWire(out.body.B))
 	}
-	if cipher != nil && sock.lends(out.body.B) {
-		return sock.lendSealed(cipher, out.body.B)
-	}
 	for at := 0; at < len(out.body.B); at += segmentSize {
 		segment := out.body.B[at:min(at+segmentSize, len(out.body.B))]
 		if err := sock.makeRoom(len(segment)); err != nil {

@@ -101,6 +101,5 @@ func (s *socket) abort() {
 			limit.noteLost(s.packets.opened)
 		}
 	}
-	s.endLoans()
 	abort(s.Conn)
 }

@@ -9,15 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"causeway/internal/base/rawio"
-	"causeway/internal/base/zerocopy"
 )
 
 type tcpInfo = unix.TCPInfo
 
 func (s *socket) useDescriptor(tcp *net.TCPConn) {
 	s.raw, _ = tcp.SyscallConn() // fails only for a nil connection
-	s.lender = zerocopy.New(s.raw)
-	s.raw = s.lender
 	s.readFD, s.writeFD = s.readOnce, s.writeOnce
 }
 
