@@ -75,6 +75,23 @@ func TestLateRoundsModel(t *testing.T) {
 		[]string{"MEMORY,TOGETHER,SEE_UNTOLD", "MEMORY,SURVIVOR=1,NO_OVERTAKEN"})
 }
 
+// TestDeputyModel checks drops, returns, the deputy and relief. A whole search of five epochs, or of three copies, takes minutes.
+func TestDeputyModel(t *testing.T) {
+	search(t, "deputy.pml", "EPOCHS=4", []string{"WHOLE"}, []string{
+		"NO_CAS", "NO_CLOSE", "ANY_HEAD", "NOT_REQUIRED", "EARLY_REJOIN", "LETS_GO", "SKIPS_DEPUTY", "NO_TAIL", "NO_CONFIRM",
+		"NAMED_LATE", "STAYS_OPEN", "FORKED_RELIEF", "FOLLOWS_AFTER_ASKING", "REOPENS", "TRUSTS_RESTARTED",
+		"SEE_CATCH_UP", "SEE_RELIEF", "COPIES=3,RESTARTS=0,RETURN_FREES_DEPUTY", "COPIES=3,ANY_STALE_COPY",
+	})
+}
+
+// TestDeputyGapModel has the managers' log lose a relief or a dismissal.
+func TestDeputyGapModel(t *testing.T) {
+	const gap = "GAP,CHANGES=1"
+	search(t, "deputy.pml", "EPOCHS=4", []string{gap}, []string{
+		gap + ",RELIEVES_UNHEARD", gap + ",DISMISSES_UNHEARD", gap + ",RENEWS_PAST_GAP", gap + ",FORGETS_RELIEF",
+	})
+}
+
 // TestRangesModel checks the order of five overlapping requests on one primary.
 func TestRangesModel(t *testing.T) {
 	search(t, "ranges.pml", "REQUESTS=5", []string{"WHOLE"}, []string{"READS_FOLLOW", "NO_HOLD_BACK", "JOIN_WIDER", "SEE_PASS"})

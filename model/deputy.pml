@@ -1,0 +1,358 @@
+/*
+ * One unit, whose copies may be dropped at any moment for no reason. It has the catch-up from a tail, the refill, a deputy,
+ * and the relief of an only copy by the dropped copy. internal/storage/replica/deputy.go has the rules.
+ *
+ * A history is the set of changes in it. Each change is made on one history, so one is a prefix of another
+ * just if it is a subset. A tail and a deputy's log reach back to the start here: shorter ones only take steps away.
+ * Every step can be put off for ever, servers hear of the log late, and a request can commit while its epoch lasts.
+ *
+ * The scenes:
+ *   RESTARTS  How often a copy or the deputy restarts. The deputy may do so on an old or empty disk, unless there is a GAP.
+ *   GAP       The managers' log once loses its end, and then skips some epochs. A server that has a record from the lost
+ *             end is never heard again, and takes no later record. No copy is counted in that end: unit.pml has those.
+ *
+ * Checked:
+ *   - Every copy that the log counts has every acknowledged change, and is a history that some primary made. After a gap
+ *     that holds instead for each primary that may answer.
+ *   - A primary that may answer a read, or a write that is repeated, has every acknowledged change.
+ *   - A change is on two disks when it is first acknowledged, unless the record approves one.
+ *
+ * Left out: time, moves, fences, snapshots, copies on old disks, clones of machines, and an operator's word.
+ */
+#ifndef COPIES
+#define COPIES 2
+#endif
+#ifndef EPOCHS
+#define EPOCHS 4
+#endif
+#ifndef CHANGES
+#define CHANGES 2
+#endif
+#ifndef RESTARTS
+#define RESTARTS 1
+#endif
+#define NONE 3
+#define DEPUTY 3
+#define MIXTURE 128
+#define BIT(i) (1 << (i))
+#define IN(i, set) (((set) >> (i)) & 1)
+#define WITHIN(a, b) (((a) & ~(b)) == 0)
+#define SIZE(set) (IN(0, set) + IN(1, set) + IN(2, set))
+#define LOWEST(set) ((set) & -(set))
+
+/* named is the epoch that named the deputy, or zero. absent is the copy that this entry dropped. */
+typedef Record { byte epoch, primary, current, named, absent }
+#define SET(to, from) to.epoch = from.epoch; to.primary = from.primary; to.current = from.current; \
+	to.named = from.named; to.absent = from.absent
+
+Record log;
+hidden Record news;
+Record rec[COPIES];
+byte has[COPIES];          /* on disk */
+byte follows[COPIES];
+byte open[COPIES];         /* a primary's sessions, the deputy's among them */
+byte required[COPIES];     /* the stale copies that it waits for */
+byte asked[COPIES];        /* those that it has asked the log to count */
+byte got[COPIES * 4];      /* what each follower has acknowledged to it */
+bit relieves[COPIES];      /* has asked to take over with the deputy's log */
+
+byte dLog, dNamed;         /* on the deputy's disk */
+byte dSkips;               /* changes that it was never sent */
+byte dSession, dLeast;     /* in its memory: the open session's epoch, and the least that it takes */
+byte dJoined;              /* the log's epoch when its process began */
+
+byte made[CHANGES];        /* the history that ends with each change */
+byte changes, acked, restarts;
+Record saved;              /* the log as the managers' old disks have it */
+byte lostFrom, lostTo;     /* the epochs after the first, up to the second, are in the gap */
+byte unheard;              /* the copies' servers that have not shown their epochs since */
+byte dRelieved;            /* on the deputy's disk: the last named epoch for which it has shut a primary out */
+byte unrelieved;           /* the primaries that the deputy has told, since the gap, that it gave no relief */
+byte s, t, i, x, y;        /* scratch, zero between steps */
+
+#define LEADS(p) (rec[p].primary == p)
+#define NEEDED(p) ((rec[p].current | required[p]) & ~BIT(p) | (rec[p].named -> BIT(DEPUTY) : 0))
+#define IN_STEP(p) (LEADS(p) && WITHIN(NEEDED(p), open[p]))
+#define LOST(e) (lostFrom < (e) && (e) <= lostTo)
+#define MAY_ASK(p) (rec[p].epoch == log.epoch && NEXT <= EPOCHS)
+#define NEXT ((log.epoch < lostTo -> lostTo : log.epoch) + 1)
+/* A record crosses the gap only to a server that has been heard, and none comes from the lost end. */
+#define MAY_TAKE(p, r) (!lostTo || (r.epoch > lostTo -> !IN(p, unheard) : !LOST(r.epoch) || IN(p, unheard)))
+
+inline keepSessions(p, kept) {
+	open[p] = open[p] & (kept);
+	for (i : 0 .. 3) { got[4 * p + i] = (IN(i, open[p]) -> got[4 * p + i] : 0) }
+}
+
+#define adopt(p, from) d_step { SET(news, from); takeNews(p) }
+inline takeNews(p) {
+	if
+	:: news.epoch > rec[p].epoch && MAY_TAKE(p, news) ->
+		SET(rec[p], news);
+		x = (LEADS(p) -> rec[p].current : 0); keepSessions(p, x);
+		required[p] = 0; asked[p] = 0; relieves[p] = 0; unrelieved = unrelieved & ~BIT(p);
+#ifndef NO_CLOSE
+		follows[p] = (LEADS(p) -> NONE : follows[p])
+#endif
+	:: else
+	fi
+}
+
+inline begin(p, f) { follows[f] = p; open[p] = open[p] | BIT(f); got[4 * p + f] = has[f] & has[p] }
+
+inline check() {
+	for (i : 0 .. COPIES - 1) {
+		if
+		:: IN(i, log.current) && !lostTo ->
+			assert(WITHIN(acked, has[i]));
+			y = (has[i] == 0);
+			for (x : 0 .. CHANGES - 1) { y = y || has[i] == made[x] }
+			assert(y)
+		:: else
+		fi
+	}
+	s = 0; t = 0; i = 0; x = 0; y = 0
+}
+
+/* A step of the primary s towards the copy t. */
+inline pair() {
+	if
+	:: LEADS(s) && rec[t].epoch <= rec[s].epoch && !IN(t, open[s]) ->
+		adopt(t, rec[s]);
+		if
+		:: rec[t].epoch != rec[s].epoch
+#ifndef FOLLOWS_AFTER_ASKING
+		:: relieves[t]
+#endif
+		:: else ->
+			if
+			:: IN(t, rec[s].current) && WITHIN(has[t], has[s]) -> has[t] = has[s]; begin(s, t)
+			:: !IN(t, rec[s].current) && IN_STEP(s) ->
+				if
+#ifdef ANY_HEAD
+				:: has[t] != MIXTURE ->
+#else
+				:: WITHIN(has[t], has[s]) ->                     /* the catch-up */
+#endif
+#ifdef SEE_CATCH_UP
+					assert(WITHIN(acked, has[t]));
+#endif
+					begin(s, t);
+#ifndef NOT_REQUIRED
+					required[s] = required[s] | BIT(t)
+#endif
+				:: !IN(t, required[s]) -> has[t] = MIXTURE; follows[t] = s  /* a refill begins */
+				:: has[t] == MIXTURE && follows[t] == s ->       /* and is sealed */
+					has[t] = has[s]; begin(s, t); required[s] = required[s] | BIT(t)
+				:: skip
+				fi
+			:: else
+			fi
+		fi
+	:: IN(t, open[s]) && follows[t] == s && !WITHIN(has[s], has[t]) && has[t] != MIXTURE ->
+		has[t] = has[t] | LOWEST(has[s] & ~has[t]); got[4 * s + t] = has[t] & has[s]
+#ifdef EARLY_REJOIN
+	:: IN(t, open[s]) && !IN(t, rec[s].current) -> asked[s] = asked[s] | BIT(t)
+#else
+	:: IN(t, open[s]) && !IN(t, rec[s].current) && got[4 * s + t] == has[s] -> asked[s] = asked[s] | BIT(t)
+#endif
+	/* A returning copy that is late again is let go, but not once the log has been asked. */
+#ifdef LETS_GO
+	:: IN(t, required[s]) ->
+#else
+	:: IN(t, required[s]) && !IN(t, asked[s]) ->
+#endif
+		required[s] = required[s] & ~BIT(t); keepSessions(s, ~BIT(t))
+	:: MAY_ASK(s) && IN(t, asked[s]) && (lostTo || !saved.epoch) ->
+		log.epoch = NEXT; log.current = log.current | BIT(t); log.named = 0; log.absent = NONE
+#ifdef NO_CAS
+	:: NEXT <= EPOCHS && IN(s, rec[s].current) && IN(t, rec[s].current) ->
+		log.current = rec[s].current;
+#else
+	:: MAY_ASK(s) && IN(s, log.current) && IN(t, log.current) && !(unheard & log.current) ->
+#endif
+		log.epoch = NEXT; log.primary = s; log.current = log.current & ~BIT(t); log.named = 0; log.absent = NONE;
+		if
+		:: SIZE(log.current) == 1 -> log.named = log.epoch; log.absent = t
+		:: skip  /* two are left, or probers have approved one */
+		fi
+	:: skip
+	fi
+}
+
+inline acknowledge() {
+	x = has[s];
+	for (i : 0 .. 3) { x = x & (IN(i, NEEDED(s)) -> got[4 * s + i] : 255) }
+#ifdef TWO_OF_THREE
+	for (i : 0 .. 2) { x = x | (SIZE(rec[s].current) == 3 && i != s -> got[4 * s + i] : 0) }
+#endif
+#ifdef SKIPS_DEPUTY
+	x = (rec[s].named && required[s] == 0 -> has[s] : x);
+#endif
+#ifdef RETURN_FREES_DEPUTY
+	for (i : 0 .. 2) { x = x | (rec[s].named && IN(i, required[s]) -> got[4 * s + i] : 0) }
+#endif
+	y = (dNamed == rec[s].named -> dLog : 0);
+	y = (rec[s].named && rec[s].named <= dJoined -> 255 : y);  /* its disk may have been lost since it answered */
+	for (i : 0 .. COPIES - 1) { y = y | (i != s -> has[i] : 0) }
+	assert(WITHIN(x & ~acked, y) || rec[s].epoch != log.epoch || lostTo || SIZE(rec[s].current) == 1 && !rec[s].named);
+	assert(WITHIN(x, acked) || WITHIN(acked, has[s]));
+	acked = acked | x
+}
+
+inline read() {
+	y = 1;
+	for (i : 0 .. COPIES - 1) { y = y && (!IN(i, NEEDED(s)) || follows[i] == s) }
+#ifndef NO_CONFIRM
+	y = y && (!rec[s].named || dSession == rec[s].epoch);
+#endif
+	assert(!y || WITHIN(acked, has[s]))
+}
+
+/* A deputy that has restarted since it was named may be on an old disk, and has forgotten whom it has shut out. */
+#ifdef TRUSTS_RESTARTED
+#define GIVES(r) true
+#else
+#define GIVES(r) (r.named > dJoined)
+#endif
+#ifdef REOPENS
+#define TAKES(r) true
+#else
+#define TAKES(r) (r.named > dJoined)
+#endif
+
+/* A later epoch shows that a relief has not committed, unless a gap came between. */
+#ifdef RENEWS_PAST_GAP
+#define OPENS(r) true
+#else
+#define OPENS(r) !(dRelieved == r.named && r.epoch > lostTo && IN(r.absent, unheard))
+#endif
+#ifdef DISMISSES_UNHEARD
+#define MAY_DISMISS(p) true
+#else
+#define MAY_DISMISS(p) (!log.named || !IN(log.absent, unheard) || IN(p, unrelieved))
+#endif
+#ifdef RELIEVES_UNHEARD
+#define MAY_RELIEVE true
+#else
+#define MAY_RELIEVE !IN(log.primary, unheard)
+#endif
+
+inline gap() {
+	if
+	:: !saved.epoch -> SET(saved, log)
+	:: saved.epoch && !lostTo && saved.epoch < log.epoch ->
+		lostFrom = saved.epoch; lostTo = log.epoch; SET(log, saved); unheard = BIT(COPIES) - 1; unrelieved = 0
+	:: IN(s, unheard) && !LOST(rec[s].epoch) -> unheard = unheard & ~BIT(s)
+#ifdef FORGETS_RELIEF
+	:: lostTo && LEADS(s) && rec[s].named && dNamed == rec[s].named && dLeast <= rec[s].named -> unrelieved = unrelieved | BIT(s)
+#else
+	:: lostTo && LEADS(s) && rec[s].named && dNamed == rec[s].named && dRelieved < rec[s].named -> unrelieved = unrelieved | BIT(s)
+#endif
+	:: skip
+	fi
+}
+
+inline alone() {
+	if
+	:: adopt(s, log)
+#ifdef GAP
+	:: gap()
+#endif
+	:: IN_STEP(s) && changes < CHANGES -> has[s] = has[s] | BIT(changes); made[changes] = has[s]; changes++
+	:: IN_STEP(s) -> acknowledge()
+	:: IN_STEP(s) -> read()
+	:: LEADS(s) && rec[s].named && !IN(DEPUTY, open[s]) && rec[s].epoch >= dLeast && TAKES(rec[s]) && OPENS(rec[s]) ->
+		if
+		:: dNamed != rec[s].named -> dNamed = rec[s].named; dLog = 0;
+#ifdef NO_TAIL
+			dSkips = has[s]
+#endif
+		:: else
+		fi;
+		dSession = rec[s].epoch; dLeast = dSession; open[s] = open[s] | BIT(DEPUTY); got[4 * s + DEPUTY] = (dLog | dSkips) & has[s]
+	:: IN(DEPUTY, open[s]) && dSession == rec[s].epoch && !WITHIN(has[s], dLog | dSkips) ->
+		dLog = dLog | LOWEST(has[s] & ~(dLog | dSkips)); got[4 * s + DEPUTY] = (dLog | dSkips) & has[s]
+	:: IN(DEPUTY, open[s]) && dSession != rec[s].epoch -> keepSessions(s, ~BIT(DEPUTY))
+	/* A new epoch, which may give the deputy up on the probers' word. */
+	:: MAY_ASK(s) && LEADS(s) ->
+		log.epoch = NEXT;
+		if
+		:: skip
+		:: MAY_DISMISS(s) -> log.named = 0; log.absent = NONE
+#ifdef NAMED_LATE
+		:: SIZE(log.current) == 1 -> log.named = log.epoch; log.absent = (s + 1) % COPIES
+#endif
+		fi
+	/* The dropped copy shuts the deputy's session, and takes its log. */
+#ifdef ANY_STALE_COPY
+	:: rec[s].named && !LEADS(s) && has[s] != MIXTURE && GIVES(rec[s]) && dNamed <= rec[s].named ->
+#else
+	:: rec[s].named && rec[s].absent == s && has[s] != MIXTURE && GIVES(rec[s]) && dNamed <= rec[s].named ->
+#endif
+#ifndef STAYS_OPEN
+		if
+		:: dLeast <= rec[s].epoch -> dLeast = rec[s].epoch + 1; dSession = 0
+		:: else
+		fi;
+#endif
+		dRelieved = (rec[s].named > dRelieved -> rec[s].named : dRelieved);
+		x = (dNamed == rec[s].named -> dLog : 0); follows[s] = NONE;
+		if
+#ifndef FORKED_RELIEF
+		:: !WITHIN(has[s], x) && !WITHIN(x, has[s])
+		:: else ->
+#else
+		:: true ->
+#endif
+			has[s] = has[s] | x; relieves[s] = 1
+		fi
+	:: MAY_ASK(s) && relieves[s] && MAY_RELIEVE ->
+#ifdef SEE_RELIEF
+		assert(dNamed != log.named || (acked & dLog) == 0);
+#endif
+		log.epoch = NEXT; log.absent = log.primary; log.primary = s; log.current = BIT(s); log.named = log.epoch;
+		if
+		:: skip
+		:: log.named = 0; log.absent = NONE
+		fi
+	/* The log takes no request from an earlier process, and the new one begins with the log's record. */
+	:: restarts < RESTARTS && !saved.epoch ->
+		restarts++; adopt(s, log); keepSessions(s, 0); follows[s] = NONE; required[s] = 0; asked[s] = 0; relieves[s] = 0
+	:: restarts < RESTARTS ->
+		restarts++; dJoined = NEXT - 1; dSession = 0; dLeast = 0;
+		if
+		:: skip
+#ifndef GAP
+		:: dLog = 0; dNamed = 0; dRelieved = 0  /* on an old or empty disk */
+#endif
+		fi
+	fi
+}
+
+active proctype unit() {
+	d_step {
+		log.epoch = 1; log.current = BIT(COPIES) - 1; log.absent = NONE;
+		for (i : 0 .. COPIES - 1) { SET(rec[i], log); follows[i] = (i -> 0 : NONE) }
+		open[0] = log.current & ~1; i = 0
+	}
+	do
+	:: atomic {
+		if
+		:: s = 0
+		:: s = 1
+#if COPIES == 3
+		:: s = 2
+#endif
+		fi;
+		if
+		:: alone()
+		:: t = (s + 1) % COPIES; pair()
+#if COPIES == 3
+		:: t = (s + 2) % COPIES; pair()
+#endif
+		fi;
+		d_step { check() }
+	}
+	od
+}
