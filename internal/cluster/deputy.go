@@ -1,5 +1,13 @@
 package cluster
 
+import (
+	"cmp"
+
+	"github.com/dustin/go-humanize"
+
+	"causeway/internal/base/quantity"
+)
+
 // DeputyLevel is the first at which the log names deputies.
 const DeputyLevel Level = 8
 
@@ -27,4 +35,18 @@ func (u *Unit) DeputyIs(id NodeID) bool { return u.Deputy != nil && u.Deputy.Ser
 // MayRelieve reports whether a server's stale copy may take the primary's place, once it has applied the deputy's log.
 func (u *Unit) MayRelieve(id NodeID) bool {
 	return u.Deputy != nil && id == u.Secondary && u.QuarantinedOn(id) == nil
+}
+
+// defaultDeputyLog holds about five minutes of one partner's share, if a server with forty took 100 MB/s.
+const defaultDeputyLog = 1 << 30
+
+// DeputyLogSize returns the most that one server logs as a deputy. It is zero if no deputies are to be named.
+func (s *Settings) DeputyLogSize() int64 { return max(cmp.Or(s.DeputyLog, defaultDeputyLog), 0) }
+
+func (s *Settings) deputyLog() field {
+	format := func(n int64) string { return humanize.IBytes(uint64(n)) }
+	f := bounded("deputy-log", &s.DeputyLog, 1<<20, 16<<30, "the most that one server logs for other servers' absent copies; "+
+		"when off, one of two copies is dropped only after suspect-after, and writes then go to one disk",
+		"a size", quantity.ParseSize, quantity.ParseSize, format)
+	return orOff(-1, &s.DeputyLog, zeroMeans(defaultDeputyLog, &s.DeputyLog, f, format))
 }

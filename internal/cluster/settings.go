@@ -60,6 +60,8 @@ type Settings struct {
 	// a reverted disk can then serve old data unasked. Turn it on where no machine is ever reverted or cloned, as on bare
 	// metal (journal/design/going-on-after-a-power-cut.md).
 	RecoverAfter time.Duration `cbor:",omitempty" json:",omitempty"`
+	// DeputyLog, from level 8, is zero until it is set, and negative for off. Read it with DeputyLogSize.
+	DeputyLog int64 `cbor:",omitempty" json:",omitempty"`
 }
 
 // A disk that has lately been slow counts as stopped only once it has
@@ -189,6 +191,7 @@ func (s *Settings) fields() []field {
 		number("moves-rack", &s.MovesRack, 1, 10000, "the same for a rack"),
 		number("moves-cluster", &s.MovesCluster, 1, 10000, "moves that may run at once"),
 		s.copies(),
+		s.deputyLog(),
 		s.recoverAfter(),
 	}
 }
@@ -212,20 +215,24 @@ func (s *Settings) copies() field {
 }
 
 func (s *Settings) recoverAfter() field {
+	return orOff(0, &s.RecoverAfter, durationWithUnit("recover-after", &s.RecoverAfter, 10*time.Second, 24*time.Hour,
+		"how long nodes may stay away after a power cut before the managers go on without them; a reverted disk can then serve old data"))
+}
+
+// orOff is for a setting that also takes the word off, which it stores as a value outside its range.
+func orOff[T ~int64](stored T, p *T, f field) field {
 	const off = "off"
-	f := durationWithUnit("recover-after", &s.RecoverAfter, 10*time.Second, 24*time.Hour,
-		"how long nodes may stay away after a power cut before the managers go on without them; a reverted disk can then serve old data")
 	get, set, check := f.get, f.set, f.check
 	f.wants += ", or " + off
 	f.get = func() string {
-		if s.RecoverAfter == 0 {
+		if *p == stored {
 			return off
 		}
 		return get()
 	}
 	f.set = func(text string) bool {
 		if text == off {
-			s.RecoverAfter = 0
+			*p = stored
 		}
 		return text == off || set(text)
 	}

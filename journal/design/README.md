@@ -8,6 +8,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A catalog of edits](a-catalog-of-edits.md)
 - [A lease for pairs, built and undone](a-lease-for-pairs.md)
 - [A manual that a stranger can act on](a-manual-to-act-on.md)
+- [The owners' rules have a package of their own](a-package-for-owners.md)
 - [An only copy asks a quorum at each read, and has no lease](a-quorum-for-each-read.md)
 - [A rack at full size](a-rack-at-full-size.md)
 - [A tag names one cache](a-tag-names-one-cache.md)
@@ -94,7 +95,6 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A greedy client or a narrow port should hurt nobody else](overload.md)
 - [Writing a large overwrite once](overwrites-once.md)
 - [Who may write to a volume](owners.md)
-- [The owners' rules have a package of their own](a-package-for-owners.md)
 - [Placing by bytes, and evening out unasked](placing-by-bytes.md)
 - [The leader places copies, and the log checks them](placing-on-the-leader.md)
 - [Can the tests fail? Seventeen planted bugs](planted-bugs.md)
@@ -141,6 +141,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Stripes](stripes.md)
 - [Ten petabytes](ten-petabytes.md)
 - [Tests that had been loosened](tests-that-had-been-loosened.md)
+- [The deputy, and relief from its log](the-deputy.md)
 - [The field's words replace private ones](the-fields-words.md)
 - [Dropping only the odd one out](the-odd-one-out.md)
 - [A page that names the victim and the cause](the-page.md)

@@ -5,7 +5,7 @@ import "time"
 // Hiccup is just over the longest for which a sound virtual machine commonly pauses.
 const Hiccup = 80 * time.Millisecond
 
-// Only a unit with more than two copies makes these requests.
+// Only a unit with more than two copies makes the first two of these requests.
 const (
 	// Lead makes the asker, a current copy, the primary, and drops nobody.
 	Lead ChangeKind = ShowHead + 1
@@ -13,7 +13,7 @@ const (
 	// The log grants it without probers, and only while the unit can spare a copy.
 	Overdue Cause = NoRoom + 1
 	// MissedPing is a cause to Degrade from level 8: the partner has missed a ping. The leader grants it without probers,
-	// if the partner is late for the leader too, and two other copies' servers answer. The log has it as Unreachable.
+	// if the partner is late for the leader too, and the two servers that would take the writes answer. One may be a deputy.
 	MissedPing Cause = Overdue + 1
 )
 

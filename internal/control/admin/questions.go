@@ -166,7 +166,11 @@ func describeUnits(e evidence, n named, all bool) ([]Unit, error) {
 
 func describeUnit(state *placement.State, u *cluster.Unit) Unit {
 	copies := state.Names(u.Copies())
-	return Unit{Volume: volumeName(state, u.ID), Index: u.ID.Index(), Epoch: u.Epoch, Copies: copies, Current: u.CurrentCount(),
+	var deputy string
+	if u.HasDeputy() {
+		deputy = state.Name(u.Deputy.Server)
+	}
+	return Unit{Deputy: deputy, Volume: volumeName(state, u.ID), Index: u.ID.Index(), Epoch: u.Epoch, Copies: copies, Current: u.CurrentCount(),
 		Degraded: !u.AllCurrent(), Lost: u.Lost, MovingTo: state.Name(u.Target), Leaving: state.Name(u.Leaving), Paused: u.Paused,
 		Incomplete: u.Incomplete, Aside: each(u.Quarantined, func(a cluster.QuarantinedCopy) string { return state.Name(a.Server) })}
 }
@@ -191,6 +195,9 @@ func describeDecision(state *placement.State, d *placement.Decision, changes boo
 		described.Changes = each(d.Units, func(t placement.Touched) Change {
 			u := cluster.Unit{ID: t.Unit, Epoch: d.Epoch, Primary: t.Primary, Secondary: t.Secondary, Further: t.Further, FurtherCurrent: t.FurtherCurrent,
 				Degraded: t.Degraded, Lost: t.Lost, Target: t.Target, Paused: t.Paused}
+			if t.Deputy != 0 {
+				u.Deputy = &cluster.Deputy{Server: t.Deputy}
+			}
 			return Change{describeUnit(state, &u), t.Unit, string(t.Started), string(t.Finished)}
 		})
 	}

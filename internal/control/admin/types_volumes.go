@@ -15,6 +15,8 @@ type Unit struct {
 	Current  int  `json:"current"`
 	Degraded bool `json:"degraded"`
 	Lost     bool `json:"lost,omitempty"`
+	// Deputy names the server that logs the writes of a unit with one current copy. With none, those are on one disk.
+	Deputy string `json:"deputy,omitempty"`
 	// InheritedCurrent is set if a clone's unit inherits from one with fewer current copies, and too few. It counts those.
 	InheritedCurrent int `json:"inherited_current,omitempty"`
 	// Incomplete is set once a copy that lacked data has been accepted. Aside names the servers whose copies were passed over.

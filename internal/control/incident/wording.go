@@ -37,7 +37,7 @@ var reactionSentences = map[string]string{
 	"hold":        "Held back moves, since no one part explains the fault.",
 	"mark-down":   "Marked what nobody reaches as down.",
 	"degrade":     "Went on with one copy of UNITS.",
-	"drop-copy":   "Went on with two of three copies of UNITS.",
+	"drop-copy":   "Went on without a copy of UNITS, with new writes still on two disks.",
 	"swap":        "Changed which copy leads, for UNITS.",
 	"start-move":  "Began to copy UNITS to other servers.",
 	"pause-move":  "Paused the moves of UNITS.",

@@ -125,7 +125,7 @@ func (o *observer) seeDecisions(seen *incident.Observation, s *placement.State, 
 		}
 		seen.Decisions = append(seen.Decisions, incident.Decision{Epoch: d.Epoch, At: at, Action: string(d.Action),
 			Verdict: incident.Kind(d.Verdict), Nodes: nodes, Units: len(d.Units)})
-		if d.Action == placement.ActionDegrade && len(d.Units) > 0 && d.Units[0].Deputy == 0 { // the copies may be back before the next look
+		if d.Action == placement.ActionDegrade && len(d.Units) > 0 { // the copies may be back before the next look
 			f := fault(incident.Behind, at, s.Name(d.Units[0].Secondary))
 			f.Over, f.Until = true, at
 			for _, t := range d.Units {

@@ -13,7 +13,7 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// A unit of three copies drops a late one without probers. That helps only if its server is the odd one out. So the leader
+// A unit drops a late copy without probers, if two copies stay, or one and a deputy. That helps only if its server is the odd one out. So the leader
 // pings the asker, the copies that stay and a silent partner together, and the partner must lose by far. An overload
 // slows them all, and so raises the bar by itself. Nothing here bears on safety: see change.go.
 
@@ -24,8 +24,6 @@ const (
 	leastMargin = time.Millisecond
 	// promptPing is the time in which the others must answer. Where they all take longer, a drop would only add load.
 	promptPing = 2 * timing.Tick
-	// reserveLasts is how long a dropped copy is taken to lack so little that it could take a unit's writes at once.
-	reserveLasts = 4 * wire.Hiccup
 	// quickDropRate is the budget of copies to drop in a second. The burst covers the units with work in a lost rack.
 	quickDropRate, quickDropBurst = 1000, entryClaims
 )
@@ -45,7 +43,6 @@ func (l *leader) quickDrops(ctx context.Context, c placement.Change) placement.C
 	race := pingRace{asker: c.From, staying: staying, ping: ping}
 	if c.Cause == wire.MissedPing {
 		race.silent, race.silentFor = c.Partner, func() time.Duration { return partner.Evidence().Unanswered }
-		c.Cause = wire.Unreachable
 	}
 	won := race.run()
 	c.Claims = slices.DeleteFunc(slices.Clone(c.Claims), func(claim wire.Claim) bool { return !won[claim.Unit] })
@@ -60,8 +57,7 @@ func (l *leader) quickDrops(ctx context.Context, c placement.Change) placement.C
 }
 
 // staying returns the servers, other than the asker, that must be alive for each drop to leave two disks for the writes.
-// If no other copy is current, the stale one takes them (replica/reserve.go). It must only just have been dropped, or
-// clients would wait longer for it than for a hiccup. Any other unit with two current copies is left out.
+// If no other copy is current, that is the deputy. A unit that would have neither is left out.
 func (l *leader) staying(c placement.Change) map[cluster.UnitID][]cluster.NodeID {
 	staying := map[cluster.UnitID][]cluster.NodeID{}
 	l.View(func(s *placement.State) {
@@ -72,8 +68,6 @@ func (l *leader) staying(c placement.Change) map[cluster.UnitID][]cluster.NodeID
 				staying[u.ID] = slices.DeleteFunc(u.OtherCurrent(c.From), func(id cluster.NodeID) bool { return id == c.Partner })
 			case c.Cause == wire.MissedPing && s.NamesDeputy(u, &c, &claim):
 				staying[u.ID] = []cluster.NodeID{claim.Deputy}
-			case c.Cause == wire.MissedPing && s.DroppedSince(u, time.Now().Add(-reserveLasts)):
-				staying[u.ID] = u.StaleCopies()
 			}
 		}
 	})

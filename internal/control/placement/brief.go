@@ -16,22 +16,17 @@ const briefDrop = 2 * time.Second
 
 // dropsLateCopy reports whether a decision only drops copies that were late, under no verdict, and leaves two disks for the writes.
 func (d *Decision) dropsLateCopy() bool {
-	return (d.Action == ActionDrop || d.Fact.Kind == fact.DeputyNamed) && d.Verdict == "" && !d.Fact.On
+	return d.Action == ActionDrop && d.Fact.Kind != fact.Relieved && d.Verdict == "" && !d.Fact.On
 }
 
 func (d *Decision) countsThirdCopy() bool {
 	return d.Fact.Kind == fact.SpareRejoined || d.Fact.Kind == fact.DeputyEnded
 }
 
-// JustDropped reports whether a unit has only just dropped a late third copy, which will most likely count again in a moment.
+// JustDropped reports whether a unit has only just dropped a late copy, which will most likely count again in a moment.
 func (s *State) JustDropped(u *Unit, now time.Time) bool {
-	return s.DroppedSince(u, now.Add(-briefDrop))
-}
-
-// DroppedSince reports whether a unit's last change dropped a late third copy, and came after some time.
-func (s *State) DroppedSince(u *Unit, since time.Time) bool {
 	d := s.Decision(u.Epoch)
-	return d != nil && d.dropsLateCopy() && d.Time().After(since)
+	return d != nil && d.dropsLateCopy() && d.Time().After(now.Add(-briefDrop))
 }
 
 // CountJustDropped counts those units, among the TwoOfThree.

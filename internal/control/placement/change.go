@@ -163,11 +163,12 @@ func (t *txn) changeGroup(group []*Change, e effect) {
 	}
 	switch spare := e == onSpare; {
 	case e == relief:
-		d.Action, d.Fact.Kind = ActionDegrade, fact.Relieved
+		d.Action, d.Fact.Kind = actionWithDeputy(c.Cause), fact.Relieved
 	case e == dismissal:
 		d.Action, d.Fact.Kind = ActionDegrade, fact.DeputyDismissed
 	case e == onDeputy && c.Kind == wire.Degrade:
-		d.Action, d.Fact.Kind, d.Fact.On = ActionDegrade, fact.DeputyNamed, c.Cause != wire.Unreachable
+		d.Action, d.Fact.Kind = actionWithDeputy(c.Cause), fact.DeputyNamed
+		d.Fact.On = c.Cause == wire.Stalled || c.Cause == wire.Slow
 	case e == onDeputy:
 		d.Action, d.Fact.Kind = ActionRejoin, fact.DeputyEnded
 	case spare && c.Kind == wire.Degrade:

@@ -23,11 +23,13 @@ import (
 // MayGrant reports whether the log would grant one claim of a Degrade.
 func (s *State) MayGrant(u *Unit, c *Change, claim *wire.Claim) bool {
 	switch {
+	case c.Cause == wire.MissedPing && !u.CanSpareOne() && !s.NamesDeputy(u, c, claim):
+		return false // that is too little evidence for one disk
 	case !u.HasDeputy():
 		return s.MayDrop(u, c.From, c.Partner, c.Cause)
 	case u.relievedBy(c):
 		// A release waits only for the current copies to hear of its fence.
-		return !s.isUnheard(u.Primary) && claim.Fence >= s.Ownership(u.ID.Volume()).Fence.Horizon
+		return !s.isUnheard(u.Primary) && claim.Fence >= s.Ownership(u.ID.Volume()).Required
 	case c.From == u.Primary && u.DeputyIs(c.Partner):
 		return !u.Lost && (!s.Node(u.Secondary).MayBeAhead || claim.Unrelieved >= s.GapEnd())
 	}
@@ -67,6 +69,14 @@ func (t *txn) degrade(u *Unit, c *Change, claim *wire.Claim) {
 			u.Floor = cluster.MaxHead(u.Floor, claim.Head)
 		}
 	})
+}
+
+// actionWithDeputy tells a drop on a missed ping from one that has the evidence for an approval.
+func actionWithDeputy(cause wire.Cause) Action {
+	if cause.Quick() {
+		return ActionDrop
+	}
+	return ActionDegrade
 }
 
 // relieve runs inside edit. A disk that was declared lost is set aside, as a partner's is: see declared.go.

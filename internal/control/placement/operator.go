@@ -249,8 +249,8 @@ func (t *txn) set(values map[string]string) error {
 		if name == "trash-for" && t.replayedBefore(3) || name == "copies" && t.before(6) {
 			return fmt.Errorf("there was no setting %q", name)
 		}
-		if name == "recover-after" && t.before(8) {
-			return errors.New("recover-after needs level 8: run `causeway upgrade finish` first")
+		if (name == "recover-after" || name == "deputy-log") && t.before(8) {
+			return fmt.Errorf("%s needs level 8: run `causeway upgrade finish` first", name)
 		}
 		if err := settings.Set(name, values[name]); err != nil {
 			return err

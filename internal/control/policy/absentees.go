@@ -44,6 +44,9 @@ func (b *Planner) Absentees() (a Absentees) {
 				servers[holder] = true
 			}
 		}
+		if d := u.Deputy; d != nil && !d.GivenUp && b.Absent(b.state.Node(d.Server)) && !b.state.Node(d.Server).Removed {
+			servers[d.Server] = true
+		}
 	}
 	a.Units, a.Servers = slices.Sorted(maps.Keys(units)), slices.Sorted(maps.Keys(servers))
 	for _, g := range b.state.Gateways() {

@@ -26,7 +26,6 @@ type clients struct {
 	parkedFor time.Duration
 	throttled fifo.Queue[*Request] // writes that wait for a learner: see throttle.go
 	writes    fifo.Queue[*Request] // ordered, and not yet on every required copy
-	committed fifo.Queue[*Request] // writes that wait for the reserve: see reserve.go
 	reads     fifo.Queue[*Request] // not yet confirmed
 }
 
@@ -151,7 +150,7 @@ func (c *clients) resume() bool {
 // finish answers the requests that have every required copy's consent.
 func (c *clients) finish() {
 	p := c.primary
-	if !p.complete {
+	if !p.complete || p.awaitsEntry() {
 		return
 	}
 	committed, confirmed := p.consent()
@@ -166,7 +165,6 @@ func (c *clients) finish() {
 	for c.writes.Len() > 0 && c.writes.Peek().op <= committed && !p.writeAwaitsStandIn(c.writes.Peek()) {
 		c.settle(c.writes.Pop())
 	}
-	c.answerWrites()
 	c.answerCommits(committed)
 	c.settleConforming(committed)
 	for c.reads.Len() > 0 && c.reads.Peek().number <= confirmed && !p.readAwaitsStandIn(c.reads.Peek()) {
@@ -237,9 +235,6 @@ func (c *clients) shed(spareReads bool) {
 // or may not survive. Their gateways send them again, and the writer table sorts that out.
 func (c *clients) stopLeading() {
 	c.shed(false)
-	for c.committed.Len() > 0 {
-		c.refuse(c.committed.Pop())
-	}
 	for c.writes.Len() > 0 {
 		c.ranges.release(&c.writes.Pop().hold)
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"causeway/internal/cluster"
@@ -23,8 +24,11 @@ func (OpenLog) output() {}
 // deputyState is what a primary keeps for its deputy, beside what it keeps for any follower.
 type deputyState struct {
 	named cluster.Epoch
-	// enteredAt is an op by which the head had reached that epoch.
-	enteredAt opNumber
+	// enteredAt is an op by which the head had reached that epoch. levelAt is the last that the first
+	// session's replay covered, and until then is never reached: a write that is repeated has no op of its own.
+	enteredAt, levelAt opNumber
+	// mayBeRelieved is set while the dropped copy is not known to have stayed stale in a lost end of the log.
+	mayBeRelieved bool
 	// unfit is set once the deputy can take no more changes.
 	unfit bool
 	// shutIn is the last epoch in which it has shut this primary out, and unrelieved is as in its last wire.LogOpened.
@@ -55,8 +59,10 @@ func (p *primary) reviewDeputy() bool {
 		if f = p.add(named.Server); f == nil {
 			return false
 		}
-		f.required, f.deputy, p.alone = true, &deputyState{named: named.Named}, false
+		f.required, f.deputy, p.alone = true, &deputyState{named: named.Named, levelAt: math.MaxUint64}, false
 	}
+	dropped := p.Host.Node(p.rec.lastDropped())
+	f.deputy.mayBeRelieved = dropped == nil || dropped.MayBeAhead
 	p.keepLogOpen(f)
 	return true
 }
@@ -117,7 +123,7 @@ func (p *primary) bringLevel(f *follower, end wire.Receipt) bool {
 	if !found || end.Head.Epoch < f.deputy.named && len(missed) < int(p.unagreed()) {
 		return false
 	}
-	f.state, f.deputy.unfit = streaming, false
+	f.state, f.deputy.unfit, f.deputy.levelAt = streaming, false, min(f.deputy.levelAt, p.local.submitted)
 	f.replay(missed)
 	if len(missed) == 0 {
 		f.acked = p.local.submitted
@@ -129,8 +135,17 @@ func (p *primary) bringLevel(f *follower, end wire.Receipt) bool {
 	return true
 }
 
-// awaitsEntry reports whether a follower is a deputy whose consent does not count yet.
-func (f *follower) awaitsEntry() bool { return f.deputy != nil && f.acked < f.deputy.enteredAt }
+// mayOpenLater reports whether a follower is a deputy for which the tail keeps what is ordered until its session opens.
+// Nothing is ordered so while the dropped copy may have relieved this one unheard, since a restore goes by the heads.
+func (f *follower) mayOpenLater() bool {
+	return f.deputy != nil && !f.deputy.unfit && !f.deputy.mayBeRelieved
+}
+
+// awaitsEntry reports whether there is a deputy whose consent does not count yet. Nothing is answered meanwhile.
+func (p *primary) awaitsEntry() bool {
+	f := p.deputy()
+	return f != nil && f.acked < max(f.deputy.enteredAt, f.deputy.levelAt)
+}
 
 // isUnfit reports whether the deputy will take no more changes.
 func (p *primary) isUnfit(deputy *follower) bool {
@@ -142,11 +157,7 @@ func (p *primary) isUnfit(deputy *follower) bool {
 // the dropped copy may have relieved it in a lost end of the log. See placement/deputy.go.
 func (p *primary) awaitsDroppedCopy() bool {
 	f := p.deputy()
-	if f == nil || f.deputy.unrelieved != 0 || !p.isUnfit(f) && !p.Host.Node(f.id).Down {
-		return false
-	}
-	dropped := p.Host.Node(p.rec.lastDropped())
-	return dropped != nil && dropped.MayBeAhead
+	return f != nil && f.deputy.mayBeRelieved && f.deputy.unrelieved == 0 && (p.isUnfit(f) || p.Host.Node(f.id).Down)
 }
 
 // claimToDrop names a deputy if one copy would be left, unless the dropped copy's history is known to be of no use.
@@ -160,7 +171,7 @@ func (l *local) claimToDrop(id cluster.NodeID, cause wire.Cause) wire.Claim {
 
 // deputyFor returns the server that could be named if a copy were dropped now, or zero.
 func (e *env) deputyFor(id cluster.NodeID) cluster.NodeID {
-	if e.rec.hasSpare() || e.Host.Level() < cluster.DeputyLevel {
+	if e.rec.hasSpare() || e.Host.Level() < cluster.DeputyLevel || e.Host.Settings().DeputyLogSize() == 0 {
 		return 0
 	}
 	return e.Host.Peer(id).Deputy()

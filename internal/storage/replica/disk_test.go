@@ -62,6 +62,7 @@ func (d *disk) Submit(op store.Op) wire.Code {
 	if d.usage.Spent && len(op.Data.B) > 0 {
 		return wire.NoSpace
 	}
+	op.Data.Retain()
 	d.pending = append(d.pending, op)
 	return wire.OK
 }

@@ -50,6 +50,12 @@
 // A stale copy that has kept running, and is a prefix of the primary's, gets only the
 // changes that it missed. See catchup.go.
 //
+// # Why a copy may be dropped in a moment
+//
+// While one of two copies is away, a deputy logs the changes, and is required in its
+// place. That copy may then take the log, and relieve the primary. It is the one stale copy
+// that the log makes a primary. See deputy.go and relief.go.
+//
 // # Why a copy is never counted too early
 //
 // A learner becomes a required follower before the primary asks the log to count

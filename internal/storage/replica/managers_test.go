@@ -26,11 +26,14 @@ func (m *managers) commit(why string, change func(*replica.Record)) {
 	r := *m.record
 	r.InSync, r.Stale = slices.Clone(r.InSync), slices.Clone(r.Stale)
 	change(&r)
+	if !r.Alone() || r.Accepted != m.record.Accepted {
+		r.Deputy = nil
+	}
 	m.epoch++
 	r.Epoch, r.Primary, r.Signed = m.epoch, r.InSync[0], &wire.Signed{}
 	m.record, m.signed[r.Signed], m.history = &r, &r, append(m.history, &r)
-	m.w.printf("log: %s. Epoch %d: current%s%s%s%s", why, r.Epoch, listText(r.InSync), unless(len(r.Stale) == 0, ", stale"+listText(r.Stale)),
-		unless(r.Target == 0, ", target "+names[r.Target]), unless(!r.Lacking, ", lacking "+headText(r.Floor)))
+	m.w.printf("log: %s. Epoch %d: current%s%s%s%s%s", why, r.Epoch, listText(r.InSync), unless(len(r.Stale) == 0, ", stale"+listText(r.Stale)),
+		unless(r.Target == 0, ", target "+names[r.Target]), unless(!r.Lacking, ", lacking "+headText(r.Floor)), deputyText(&r))
 	m.tell()
 }
 
@@ -75,6 +78,7 @@ func (m *managers) decide(from *process, p replica.Propose) {
 	switch primary, spare := from.id == r.Primary, len(r.InSync) > 2; {
 	case p.Claim.Epoch != r.Epoch || from.joined != m.nodes[from.id].Joined:
 		m.w.printf("log: %s's request from epoch %d is too late", name, p.Claim.Epoch)
+	case m.decideForDeputy(from.id, p):
 	case p.Kind == wire.Lead && r.Current(from.id):
 		m.commit(name+" asks to lead", func(r *replica.Record) { lead(r, from.id) })
 	case p.Kind == wire.Degrade && r.Current(from.id) && p.Partner == from.id && spare:
@@ -86,7 +90,9 @@ func (m *managers) decide(from *process, p replica.Propose) {
 		m.commit(fmt.Sprintf("%s says that %s %s", name, partner, cause), func(r *replica.Record) {
 			r.InSync, r.Stale = without(r.InSync, p.Partner), slices.Insert(r.Stale, 0, p.Partner)
 			lead(r, from.id)
-			raiseFloor(r)
+			if m.nameDeputy(r, p.Claim); !r.HasDeputy() {
+				raiseFloor(r)
+			}
 		})
 	case p.Kind == wire.Rejoin && primary && slices.Contains(r.Stale, p.Partner):
 		m.commit(fmt.Sprintf("%s has caught up, with %d blocks copied", partner, p.Claim.Bytes/cluster.BlockSize), func(r *replica.Record) {
@@ -100,7 +106,7 @@ func (m *managers) decide(from *process, p replica.Propose) {
 			if r.Leaving == r.Primary {
 				lead(r, r.Target)
 			}
-			r.Target, r.Leaving = 0, 0
+			r.Target, r.Leaving, r.Deputy = 0, 0, nil
 		})
 	case p.Kind == wire.Renew && primary:
 		m.commit(name+" renews", func(r *replica.Record) {

@@ -58,8 +58,7 @@ func (p *primary) orderPendingReplicas(servers []cluster.NodeID) wire.Code {
 
 // pendingIsEverywhere reports whether every required copy has the learner's name on disk.
 func (l *Learner) pendingIsEverywhere() bool {
-	committed, _ := l.p.consent()
-	return l.pendingAt != 0 && committed >= l.pendingAt
+	return l.pendingAt != 0 && l.committed() >= l.pendingAt
 }
 
 // awaitedPendingReplica returns a pending replica that may have later writes than this copy, or zero. It holds for a secondary too.

@@ -49,11 +49,6 @@ type primary struct {
 	naming naming
 	// quorum stands in for a partner meanwhile. See quorum.go.
 	quorum quorum
-	// reserveUntil is the latest that it then waits for its reserve.
-	reserveUntil time.Time
-	reserveLeft  time.Duration
-	// hastyUntil follows its last request to be left alone without probers.
-	hastyUntil time.Time
 	// ledAll is set if this process has led all the copies since it last went on without one.
 	ledAll bool
 	// stalled is set while a disk has stopped, here or on a required follower.
@@ -109,7 +104,7 @@ func (p *primary) reading() bool {
 // inStep reports whether every current copy has on disk all that the term inherited, and gets what is ordered now.
 func (p *primary) inStep() bool {
 	for _, f := range p.followers {
-		if f.learner == nil && f.state != streaming {
+		if f.learner == nil && f.state != streaming && !f.mayOpenLater() {
 			return false
 		}
 	}
@@ -160,8 +155,11 @@ func (p *primary) reviewFollowers() {
 // goAlone starts to use an approval to write alone. It first
 // moves the head into the approval's epoch, above any write that a stale copy had in flight.
 func (p *primary) goAlone() {
+	if !p.rec.Alone() || p.alone || !p.trust.trusted || !p.mayGoAlone() {
+		return
+	}
 	deputy := p.deputy()
-	if !p.rec.Alone() || p.alone || !p.trust.trusted || !p.mayGoAlone() || p.rec.HasDeputy() && deputy == nil {
+	if p.rec.HasDeputy() && (deputy == nil || deputy.state != streaming && !deputy.mayOpenLater()) {
 		return
 	}
 	if p.beginLog(); !p.enterEpoch() {
@@ -171,7 +169,6 @@ func (p *primary) goAlone() {
 	if deputy != nil {
 		deputy.deputy.enteredAt = p.lastOrdered
 	}
-	p.callUpReserve()
 }
 
 // enterEpoch moves the head into the record's epoch, with a write of nothing. If it returns false, a tick follows.
@@ -289,14 +286,22 @@ func (p *primary) required() (secondaries wire.Sessions, learners bool) {
 func (p *primary) consent() (opNumber, ReadNumber) {
 	committed, confirmed := p.local.durable, ReadNumber(math.MaxUint64)
 	for _, f := range p.followers {
-		if f.awaitsEntry() {
-			return 0, 0
-		}
 		if f.required {
 			committed, confirmed = min(committed, f.acked), min(confirmed, f.confirmed)
 		}
 	}
 	return committed, confirmed
+}
+
+// onEveryCopy is the first of those without the deputy.
+func (p *primary) onEveryCopy() opNumber {
+	committed := p.local.durable
+	for _, f := range p.followers {
+		if f.required && f.hasCopy() {
+			committed = min(committed, f.acked)
+		}
+	}
+	return committed
 }
 
 // acknowledge takes the head after a promise that every required copy has on disk.
@@ -306,9 +311,9 @@ func (p *primary) acknowledge(head cluster.Head) {
 
 // reached returns the highest head that this copy knows every current copy to have reached.
 // A primary serves only once they all hold what it inherited. So that counts too, and covers
-// the last writes of its predecessor.
+// the last writes of its predecessor. A deputy must have them too, or a relief would seem to have lost them.
 func (p *primary) reached() cluster.Head {
-	if p.acknowledged.Compare(p.inherited) < 0 && p.serving() {
+	if p.acknowledged.Compare(p.inherited) < 0 && p.serving() && !p.awaitsEntry() {
 		p.acknowledged = p.inherited
 	}
 	return p.acknowledged

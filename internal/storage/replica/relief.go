@@ -264,6 +264,9 @@ func (v *failover) causesToRelieve(id cluster.NodeID) (quick, slow wire.Cause) {
 	case !awaited && !node.Down:
 		return 0, 0
 	}
+	if awaited {
+		v.out.push(Probe{id})
+	}
 	if awaited && v.Host.Peer(id).Overdue() && v.deputyFor(id) != 0 {
 		quick = wire.MissedPing
 	}

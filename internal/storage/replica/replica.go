@@ -77,9 +77,7 @@ func (r *Replica) Adopt(now time.Time, rec *Record) {
 		r.env.rec, r.env.now = rec, now
 		r.local.awaitDropped(old)
 		r.trust.behind = nil
-		if justDropped := rec.MayRelieve(r.env.Self) && old.Primary == rec.Primary && !old.HasDeputy(); !justDropped {
-			r.failover.hints = hints{}
-		}
+		r.failover.forget(old)
 		r.relief.forget()
 		r.compared.forget()
 		r.log.pauses = pauses{}

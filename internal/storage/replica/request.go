@@ -69,7 +69,7 @@ type Result struct {
 	// Record goes with wire.Stale.
 	Record *wire.Signed
 	// Duplicate is set for a write that had already taken effect, and Alone for one that was acknowledged by the only current copy.
-	// OnOneDisk adds that no learner was sure to have it.
+	// OnOneDisk adds that no learner or deputy was sure to have it.
 	Duplicate, Alone, OnOneDisk bool
 	// NeverLanded may go with wire.Displaced. See wire.NeverLanded.
 	NeverLanded bool

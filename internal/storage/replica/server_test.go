@@ -17,6 +17,7 @@ type server struct {
 	w         *world
 	id        cluster.NodeID
 	disk      disk
+	deputyLog *memoryLog
 	process   *process
 	crashedAt time.Time
 	hung      bool // its disk finishes nothing
@@ -28,7 +29,14 @@ type server struct {
 }
 
 func (s *server) sync() bool {
-	if s.hung || len(s.disk.pending) == 0 {
+	if s.hung {
+		return false
+	}
+	if s.deputyLog.sync() {
+		s.synced++
+		return true
+	}
+	if len(s.disk.pending) == 0 {
 		return false
 	}
 	if op := s.disk.sync(); op.Kind != store.Barrier {
@@ -46,6 +54,7 @@ func (s *server) sync() bool {
 func (s *server) crash() {
 	w := s.w
 	s.process.replica, s.process, s.disk.pending, s.crashedAt = nil, nil, nil, w.now
+	s.deputyLog.crash()
 	w.giveUp(func(c *call) bool { return c.from == s.id })
 	for _, c := range w.calls {
 		if c.to == s.id && !slices.Contains(w.messages, &c.message) {
@@ -78,6 +87,10 @@ type process struct {
 	space     [servers + 1]spaceNews
 	suspected [servers + 1]bool
 	probedAt  [servers + 1]time.Time
+	deputy    *replica.Deputy // nil unless it is that
+	// logSession is its last with its own deputy, and logged has all that it has sent in that.
+	logSession wire.Session
+	logged     []replica.Send
 }
 
 type spaceNews struct {
@@ -147,7 +160,6 @@ func (p peer) Suspect() bool {
 func (p peer) Overdue() bool              { return p.Silent() >= replica.TickEvery }
 func (p peer) Gone() bool                 { return p.Silent() >= p.to.w.settings.SuspectAfter }
 func (p peer) Answers() bool              { return p.Silent() < replica.TickEvery }
-func (p peer) Deputy() cluster.NodeID     { return 0 }
 func (p peer) Convicted() bool            { return false }
 func (p peer) Back() bool                 { return p.from.suspected[p.to.id] && p.Silent() == 0 }
 func (p peer) BulkSilent() time.Duration  { return p.Silent() }
@@ -168,6 +180,9 @@ func (p *process) adopt(rec *replica.Record) {
 	}
 	if p.replica == nil && rec.Holds(p.id) && rec.Epoch > p.heard {
 		p.replica = replica.New(replica.Config{Self: p.id, Joined: p.joined, Host: p, Store: &p.disk}, rec)
+	}
+	if rec.Epoch > p.heard {
+		p.adoptAsDeputy(rec)
 	}
 	p.heard = max(p.heard, rec.Epoch)
 	p.do(func(r *replica.Replica) { r.Adopt(p.w.now, rec) })
@@ -219,7 +234,7 @@ func (p *process) open(out replica.Open, done func(*replica.Replica, wire.Code, 
 // ifFollows makes a call that succeeds if the other server follows the session, and then runs there.
 func (p *process) ifFollows(to cluster.NodeID, session wire.Session, text string, there func(*process), done func(*replica.Replica)) {
 	p.call(to, session, text, func(callee *process, c *call) bool {
-		if callee.replica == nil || !callee.replica.Follows(names[p.id], session) {
+		if !callee.follows(p.id, session) {
 			return false
 		}
 		there(callee)
@@ -235,6 +250,7 @@ func (p *process) ifFollows(to cluster.NodeID, session wire.Session, text string
 }
 
 func (p *process) send(out replica.Send) {
+	out.Data.Retain() // as a link does
 	op := []string{wire.ApplyWrite: "write", wire.ApplyZero: "zero", wire.ApplyChunk: "chunk", wire.ApplyCatchUpPoint: "seal", wire.ApplyFence: "fence", wire.ApplyTerm: "term", wire.ApplyPendingReplicas: "nominees"}[out.Msg.Op]
 	p.call(out.To, out.Msg.Session, fmt.Sprintf("%s #%d", op, out.Msg.Index), func(callee *process, c *call) bool {
 		change := replica.Change{Apply: out.Msg, From: names[p.id], Data: out.Data, Call: c}
@@ -276,8 +292,16 @@ func (p *process) perform(r *replica.Replica, out replica.Output) {
 		})
 	case replica.Fill:
 		(&filler{process: p, to: out.To, session: out.Msg.Session}).begin(out)
+	case replica.OpenLog:
+		p.openLog(out)
+	case replica.TakeLog:
+		p.takeLog(out)
 	case *replica.Send:
-		p.send(*out)
+		if out.Msg.Session == p.logSession {
+			p.sendToLog(*out)
+		} else {
+			p.send(*out)
+		}
 	case *replica.Confirm:
 		c := *out
 		p.ifFollows(c.To, c.Session, "confirm", func(*process) {}, func(r *replica.Replica) { r.Confirmed(c.Session, c.UpTo) })

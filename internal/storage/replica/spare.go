@@ -11,6 +11,7 @@ import (
 
 // A unit has a spare while more than two copies are current. Dropping one then puts no write on a single copy,
 // and a wrong guess costs only a short resync. So a copy that clients wait for is dropped on little evidence.
+// So is one of two, if it is silent and a deputy can take its place (deputy.go).
 //
 // With a spare a copy may also ask to be dropped itself. That is safe at any time: two stay, and neither serves until it
 // is trusted. So is asking to lead, which drops nobody. The managers may make any current copy the primary.
@@ -46,7 +47,7 @@ func (v *failover) dropOverdue(watched []cluster.NodeID) {
 	if !v.rec.MayDropQuickly() || !v.trust.trusted {
 		return
 	}
-	if v.primary.leading && v.primary.lag.late {
+	if v.primary.leading && v.primary.lag.late && v.rec.hasSpare() {
 		v.log.propose(Topic{wire.Degrade, wire.Overdue, v.Self}, wire.Claim{})
 		return
 	}
@@ -56,17 +57,10 @@ func (v *failover) dropOverdue(watched []cluster.NodeID) {
 			continue
 		}
 		if !v.ails() {
-			v.primary.expectSecondDrop()
 			v.log.propose(Topic{wire.Degrade, cause, id}, v.local.claimToDrop(id, cause))
 		}
 		return
 	}
-}
-
-// reserveAnswers reports whether a stale copy could take the writes of a unit that drops a second one.
-func (v *failover) reserveAnswers() bool {
-	id := v.rec.Stale[0]
-	return v.primary.wantsFilled(id) && !v.Host.Peer(id).Overdue()
 }
 
 // mayBeHiccup reports whether it is too soon to trouble the probers. No client needs them, unless a quick drop has just been refused.

@@ -47,7 +47,6 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 		c.parkedFor = 0
 	}
 	p.tickLags(c.parkedFor)
-	p.tickReserve()
 	p.tellStuck(diskWaited)
 	c.limitThrottle()
 	c.tellAwaited()

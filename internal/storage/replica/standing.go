@@ -27,7 +27,7 @@ func (v *failover) standingOf(id cluster.NodeID) (standing.State, wire.Cause) {
 	c := standing.Counted{Spare: v.rec.hasSpare(), Behind: v.foundLate(id) || f != nil && f.lag.late}
 	if c.Silent = awaited && peer.Overdue(); c.Silent {
 		c.Suspect, c.LeaderRaces = peer.Suspect(), v.Host.Level() >= pingRaceLevel
-		c.ReserveAnswers = v.deputyFor(id) != 0 || !c.Spare && v.rec.ofThree() && v.reserveAnswers()
+		c.DeputyAnswers = v.deputyFor(id) != 0
 	}
 	return c.Judge()
 }
@@ -52,7 +52,6 @@ func (l *Learner) standing() standing.State {
 		seen.Phase, seen.Silent = standing.Trailing, seen.Third && f.peer.Overdue()
 		seen.Trailed, seen.Lag, seen.Outrun = l.trailed, l.lag(), !l.need.IsEmpty()
 		seen.Unproven = len(l.flying) > 0 || l.clock < l.laggedUntil
-		seen.Called = f.id == p.rec.reserve() && p.callsReserve()
 	}
 	if !f.required && f.state == streaming {
 		seen.BulkSilent = f.peer.BulkSilent()

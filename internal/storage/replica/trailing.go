@@ -9,7 +9,7 @@ import (
 
 // From its catch-up point on, clients wait for a learner, and first for all the writes that it has been sent and has not stored.
 // So one that has been filled trails until it keeps up: it is given its catch-up point only once its answers have lately been as prompt as
-// a current copy's must be. It gets every write meanwhile, and so is at hand if the unit needs it: see reserve.go.
+// a current copy's must be. It gets every write meanwhile.
 //
 // This only delays a catch-up point, which may come at any time once every chunk has been sent. Safety does not rest on it.
 

@@ -29,6 +29,7 @@ import (
 //	cut X Y..., heal [X Y]       X and Y are servers, gateway or log
 //	leaderless, leader           whether servers know that no leader answers
 //	quorums DURATION             has only copies wait for one, whose last answer took that long; the log stands for it
+//	deputies N                   has deputies named, each of which takes so many changes
 //	crash S, start S             a crash loses what is not durable
 //	lose S                       its messages that are on their way never arrive
 //	save S, restore S            puts a disk back while its server is down
@@ -121,6 +122,8 @@ func (s *script) do(words []string, verbose bool) {
 	case "quorums":
 		s.quorums = true
 		s.quorumTook, _ = time.ParseDuration(words[1])
+	case "deputies":
+		s.logLimit = s.number(words[1])
 	case "crash":
 		server().crash()
 	case "start":
@@ -274,6 +277,11 @@ func (s *script) decide(words []string) {
 			id := s.node(words[1])
 			r.InSync, r.Stale = []cluster.NodeID{id}, without(slices.Concat(r.InSync, r.Stale), id)
 			r.Accepted, r.Floor, r.Lacking, r.Incomplete = m.epoch+1, cluster.Head{}, false, len(words) > 2
+		})
+	case "give-up-primary":
+		m.commit(why, func(r *replica.Record) {
+			d := *r.Deputy
+			d.PrimaryGivenUp, r.Deputy, r.Lost = true, &d, true
 		})
 	case "contested", "uncontested":
 		m.commit(why, func(r *replica.Record) {

@@ -34,6 +34,8 @@ type world struct {
 	// limits, unless nil, keeps each server's last limit for the test to answer.
 	limits     map[cluster.NodeID]replica.NameLimit
 	quorumTook time.Duration
+	// logLimit is how many changes a deputy takes. With none, no deputy is named.
+	logLimit int
 
 	now      time.Time
 	settings cluster.Settings
@@ -77,7 +79,7 @@ func newWorld(copies int) *world {
 		w.log.nodes[id] = &cluster.Node{ID: id, Joined: 1, Address: cluster.Address{Identity: cluster.Identity{Name: names[id]}}}
 	}
 	for id := cluster.NodeID(1); id <= servers; id++ {
-		w.servers[id] = &server{w: w, id: id}
+		w.servers[id] = &server{w: w, id: id, deputyLog: &memoryLog{}}
 		w.servers[id].process = &process{server: w.servers[id], joined: 1}
 	}
 	w.log.record = &replica.Record{Unit: cluster.Unit{ID: unitID, Size: (chunks + 1) * cluster.ChunkSize, Born: 2}}

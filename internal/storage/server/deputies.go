@@ -10,8 +10,8 @@ import (
 	"causeway/internal/storage/replica"
 )
 
-// The logs of all the units that a server is the deputy of take at most maxLogs, and a logsShare of its capacity.
-const maxLogs, logsShare = 1 << 30, 16
+// The logs of all the units that a server is the deputy of take at most what the setting allows, and a logsShare of its capacity.
+const logsShare = 16
 
 // deputies is this server's part in the units whose records name it as their deputy. replica/deputy.go has the rules.
 type deputies struct {
@@ -48,7 +48,8 @@ func (s *Server) openDeputyLogs() (err error) {
 // logsFit keeps a margin's distance from a full disk, so that the logs cost the server's own units no write.
 func (s *Server) logsFit(bytes, more int64) bool {
 	u := s.store.Usage()
-	return !u.Failed && !u.Full && bytes+more <= min(maxLogs, u.Capacity/logsShare) && u.Used+more+2*u.Margin <= u.Capacity
+	most := min(s.settings().DeputyLogSize(), u.Capacity/logsShare)
+	return !u.Failed && !u.Full && bytes+more <= most && u.Used+more+2*u.Margin <= u.Capacity
 }
 
 // adoptAsDeputy takes a record that is known to come from the log.

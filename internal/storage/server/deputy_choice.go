@@ -10,14 +10,10 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
-	"causeway/internal/transport/timing"
 )
 
 // The server that asks for a drop chooses the deputy, since it knows who answers it now. A verdict outlasts its fault.
 // All the units that a pair shares get the same one, and each pair draws its own. Safety does not rest on the choice.
-
-// namesDeputies is off until faults have been aimed at reliefs. It spares a paused server's units 280 ms (journal/design/the-deputy.md).
-const namesDeputies = false
 
 const (
 	// choiceLasts is how long a choice holds while its server answers.
@@ -45,8 +41,8 @@ func (p *partner) Deputy() cluster.NodeID {
 	si := &p.standIn
 	si.mu.Lock()
 	defer si.mu.Unlock()
-	age := time.Since(si.chosenAt)
-	if age >= choiceLasts || si.chosen == nil && age >= timing.Tick || si.chosen != nil && !si.chosen.mayDeputize() {
+	age, doubted := time.Since(si.chosenAt), si.chosen == nil || !si.chosen.hasSpaceToLog() || si.chosen.Overdue()
+	if age >= choiceLasts || doubted && age >= lookAgain {
 		si.chosen, si.chosenAt = si.s.chooseDeputy(p.id), time.Now()
 	}
 	if si.chosen == nil {
@@ -56,17 +52,15 @@ func (p *partner) Deputy() cluster.NodeID {
 	return si.chosen.id
 }
 
-func (p *partner) mayDeputize() bool {
+func (p *partner) hasSpaceToLog() bool {
 	fullAt := p.standIn.fullAt.Load()
-	return !p.Overdue() && !p.Space().Full && !p.SaysSlow() && (fullAt == nil || time.Since(*fullAt) >= fullLasts)
+	return !p.Space().Full && (fullAt == nil || time.Since(*fullAt) >= fullLasts)
 }
 
-// chooseDeputy prefers a third rack, since the absent server's may be going too. It then prefers a server that needs no handshake.
+// chooseDeputy prefers a third rack, since the absent server's may be going too. It then prefers a server
+// that is not late, and one that needs no handshake. The leader pings the choice, so a late one costs nothing.
 func (s *Server) chooseDeputy(absent cluster.NodeID) *partner {
 	view := s.member.View()
-	if !namesDeputies {
-		return nil
-	}
 	ownRack, absentRack := view.Node(s.id).Rack, view.Node(absent).Rack
 	var best cluster.NodeID
 	var bestScore float64
@@ -75,10 +69,13 @@ func (s *Server) chooseDeputy(absent cluster.NodeID) *partner {
 			continue
 		}
 		score, p := 1+rand.Float64(), s.knownPartner(n.ID)
-		if p != nil && !p.mayDeputize() || n.Down && (p == nil || !p.Back()) {
+		if p != nil && (!p.hasSpaceToLog() || p.SaysSlow() || p.Gone()) || n.Down && (p == nil || !p.Back()) {
 			continue
 		}
 		if n.Rack != absentRack {
+			score += 4
+		}
+		if p == nil || !p.Overdue() {
 			score += 2
 		}
 		if p != nil && p.main.Cell() == cluster.Up {

@@ -29,10 +29,10 @@ func (s State) String() string {
 	return [...]string{"current", "lagging", "catching up", "dropped"}[s]
 }
 
-// Counted is what has been seen of a copy that the log counts, in a unit of three.
+// Counted is what has been seen of a copy that the log counts.
 type Counted struct {
-	// Spare means that two copies would stay current without it. Otherwise, ReserveAnswers means that a stale one could take the writes.
-	Spare, ReserveAnswers bool
+	// Spare means that two copies would stay current without it. Otherwise, DeputyAnswers means that a deputy could take its place.
+	Spare, DeputyAnswers bool
 	// Behind means that it has long lacked what both other copies have, or has lost a race.
 	Behind bool
 	// Silent means that clients wait for it, and it has missed a ping. Suspect is its link's later word.
@@ -46,7 +46,7 @@ func (c Counted) Judge() (State, wire.Cause) {
 	switch {
 	case c.Behind && c.Spare:
 		return Lagging, wire.Overdue
-	case c.Silent && c.LeaderRaces && (c.Spare || c.ReserveAnswers):
+	case c.Silent && c.LeaderRaces && (c.Spare || c.DeputyAnswers):
 		return Lagging, wire.MissedPing
 	case c.Silent && c.Suspect && c.Spare:
 		return Lagging, wire.Overdue
@@ -109,8 +109,6 @@ type Learner struct {
 	Outrun bool
 	// Unproven means that some chunks have yet to land, or that it has not lived down a late answer.
 	Unproven bool
-	// Called means that it is a reserve for which clients wait.
-	Called bool
 
 	// Required: OutOfPatience is as for a secondary. HoldsTooLong means that one write has waited for it as long as any may.
 	OutOfPatience, HoldsTooLong bool
@@ -141,11 +139,8 @@ func (l Learner) failed(p Patience) bool {
 }
 
 func (l Learner) keepsUp(p Patience) bool {
-	switch {
-	case l.Third: // it is dropped as soon as it lags, so only its last answers matter
+	if l.Third { // it is dropped as soon as it lags, so only its last answers matter
 		return !l.Silent && !l.Unproven && l.Lag <= p.Prompt()
-	case l.Called:
-		return true
 	}
 	leeway := min(max(p.Lag, l.Trailed/leewayShare), p.LongestLag())
 	return !p.Falters(l.Silence) && max(l.Lag, l.Silence) <= leeway

@@ -79,7 +79,7 @@ func (r replacement) lateApprovals(since []admin.Decision) map[cluster.UnitID]ad
 		for _, c := range d.Changes {
 			if c.Current > 1 || c.Copies[0] != r.server {
 				delete(late, c.ID)
-			} else if dead && action == placement.ActionDegrade {
+			} else if dead && (action == placement.ActionDegrade || action == placement.ActionDrop) {
 				late[c.ID] = c
 			}
 		}

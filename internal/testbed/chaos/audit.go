@@ -20,7 +20,7 @@ type Audited interface {
 }
 
 // Audit reads the decision log, and checks that no unit ever had two current copies
-// in one rack, that no stale copy was promoted, and P5. It returns how many
+// in one rack, that no stale copy was promoted but from its deputy's log, and P5. It returns how many
 // decisions it read. It trusts the decisions' times, so the managers' clocks must agree.
 func Audit(ctx context.Context, target Audited) (int, error) {
 	decisions, err := target.Admin().Decisions(ctx, admin.DecisionFilter{Changes: true})
@@ -47,10 +47,14 @@ func Audit(ctx context.Context, target Audited) (int, error) {
 			}
 			was := before[c.ID]
 			promoted := was.Degraded && !slices.Contains(was.Copies[:was.Current], c.Copies[0])
-			if promoted && c.Finished == "" && d.Action != string(placement.ActionAccept) {
+			relieved := was.Deputy != "" && c.Copies[0] == was.Copies[1]
+			if c.Deputy != "" && rackOf(c.Deputy) == rackOf(c.Copies[0]) {
+				fail("P1: the deputy %s is in the rack of %s", c.Deputy, c.Copies[0])
+			}
+			if promoted && !relieved && c.Finished == "" && d.Action != string(placement.ActionAccept) {
 				fail("P2: the stale copy on %s was promoted", c.Copies[0])
 			}
-			if c.Current == 1 && d.Action == string(placement.ActionDrop) {
+			if c.Current == 1 && c.Deputy == "" && d.Action == string(placement.ActionDrop) {
 				fail("P1: %s was left alone without an approval", c.Copies[0])
 			}
 			automatic := placement.MoveCause(c.Started).Automatic()

@@ -16,6 +16,7 @@ var manyPairs = admin.NewVolume{Size: 96 * sim.MiB, UnitSize: sim.MiB}
 // Where CPU is short, probers for each late server would make the next one late.
 func TestManyLateServersCostFewWitnesses(t *testing.T) {
 	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 4, Servers: 24, Gateways: 3}, manyPairs, func(s *sim.Story) {
+		s.WithoutDeputies()
 		c := s.Connect("w1", "g1")
 		writeAll := func() time.Duration {
 			began := time.Now()

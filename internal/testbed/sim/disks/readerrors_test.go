@@ -21,6 +21,7 @@ import (
 
 // loseSecondary leaves a with the only copy, and b stopped with an empty disk.
 func loseSecondary(s *sim.Story, c *nbdclient.Client) {
+	s.WithoutDeputies()
 	s.Must(s.Stop(s.B, true))
 	s.Must(c.Write(sim.ChunkOf(0), 0))
 	s.Must(s.Wipe(s.B))

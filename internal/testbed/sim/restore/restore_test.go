@@ -142,6 +142,7 @@ func TestARestoreWaitsForServersAddedSince(t *testing.T) {
 // The copy that is left has heard that it is stale, but the backup has not.
 func TestARestoreServesNoCopyThatKnowsItIsStale(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.WithoutDeputies()
 		restore, c := s.BackUp(), s.Connect("w1", "g1")
 		s.Write(c, '1')
 		s.Must(s.Kill(s.B))

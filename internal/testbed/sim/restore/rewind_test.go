@@ -108,6 +108,7 @@ func TestRolledBackCopiesRefuseWithNoGatewayAsWitness(t *testing.T) {
 	for name, alone := range map[string]bool{"the only copy": true, "both copies": false} {
 		t.Run(name, func(t *testing.T) {
 			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+				s.WithoutDeputies()
 				c, current, lag := s.Connect("w1", "g1"), []string{s.A, s.B}, 11*time.Second
 				if alone {
 					s.Must(s.Stop(s.B, true))

@@ -124,6 +124,7 @@ func TestACatchUpCarriesAMerge(t *testing.T) {
 // The copy that is accepted has kept running, and so has one that is a prefix of it.
 func TestNoCatchUpCrossesAnAcceptedLoss(t *testing.T) {
 	sim.TellOfThree(t, sim.FourRacks, admin.NewVolume{Size: sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
+		s.WithoutDeputies()
 		a, copies := &absence{family: newFamily(s)}, s.Unit().Copies
 		a.edit("v", change{0, 4096, 'a'})
 		a.leave("v")

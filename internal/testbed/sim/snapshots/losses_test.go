@@ -266,6 +266,7 @@ func TestANewLayerShowsNothingThatAnUnfinishedResyncLeft(t *testing.T) {
 // The unit stays Incomplete for good, though all of it has been written again.
 func TestASecondAcceptedLossKeepsTheSnapshotsThatItsCopyHas(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		s.WithoutDeputies()
 		o, e := &operator{Story: s}, newEditor(s)
 		backup := s.BackUpManagers()
 		acceptHalfFilled(o, e, 0)
@@ -343,6 +344,7 @@ func TestAVolumeWhoseSizesAreUnknownIsNotSaidToHaveNoSnapshots(t *testing.T) {
 
 func TestALockKeepsNoCopyAsideThatItsSnapshotDoesNotNeed(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		s.WithoutDeputies()
 		o, e := &operator{Story: s}, newEditor(s)
 		image := e.edit(change{0, volumeSize, 'a'})
 		s.Must(errors.Join(o.create("a", 3600), s.Kill(s.B)))

@@ -115,8 +115,8 @@ func expectNeverAlone(s *sim.Story) {
 	s.Helper()
 	s.View(func(state *placement.State) {
 		for _, d := range state.Decisions(0) {
-			if slices.ContainsFunc(d.Units, func(u placement.Touched) bool { return u.Degraded }) {
-				s.Errorf("epoch %d left one copy: %+v", d.Epoch, d)
+			if slices.ContainsFunc(d.Units, func(u placement.Touched) bool { return u.Degraded && u.Deputy == 0 }) {
+				s.Errorf("epoch %d left one disk for the writes: %+v", d.Epoch, d)
 			}
 		}
 	})

@@ -1,0 +1,64 @@
+package restore
+
+import (
+	"testing"
+	"time"
+
+	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/sim"
+)
+
+// tellOfADeputy backs the managers up while b is away, and a deputy has logged '2' over its '1'.
+func tellOfADeputy(t *testing.T, script func(s *sim.Story, c *nbdclient.Client, restore func(catalogs bool, absent ...string))) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.Isolate(true, s.B)
+		s.Write(c, '2')
+		s.Deputy()
+		script(s, c, s.BackUp())
+	})
+}
+
+func TestARestoreEndsADeputysTerm(t *testing.T) {
+	tellOfADeputy(t, func(s *sim.Story, _ *nbdclient.Client, restore func(bool, ...string)) {
+		deputy := s.Deputy()
+		s.Must(s.Pause(s.B, true))
+		s.Isolate(false, s.B)
+		restore(true)
+		s.FinishRestore()
+		s.ExpectIn("v", map[int64]byte{0: '2'})
+		s.Whole()
+		if files := s.DeputyFiles(deputy); len(files) > 0 {
+			s.Errorf("%s still has %v", deputy, files)
+		}
+	})
+}
+
+// relieveUnheard has b take over and write '3'. a is paused first, so its catalog still says that it has the only current copy.
+func relieveUnheard(s *sim.Story, c *nbdclient.Client) {
+	time.Sleep(3 * time.Second)
+	s.Must(s.Pause(s.A, true))
+	s.Isolate(false, s.B)
+	s.Write(c, '3')
+}
+
+func TestARestoreFindsAReliefThatItsBackupLacks(t *testing.T) {
+	tellOfADeputy(t, func(s *sim.Story, c *nbdclient.Client, restore func(bool, ...string)) {
+		relieveUnheard(s, c)
+		restore(true)
+		s.FinishRestore()
+		s.ExpectIn("v", map[int64]byte{0: '3'})
+	})
+}
+
+func TestARestoreServesNoCopyThatAServerWhichIsGoneMayHaveRelieved(t *testing.T) {
+	tellOfADeputy(t, func(s *sim.Story, c *nbdclient.Client, restore func(bool, ...string)) {
+		relieveUnheard(s, c)
+		restore(true, s.B)
+		s.FinishRestore(s.B)
+		s.ExpectIn("v", map[int64]byte{0: sim.Failing})
+		s.AcceptLoss(s.A)
+		s.ExpectIn("v", map[int64]byte{0: '2'})
+	})
+}

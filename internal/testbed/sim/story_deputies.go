@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"strings"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/storage/disk"
+)
+
+// WithoutDeputies has a unit that loses one of two copies write alone, as it does once a deputy is full or has failed.
+// It is for stories that need a write which only one disk has.
+func (s *Story) WithoutDeputies() {
+	s.Helper()
+	if s.Level() >= cluster.DeputyLevel {
+		s.Set("deputy-log", "off")
+	}
+}
+
+// Deputy returns the first unit's, which must have one.
+func (s *Story) Deputy() string {
+	s.Helper()
+	u := s.Unit()
+	if u.Deputy == "" {
+		s.Fatalf("the unit has no deputy: %+v", u)
+	}
+	return u.Deputy
+}
+
+// AwaitRelief waits until a server has taken the first unit over, and checks that no operator had to accept a loss.
+func (s *Story) AwaitRelief(by string) {
+	s.Helper()
+	for began := time.Now(); s.Unit().Copies[0] != by || s.Unit().Lost; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > Deadline {
+			s.Fatalf("%s has not taken over %+v, and the waits are %+v", by, s.Unit(), s.Status().Waits)
+		}
+	}
+	if accepted := s.Record().Accepted; accepted != 0 {
+		s.Errorf("a loss was accepted in epoch %d", accepted)
+	}
+}
+
+// ExpectNoWriteOnOneDisk goes by the counts of the servers that run.
+func (s *Story) ExpectNoWriteOnOneDisk() {
+	s.Helper()
+	if n := s.Total("causeway_server_degraded_writes_total"); n > 0 {
+		s.Errorf("%d writes were acknowledged on one disk", n)
+	}
+}
+
+// DeputyFiles lists the files of a server's logs.
+func (s *Story) DeputyFiles(server string) (files []string) {
+	names, err := s.Disk(server).List()
+	s.Must(err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "deputy-0") {
+			files = append(files, name)
+		}
+	}
+	return files
+}
+
+// KeepFile returns a function that puts one of a stopped server's files back as it is now.
+func (s *Story) KeepFile(server, name string) (putBack func()) {
+	data, err := disk.ReadFile(s.Disk(server), name)
+	s.Must(err)
+	return func() { s.Must(disk.WriteFile(s.Disk(server), name, data)) }
+}

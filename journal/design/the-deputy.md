@@ -1,0 +1,64 @@
+# The deputy, and relief from its log
+
+**The problem.** With two copies, a paused server stalled its units' writes for 312 ms, and they then went to one disk. The wait was for probers: nothing tells a hiccup of 70 ms from a long pause within a frame,
+and a wrong drop put writes on one disk. [Three copies](quick-drops.md) had escaped by making the drop harmless. This entry does the same for two.
+
+## The rules
+
+| rule | where |
+| --- | --- |
+| The entry that leaves one current copy names a deputy: a server in another rack than the primary, and a third rack if there is one. The asker chooses it, and the leader pings it. | `placement/deputy.go`, `server/deputy_choice.go` |
+| With a deputy at hand, one of two copies is dropped for a missed ping, as one of three is. | `storage/standing`, `manager/quick.go` |
+| The deputy is a required follower that holds no copy. It logs the primary's tail, and then each change. It confirms reads. | `replica/deputy.go`, `deputy_session.go` |
+| It takes the place of the only copy's quorum for each request that needs no round at the server. | `replica/consent.go` |
+| If the primary fails, the dropped copy takes the log. It applies a change only if its head, term and salt are those that the change follows. The deputy then shuts the primary out of the epoch, and the copy asks to lead. | `replica/relief.go` |
+| A primary that restarts takes the log too, before it leads. | The same |
+| A deputy that is full, restarted or silent is dismissed, on the evidence that an approval needs. | `deputy_session.go` |
+| After a gap in the managers' log, a relief waits for the primary to be heard. A dismissal waits for the dropped copy, unless the deputy's disk shows that it gave no relief. | `placement/deputy.go` |
+| All of a server's logs share one run of files of 4 MiB, and one sync. They count as used space. | `storage/deputylog` |
+
+A dismissal and a relief are both a plain `Degrade`, so the leader's probers, its race and the rounds before and after a drop apply to them unchanged.
+`reserve.go` is deleted. It held back the writes of a unit of three that had dropped two copies, until one had caught up. A deputy does that job, and may be the first dropped copy's server.
+
+## Measured
+
+The lab has nine servers, three gateways and three managers on four shared cores, in a tmpfs, with 500 requests of 4 KiB a second, 80% of them writes.
+Five servers that were paused in turn cost 30, 30, 31, 36 and 37 ms, with no write on one disk.
+
+## Choices
+
+- **A restarted primary takes the whole log.** The design had it only compare heads. The deputy's head may be ahead by writes in flight, so it is no floor, and its agreed head misses the last write. Applying the log needs neither.
+  It also repairs a primary whose disk was put back to any time since the drop, which used to stop the unit.
+- **A late deputy does not hold up the dropped copy's return.** At first the rejoin needed every required follower. In a lab of nine servers, a pause that began during another server's hiccup then cost 209 to 305 ms, because the paused server was some unit's deputy.
+  The copy's return is safe without the deputy: it follows the primary, so it has not asked to relieve it. That row fell to 33 to 70 ms on a busier machine.
+- **No second deputy.** A later one's log would begin after writes that only the first has. A deputy that hiccups is waited for, and one that fails is dismissed.
+- **The copy takes the log first, and only then has the primary shut out.** So a long log, a fork or a missing leader costs a primary that lives nothing. A shut costs it one entry of the log, and the pause between tries doubles.
+- **The record names the deputy's process.** Otherwise a clone with an empty log could say that nothing had been written.
+- **A log outlasts a rollback.** The design ended it there. A rollback is made of ordinary changes, which a slow secondary would get in the same order. Ending the log would put writes on one disk for no fault, and go round the rule for gaps.
+- **Idle units get deputies too.** Otherwise a unit that was dropped while idle would write to one disk later. Each costs one session and three small entries.
+- **The floor is not raised at the drop.** The asker's head may have writes that the dropped copy never gets, and a relief would then look like an old disk.
+- **One file records the last relief.** A mark in the log itself could vanish with its file, while an earlier file of the same log stayed for another unit's sake.
+- **One file for each log** was not built: a hiccup would create and sync a file for each busy unit.
+
+## What the tests found
+
+- **A repeated write was acknowledged without the deputy.** It has no op of its own, so in a primary that had just restarted it waited for op zero. Four of 16,000 runs of `TestSeedsWithDeputies` lost such a write at the next relief.
+  It came with the change that lets a primary order writes before the deputy's session is open. Nothing is now answered, and no floor reported, until the deputy has the whole replay.
+- **A later epoch does not show that a relief has failed,** if a gap came between. This was found by reading, and is `RENEWS_PAST_GAP` in `model/deputy.pml`.
+- **A primary with a hung disk was never relieved,** since it had called itself slow, and a slow primary is left alone.
+- **A relief waited for ever for a fence** that the log had never sent to any server. It needs only those that a release waits for.
+- About forty stories needed a write that only one disk has, and the deputy saved it. They now turn deputies off, and so test what a full or failed deputy leaves.
+
+## What the prototype had tried
+
+| idea | result |
+| --- | --- |
+| A deputy with no relief | A pause cost 30 ms, but one during another server's hiccup cost the whole pause, 696 ms. |
+| Choosing deputies by verdicts | 42 writes went to one disk, since a verdict outlasts its fault. |
+| Acknowledging on two of three | No quicker, since a paused server is also a primary. |
+
+## What is weaker than before
+
+- An only copy now needs its deputy, or the managers to dismiss it. With both gone, it used to serve on a quorum of gateways.
+- After a power cut, a unit waits for its deputy as for a partner. If that has lost its disk, the unit waits for the dropped copy too.
+- A restore without the dropped copy's server cannot rule a relief out, and asks an operator.
