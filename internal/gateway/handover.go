@@ -122,9 +122,15 @@ func (h *handover) nearest(unit cluster.UnitID) (_ *candidate, untried bool) {
 		spare := h.spare(func(c *candidate) bool { return !c.gaveBack[unit] })
 		return cmp.Or(spare, current), spare != nil
 	case overdue(current.peer):
-		return cmp.Or(h.spare(func(c *candidate) bool { return fresh(c) && !overdue(c.peer) }), current), true
+		return cmp.Or(h.promptSpare(), current), true
 	}
 	return current, true
+}
+
+func (h *handover) current() *candidate { return h.near[0] }
+
+func (h *handover) promptSpare() *candidate {
+	return h.spare(func(c *candidate) bool { return fresh(c) && !overdue(c.peer) })
 }
 
 func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {

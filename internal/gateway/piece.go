@@ -46,6 +46,7 @@ type piece struct {
 	insight  insight
 	parallel parallel
 	hedging  hedging
+	twin     *twin // nil unless it is in a race
 	watch    watch
 
 	// stampedAt is when the piece took its epoch.
@@ -136,6 +137,7 @@ type setbacks struct {
 	busyIn     cluster.Epoch
 	timeouts   int  // how often it has left a gateway that was late
 	rescued    bool // see rescue.go
+	raced      bool // see rival.go
 	probing    bool // a read of its first byte is sent in its place, until one is answered. See feedsTheQueue.
 	awaitsCopy bool // it has been refused with wire.AwaitsCopy
 	reread     bool // see reread.go

@@ -60,6 +60,7 @@ func NewRemote(cfg RemoteConfig) *Remote {
 	r.router.handover = handover{link: cfg.Link, insists: true, left: r.failures.left}
 	r.router.offer(cfg.Gateways)
 	r.dispatcher, r.limiter = newDispatcher(&r.router), newLimiter(r.reportSpent)
+	r.dispatcher.rivalry = &rivalry{d: r.dispatcher, gateways: &r.router.handover, left: r.failures.leftSlow}
 	return r
 }
 

@@ -48,14 +48,22 @@ func (r *Remote) Holders() (names []string) {
 func (r *Remote) Rescue(lossy, sound string) {
 	d, h := r.dispatcher, &r.router.handover
 	d.mu.Lock()
-	h.use(h.candidate(sound))
-	h.preferred = slices.DeleteFunc(h.preferred, func(k *preferredGateway) bool { return k.peer.Name() == lossy })
-	for p := range d.pieces.all() {
-		if at := p.to.peer; at != nil && at.Name() == lossy {
-			d.recall(p)
-			p.rescued = true
-		}
+	for _, p := range d.changeGateway(h, lossy, h.candidate(sound)) {
+		p.rescued = true
 	}
 	d.mu.Unlock()
 	d.review(false)
+}
+
+// changeGateway makes another the current one, and returns the pieces that it has taken back from the old one. A review sends them.
+func (d *dispatcher) changeGateway(h *handover, old string, to *candidate) (recalled []*piece) {
+	h.use(to)
+	h.preferred = slices.DeleteFunc(h.preferred, func(k *preferredGateway) bool { return k.peer.Name() == old })
+	for p := range d.pieces.all() {
+		if at := p.to.peer; at != nil && at.Name() == old {
+			d.recall(p)
+			recalled = append(recalled, p)
+		}
+	}
+	return recalled
 }

@@ -44,7 +44,7 @@ func sparePiece() *piece {
 // hadEveryReply reports whether no call refers to a piece, other than the primary's if that is being answered.
 // It needs the dispatcher's lock, and is asked before the piece is removed.
 func (p *piece) hadEveryReply() bool {
-	return p.attempt == firstAttempt && p.hedging.tries == 0 && p.parallel.calls == confirmerCalls{}
+	return p.attempt == firstAttempt && p.hedging.tries == 0 && !p.raced && p.parallel.calls == confirmerCalls{}
 }
 
 func (p *piece) free() {

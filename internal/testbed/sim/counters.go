@@ -63,3 +63,11 @@ func (c *Cluster) ProbeRounds() (sum int64) {
 	}
 	return sum
 }
+
+// ForwardedBy returns how many calls a running gateway has served for others.
+func (c *Cluster) ForwardedBy(gateway string) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n, _ := counter(c.nodes[gateway].running.Gateway.Collector(), "causeway_gateway_forwarded_total")
+	return n
+}

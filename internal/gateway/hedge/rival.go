@@ -1,0 +1,111 @@
+package hedge
+
+import (
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/transport/timing"
+)
+
+// A gateway whose port is narrow is never silent, and refuses nothing. So when a workstation's requests are late, it races
+// its gateway against the spare: a few pieces are sent through both. The spare wins if it moves data at least twice as
+// fast as the current gateway does with all that it has. If the cause is a server, or the workstation's own port or appetite,
+// it cannot. journal/design/a-sick-gateway.md has the options.
+
+const (
+	// RaceBytes and RacePieces end the entries to one race. The last piece may go beyond the first.
+	RaceBytes, RacePieces = cluster.ChunkSize, 16
+	// RaceMargin is how far ahead the spare must be with a piece. Both gateways answer together when a server's stall ends.
+	RaceMargin = timing.Tick
+	// rateTimes is how many times as fast it must be.
+	rateTimes = 2
+	// A gateway is left at the second win in a row, which must begin within winLasts. One may be for a hiccup.
+	winLasts = 5 * timing.Stall
+	// Races that are lost may cost one byte in bytesPerRaced, and racedBurst can be saved up.
+	bytesPerRaced, racedBurst = 32, 4 * RaceBytes
+	// A rest ends early if the gateway's rate falls to a collapseShare of what it was in the last race.
+	collapseShare = 4
+)
+
+// Rivalry is one workstation's policy for those races. The zero Rivalry is ready.
+type Rivalry struct {
+	// served counts the bytes that the current gateways have answered. The marks are two earlier readings, the older first.
+	served int64
+	marks  [2]mark
+	// spent is what the budget lacks, in bytes served.
+	spent int64
+
+	// rest follows each race that changed nothing, and doubles for as long as requests stay late.
+	rest     time.Duration
+	restEnds time.Time
+	lastRate float64
+	wonAt    time.Time
+
+	race race
+}
+
+type mark struct {
+	at     time.Time
+	served int64
+}
+
+type race struct {
+	began time.Time
+	from  mark
+	// Of the bytes that were entered, the spare has won so many, and the last of those after took.
+	entered, won int64
+	took         time.Duration
+}
+
+func (r *Rivalry) rateSince(m mark, now time.Time) float64 {
+	return float64(r.served-m.served) / max(now.Sub(m.at), timing.Tick).Seconds()
+}
+
+// Served takes a piece that its own gateway has answered.
+func (r *Rivalry) Served(bytes int64) {
+	r.served, r.spent = r.served+bytes, max(r.spent-bytes, 0)
+}
+
+// Look runs at each review, with whether any piece is late. It reports whether a race is due.
+func (r *Rivalry) Look(late bool, now time.Time) (due bool) {
+	switch newest, age := (mark{now, r.served}), now.Sub(r.marks[1].at); {
+	case age >= timing.Stall: // there was no work meanwhile
+		r.marks = [2]mark{newest, newest}
+	case age >= timing.Stall/2:
+		r.marks = [2]mark{r.marks[1], newest}
+	}
+	if !late {
+		r.rest, r.restEnds = 0, time.Time{}
+		return false
+	}
+	collapsed := r.rateSince(r.marks[0], now) < r.lastRate/collapseShare
+	return r.spent < racedBurst*bytesPerRaced && (!now.Before(r.restEnds) || collapsed)
+}
+
+// Begin starts a race of so many bytes.
+func (r *Rivalry) Begin(bytes int64, now time.Time) {
+	r.race = race{began: now, from: r.marks[0], entered: bytes}
+}
+
+// SpareWon takes a piece that the spare answered at some time, and its own gateway not within RaceMargin of that.
+func (r *Rivalry) SpareWon(bytes int64, at time.Time) {
+	r.race.won += bytes
+	r.race.took = max(r.race.took, at.Sub(r.race.began), time.Microsecond)
+}
+
+// End follows the race's last piece, and reports whether to leave the gateway for the spare.
+func (r *Rivalry) End(now time.Time) (leave bool) {
+	race := r.race
+	r.lastRate = r.rateSince(race.from, now)
+	won := race.won > 0 && float64(race.won)/race.took.Seconds() >= rateTimes*r.lastRate
+	if won && race.began.Sub(r.wonAt) > winLasts {
+		r.wonAt, r.restEnds = now, time.Time{}
+		return false
+	}
+	if !won {
+		r.spent += race.entered * bytesPerRaced
+	}
+	r.rest = min(max(2*r.rest, leastRest), mostRest)
+	r.wonAt, r.restEnds = time.Time{}, now.Add(r.rest)
+	return won
+}

@@ -1,0 +1,151 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/gateway/hedge"
+	"causeway/internal/transport/link"
+	"causeway/internal/transport/timing"
+)
+
+// Why a write may go through two gateways at once, and why the slow one's cannot land late.
+//
+// It has its writer's generation and number before it leaves this process. The primary applies a number once, and refuses
+// every number below the floor that later writes carry. So the copy that a narrow port holds for seconds changes nothing
+// when it arrives, like one that a link has sent again. A read's two answers are both from after the read began.
+
+// rivalry races a Remote's gateway against its spare, as the policy says. The dispatcher's lock guards it.
+// A Gateway's is nil, and does nothing.
+type rivalry struct {
+	d        *dispatcher
+	gateways *handover
+	policy   hedge.Rivalry
+	left     func(gateway string)
+
+	// slow and spare are the gateways of the race that is on, or nil. twins counts its calls in flight.
+	slow, spare *candidate
+	twins       int
+}
+
+// twin is a piece's second call, to the spare.
+type twin struct {
+	race *rivalry
+	to   hop
+	call link.CallID
+	// These are its good reply, which waits for hedge.RaceMargin.
+	at     time.Time
+	header []byte
+	body   buf.Buf
+}
+
+// cost is the bytes that a piece counts for.
+func (p *piece) cost() int64 { return max(p.size(), cluster.BlockSize) }
+
+func (r *rivalry) served(p *piece) {
+	if r != nil && p.to.peer == r.gateways.current().peer {
+		r.policy.Served(p.cost())
+	}
+}
+
+// review ends a race whose pieces have all been answered, and begins the next. The dispatcher then places the pieces.
+func (r *rivalry) review(now time.Time) {
+	if r == nil || len(r.gateways.near) == 0 {
+		return
+	}
+	if r.slow != nil && r.twins == 0 {
+		r.end(now)
+	}
+	if due := r.policy.Look(r.someAreLate(now), now); !due || r.slow != nil {
+		return
+	}
+	if r.spare = r.gateways.promptSpare(); r.spare != nil {
+		r.begin(now)
+	}
+}
+
+func (r *rivalry) end(now time.Time) {
+	if leave := r.policy.End(now); leave && r.gateways.current() == r.slow {
+		r.slow.failed = true
+		r.d.changeGateway(r.gateways, r.slow.name, r.spare)
+		r.left(r.slow.name)
+	}
+	r.slow, r.spare = nil, nil
+}
+
+// mayRace reports whether a client's read or write is with the current gateway, and has met no other trouble.
+func (r *rivalry) mayRace(p *piece) bool {
+	return p.to.peer == r.gateways.current().peer && p.turn.Of.job != nil && p.size() > 0 && p.refusals == 0 && !p.probing
+}
+
+// someAreLate counts the wait for a turn too. The scheduler keeps most of a narrow port's queue here.
+func (r *rivalry) someAreLate(now time.Time) bool {
+	for p := range r.d.pieces.all() {
+		if r.mayRace(p) && now.Sub(p.turn.Of.job.began) >= timing.Stall {
+			return true
+		}
+	}
+	return false
+}
+
+// begin enters the newest pieces, late or not. They have most of the queue before them.
+func (r *rivalry) begin(now time.Time) {
+	var bytes int64
+	for p := r.d.pieces.last; p != nil && r.twins < hedge.RacePieces && bytes < hedge.RaceBytes; p = p.before {
+		if r.mayRace(p) {
+			bytes += p.cost()
+			r.enter(p)
+		}
+	}
+	r.slow = r.gateways.current()
+	r.policy.Begin(bytes, now)
+}
+
+func (r *rivalry) enter(p *piece) {
+	t := &twin{race: r, to: hop{peer: r.spare.peer, kind: wire.KindForward}}
+	p.twin, p.raced = t, true
+	r.twins++
+	var room [wire.ForwardSize]byte
+	form := formOf(&p.io)
+	t.call = t.to.peer.Call(t.to.kind, r.d.appendOrigin(p.io.Append(room[:0]), p, &p.io), p.body,
+		func(code wire.Code, header []byte, body buf.Buf) {
+			if code != wire.OK { // the piece's own gateway has the last word
+				r.d.mu.Lock()
+				defer r.d.mu.Unlock()
+				t.end(p)
+				return
+			}
+			_, header = form.cut(code, header) // the scheduler times only a piece's own call
+			t.at, t.header, t.body = time.Now(), slices.Clone(header), body.Retain()
+			time.AfterFunc(hedge.RaceMargin, func() { r.adopt(p, t) })
+		})
+}
+
+// adopt makes a twin that has succeeded the piece's own attempt, unless that has been answered or recalled meanwhile.
+func (r *rivalry) adopt(p *piece, t *twin) {
+	defer t.body.Release()
+	d := r.d
+	d.mu.Lock()
+	if p.twin != t {
+		d.mu.Unlock()
+		return
+	}
+	r.policy.SpareWon(p.cost(), t.at)
+	d.recall(p)
+	p.to, p.lane, p.call = t.to, t.to.peer, t.call
+	attempt := p.attempt
+	d.mu.Unlock()
+	d.answer(p, attempt, preamble{}, wire.OK, t.header, t.body)
+}
+
+// end does nothing if the twin is nil, or has ended.
+func (t *twin) end(p *piece) {
+	if t != nil && p.twin == t {
+		t.to.peer.Cancel(t.call)
+		p.twin = nil
+		t.race.twins--
+	}
+}
