@@ -233,10 +233,15 @@ func (w *watchdog) work() byte { return wire.WorkFlags(w.syncs.progress()) }
 type meter struct {
 	started, finished atomic.Uint64
 	// steps counts the other things that it has finished, behind which that work may wait.
-	steps  atomic.Uint64
-	seen   uint64
+	steps atomic.Uint64
+	// seen is its progress at the last tick, and stood is set if that had not moved since the one before.
+	seen   atomic.Uint64
+	stood  atomic.Bool
 	waited time.Duration
 }
+
+// standsStill comes long before it has stopped: it has work, and has finished nothing for over a tick.
+func (m *meter) standsStill() bool { return m.stood.Load() && m.progress() == m.seen.Load() }
 
 func (m *meter) progress() uint64 { return m.finished.Load() + m.steps.Load() }
 
@@ -244,9 +249,11 @@ func (m *meter) busy() bool { return m.finished.Load() < m.started.Load() }
 
 // tick counts how long the disk has had work and finished none, and reports whether it has stopped.
 func (m *meter) tick(ended *pauses, limit time.Duration) (stopped bool) {
-	if progress := m.progress(); progress != m.seen || !m.busy() {
+	progress := m.progress()
+	stood := m.seen.Swap(progress) == progress && m.busy()
+	if m.stood.Store(stood); !stood {
 		ended.note(m.waited)
-		m.seen, m.waited = progress, 0
+		m.waited = 0
 		return false
 	}
 	m.waited += replica.TickEvery

@@ -113,3 +113,27 @@ func TestEvenlyFullPortsDoNotChurnThirdCopies(t *testing.T) {
 		}
 	})
 }
+
+// Both partners hiccup in turn, before the server is known to have hung. It must not end up with the only copy.
+func TestAServerWhoseDiskHangsDropsNoPartnerForAHiccup(t *testing.T) {
+	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+		w, copies := startWriters(s), s.Unit().Copies
+		end := faults["hung disk"](s, copies[0])
+		var late sync.WaitGroup
+		for i, server := range copies[1:] {
+			resume := faults["paused"](s, server)
+			late.Go(func() {
+				time.Sleep(10 * time.Millisecond)
+				s.Within(time.Second, "a write", func() { s.Must(w.c.Write(sim.BlockOf('x'), int64(100+i)*4096)) })
+			})
+			time.Sleep(70 * time.Millisecond)
+			resume()
+		}
+		time.Sleep(2 * time.Second)
+		end()
+		late.Wait()
+		w.end(time.Second)
+		s.Whole()
+		w.expectAcked()
+	})
+}
