@@ -46,7 +46,7 @@ func (l *Learner) standing() standing.State {
 	case f.required:
 		seen.Phase, seen.Silent = standing.Required, l.overdue()
 		seen.OutOfPatience, seen.HoldsTooLong = f.outOfPatience(), f.stall.awaitedFor >= p.holdLimit()
-		seen.Suspect = f.peer.Suspect()
+		seen.Suspect, seen.Lag = f.peer.Suspect(), f.stall.awaitedFor
 		seen.Draining = seen.Suspect && l.draining()
 	case l.trails:
 		seen.Phase, seen.Silent = standing.Trailing, seen.Third && f.peer.Overdue()

@@ -103,7 +103,7 @@ type Learner struct {
 	// Filling and Trailing: Stuck is how long its disk has finished nothing, and BulkSilent how long its connection has been silent.
 	Stuck, BulkSilent time.Duration
 
-	// Trailing: it has done so for Trailed, and a write would now wait for it for Lag.
+	// Trailing: it has done so for Trailed, and a write would now wait for it for Lag. Once it is Required, one has.
 	Trailed, Lag time.Duration
 	// Outrun means that it has missed some writes since it was filled.
 	Outrun bool
@@ -132,7 +132,8 @@ func (l Learner) Judge(p Patience) State {
 func (l Learner) failed(p Patience) bool {
 	if l.Phase == Required {
 		silent := (l.Third || l.HasDeputy) && l.Silent || l.Suspect && !l.Draining || p.Falters(l.Silence)
-		return silent || l.OutOfPatience || l.HoldsTooLong
+		lags := l.Third && l.Lag >= p.Lag // it would be dropped for that if it counted
+		return silent || lags || l.OutOfPatience || l.HoldsTooLong
 	}
 	outrun := l.Phase == Trailing && l.Outrun // its job has ended, so it must begin again
 	return outrun || l.Stuck >= stuckTimes*p.StallAfter || l.BulkSilent >= p.StallAfter
