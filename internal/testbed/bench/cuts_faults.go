@@ -56,6 +56,8 @@ type fault struct {
 	pairs []lab.Pair
 	lab.Fault
 	kill, stop, pause, stutter, drain string
+	// hiccups names servers that each pause now and then.
+	hiccups string
 	// throttle names nodes whose links carry only rate bytes a second.
 	throttle string
 	rate     int64
@@ -92,6 +94,10 @@ func (f fault) String() string {
 		return "pause " + f.pause
 	case f.stutter != "":
 		return "stutter " + f.stutter
+	case f.hiccups != "" && f.during != nil:
+		return f.during.String() + " among hiccups"
+	case f.hiccups != "":
+		return "hiccups"
 	case f.drain != "":
 		return "drain " + f.drain
 	case f.throttle != "":
@@ -107,7 +113,7 @@ func (f fault) String() string {
 }
 
 // start begins a fault. A hog runs until ctx ends.
-func (t *trial) start(ctx context.Context, f fault) error {
+func (t *trial) start(ctx context.Context, f fault) (err error) {
 	switch {
 	case f.kill != "":
 		return t.Lab.Kill(f.kill)
@@ -117,9 +123,10 @@ func (t *trial) start(ctx context.Context, f fault) error {
 		return t.Lab.Pause(f.pause)
 	case f.stutter != "":
 		t.stopStutter = t.stutter(ctx, f.stutter)
+	case f.hiccups != "":
+		t.stopStutter, err = t.hiccup(ctx, f.hiccups)
 	case f.drain != "":
-		_, err := t.Admin.Drain(ctx, f.drain, true)
-		return err
+		_, err = t.Admin.Drain(ctx, f.drain, true)
 	case f.throttle != "":
 		return t.Lab.ThrottleWay(f.throttle, f.rate, f.way)
 	case f.disks != "":
@@ -129,7 +136,7 @@ func (t *trial) start(ctx context.Context, f fault) error {
 	case len(f.pairs) > 0:
 		return t.Lab.CutPairs(f.pairs, f.Fault)
 	}
-	return nil
+	return err
 }
 
 // end undoes a fault, and the one that came during it.
@@ -139,7 +146,7 @@ func (t *trial) end(ctx context.Context, f fault) (err error) {
 		err = t.Lab.Start(cmp.Or(f.kill, f.stop))
 	case f.pause != "":
 		err = t.Lab.Resume(f.pause)
-	case f.stutter != "":
+	case f.stutter != "" || f.hiccups != "":
 		err = t.stopStutter()
 	case f.drain != "":
 		_, err = t.Admin.Drain(ctx, f.drain, false)
