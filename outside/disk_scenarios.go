@@ -98,6 +98,7 @@ func rollbackIn(t *trial, oneCopy bool) *rollback {
 	r.c = r.v.own(alice, "g1")
 	primary, secondary := r.v.copies()
 	if r.servers = []string{primary, secondary}; oneCopy {
+		t.do("settings", "set", "deputy-log=off") // or a deputy would give an old disk what it lacks
 		t.inflict("kill", secondary)
 		r.c.put(0)
 		r.servers = r.servers[:1]

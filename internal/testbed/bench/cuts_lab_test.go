@@ -17,9 +17,9 @@ func TestCutsPlaysATrialInARealLabAndRemovesIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// No approval comes before the survivor and then the probers have waited, so a shorter stall was not measured.
+	// No drop comes before a ping has been missed, so a shorter stall was not measured.
 	got := result.Rows[0].Worst
-	if got.Failure != "" || got.Errors > 0 || got.Stall < 30 || got.OneCopy == 0 || got.DegradedWrites == 0 || !slices.Contains(got.Verdicts, "down") {
+	if got.Failure != "" || got.Errors > 0 || got.Stall < 4 || got.OneCopy == 0 || got.DegradedWrites > 0 || !slices.Contains(got.Verdicts, "down") {
 		t.Errorf("got %+v", got)
 	}
 	if left, err := os.ReadDir(scratch); err != nil || len(left) > 0 {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -72,7 +74,10 @@ func (l *ledger) crashWhileWriting() {
 func (l *ledger) audit() []string {
 	unit, id := l.units("v")[0], l.unitID("v", 0)
 	holders := unit.Copies
-	if unit.Degraded {
+	if unit.Deputy != "" {
+		holders = holders[:1]
+		l.auditDeputy(unit, id)
+	} else if unit.Degraded {
 		holders = holders[:1]
 		if !slices.ContainsFunc(l.decisions(), func(d admin.Decision) bool {
 			return d.Action == string(placement.ActionDegrade) && slices.ContainsFunc(d.Changes, func(c admin.Change) bool {
@@ -96,6 +101,31 @@ func (l *ledger) audit() []string {
 		return nil
 	}))
 	return holders
+}
+
+// auditDeputy checks that each acknowledged write is in a second rack: on the dropped copy's disk, or in the deputy's log.
+func (l *ledger) auditDeputy(unit admin.Unit, id cluster.UnitID) {
+	if l.node(unit.Deputy).Rack == l.node(unit.Copies[0]).Rack {
+		l.Fatalf("%s and its deputy %s are in one rack", unit.Copies[0], unit.Deputy)
+	}
+	files, err := filepath.Glob(filepath.Join(l.node(unit.Deputy).Dir, "deputy-*"))
+	l.must(err)
+	var logged []byte
+	for _, file := range files {
+		content, err := os.ReadFile(file)
+		l.must(err)
+		logged = append(logged, content...)
+	}
+	l.must(l.target.InspectDisks(func(disks chaos.Disks) error {
+		got := make([]byte, cluster.BlockSize)
+		for _, block := range l.acked {
+			err, want := disks[unit.Copies[1]].Read(id, int64(block)*cluster.BlockSize, got), stamp("ledger", block)
+			if (err != nil || !bytes.Equal(got, want)) && !bytes.Contains(logged, want) {
+				return fmt.Errorf("block %d was acknowledged and is only on %s (read error: %v)", block, unit.Copies[0], err)
+			}
+		}
+		return nil
+	}))
 }
 
 // resume starts the servers again, and checks that a client reads every acknowledged write.
