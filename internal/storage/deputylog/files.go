@@ -1,12 +1,15 @@
 package deputylog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"math"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -29,6 +32,8 @@ type Config struct {
 type Files struct {
 	cfg  Config
 	wake chan struct{}
+	// reliefsTurn is held while reliefsFile is written.
+	reliefsTurn *semaphore.Weighted
 
 	mu sync.Mutex
 	// found has the logs of earlier processes, until they are claimed or forgotten.
@@ -40,10 +45,8 @@ type Files struct {
 	next       batch
 	// spare is the memory of a write that has ended, or nil.
 	spare []byte
-
-	reliefMu sync.Mutex
-	// relieved is the epoch in reliefsFile.
-	relieved cluster.Epoch
+	// relieved is the epoch in reliefsFile, and relieving the highest that may be on its way there.
+	relieved, relieving cluster.Epoch
 }
 
 // segment is one file.
@@ -59,7 +62,7 @@ type segment struct {
 
 // Open reads what earlier processes have left. The caller then calls Run.
 func Open(cfg Config) (*Files, error) {
-	f := &Files{cfg: cfg, wake: make(chan struct{}, 1), found: map[Name]*Log{}}
+	f := &Files{cfg: cfg, wake: make(chan struct{}, 1), reliefsTurn: semaphore.NewWeighted(1), found: map[Name]*Log{}}
 	names, err := cfg.FS.List()
 	if err != nil {
 		return nil, err
@@ -129,24 +132,34 @@ func (f *Files) loadReliefs() error {
 }
 
 // NoteRelief durably records that a relief is given from a log. It waits for the disk.
-func (f *Files) NoteRelief(name Name) error {
-	f.reliefMu.Lock()
-	defer f.reliefMu.Unlock()
-	if name.Named <= f.relieved {
-		return nil
-	}
-	if err := disk.WriteFile(f.cfg.FS, reliefsFile, wire.MarshalFile(reliefs{FormatVersion, name.Named})); err != nil {
+func (f *Files) NoteRelief(ctx context.Context, name Name) error {
+	f.mu.Lock()
+	f.relieving = max(f.relieving, name.Named)
+	f.mu.Unlock()
+	if err := f.reliefsTurn.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	f.relieved = name.Named
+	defer f.reliefsTurn.Release(1)
+	f.mu.Lock()
+	noted, highest := name.Named <= f.relieved, f.relieving
+	f.mu.Unlock()
+	if noted {
+		return nil
+	}
+	if err := disk.WriteFile(f.cfg.FS, reliefsFile, wire.MarshalFile(reliefs{FormatVersion, highest})); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.relieved = highest
 	return nil
 }
 
-// MayHaveRelieved is false only if NoteRelief has not been called for a log on this disk. It may wait for such a call.
+// MayHaveRelieved is false only if NoteRelief has not been called for a log on this disk.
 func (f *Files) MayHaveRelieved(name Name) bool {
-	f.reliefMu.Lock()
-	defer f.reliefMu.Unlock()
-	return name.Named <= f.relieved
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return name.Named <= max(f.relieved, f.relieving)
 }
 
 // Claim returns the log of a name. It is one that an earlier process has left, or else has yet to begin.

@@ -200,7 +200,7 @@ func TestADamagedChangeIsNeverGiven(t *testing.T) {
 func TestAReliefIsRememberedThroughAPowerCut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, name := start(t, disk.NewMem(1), 1<<30), deputylog.Name{Unit: 1, Named: 5}
-		if p.MayHaveRelieved(name) || p.NoteRelief(name) != nil {
+		if p.MayHaveRelieved(name) || p.NoteRelief(t.Context(), name) != nil {
 			t.Fatal("a new disk knows of a relief, or cannot note one")
 		}
 		crashed, later := p.disk.Crash(), deputylog.Name{Unit: 1, Named: 6}

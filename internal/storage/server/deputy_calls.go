@@ -42,6 +42,7 @@ func (s *Server) handleOpenLog(call *link.Request) {
 		return
 	}
 	caller := s.adoptFromCaller(call, msg.Session.Joined, msg.Session.Unit, msg.Record)
+	applied := s.deputies.appliedEpoch()
 	answered := caller != nil && s.deputies.with(msg.Session.Unit, func(d *deputy) {
 		reply, code := d.rules.Open(caller.ID, &msg)
 		reply.NeverReverted = s.neverPutBack
@@ -49,7 +50,7 @@ func (s *Server) handleOpenLog(call *link.Request) {
 		case wire.OK:
 			d.log.Sync(func(durable bool) { call.Reply(codeOfSync(durable), wire.Marshal(&reply), buf.Buf{}) })
 		case wire.Denied, wire.NoSpace:
-			go func() { call.Reply(code, wire.Marshal(&wire.LogOpened{Unrelieved: s.unrelieved(d.log)}), buf.Buf{}) }()
+			call.Reply(code, wire.Marshal(&wire.LogOpened{Unrelieved: s.unrelieved(d.log, applied)}), buf.Buf{})
 		default:
 			call.Reply(code, wire.Marshal(&reply), buf.Buf{})
 		}
@@ -67,8 +68,7 @@ func codeOfSync(durable bool) wire.Code {
 }
 
 // unrelieved returns wire.LogOpened.Unrelieved. A disk that lacks the log may lack the record of a relief too.
-func (s *Server) unrelieved(log *deputylog.Log) cluster.Epoch {
-	applied := s.deputies.appliedEpoch()
+func (s *Server) unrelieved(log *deputylog.Log, applied cluster.Epoch) cluster.Epoch {
 	if _, begun := log.End(); !begun || s.deputies.files.MayHaveRelieved(log.Name()) {
 		return 0
 	}
@@ -126,7 +126,9 @@ func (s *Server) handleTakeLog(call *link.Request) {
 func (s *Server) giveLog(call *link.Request, q *wire.TakeLog, log *deputylog.Log) {
 	changes, end, err := log.Read(q.After, logPage)
 	if err == nil && q.Shut {
-		err = s.deputies.files.NoteRelief(log.Name())
+		ctx, cancel := context.WithTimeout(s.ctx, takeLogWait)
+		defer cancel()
+		err = s.deputies.files.NoteRelief(ctx, log.Name())
 	}
 	if err != nil {
 		s.log.Warn("cannot give a deputy's log", "unit", q.Unit, "error", err)
