@@ -59,6 +59,8 @@ type Node struct {
 	// Draining is set by an operator: a server gives up its units, and a
 	// gateway fails its health check and takes no new clients.
 	Draining bool
+	// Portal, from level 8, is the address at which iSCSI initiators reach a gateway, if it has stated one. Other gateways send theirs there.
+	Portal string `cbor:",omitempty" json:",omitempty"`
 	// Avoid lists the servers that this gateway must reach by a detour.
 	Avoid []NodeID
 	// Removed nodes keep their ID and take no further part.

@@ -42,6 +42,9 @@ type Writer struct {
 	Incarnation Nonce `cbor:",omitempty"`
 	// Start stands for the name that a guest gave to this run of itself, if it gave one. It lasts through reconnections.
 	Start Nonce `cbor:",omitempty"`
+	// Session, from level 8, is the ID of a system's iSCSI session. That alone tells an owner's return from a second session of its
+	// machine, whose logout must not free a volume that is still mounted. An NBD client has nothing like it.
+	Session uint64 `cbor:",omitempty" json:",omitempty"`
 	// Untagged marks a plain client with no tag. Every other program with its certificate or its address has its identity.
 	Untagged bool `cbor:",omitempty"`
 	// Generation stamps its writes. A restarted attach takes a new one.

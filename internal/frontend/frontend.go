@@ -20,6 +20,11 @@ var (
 	ErrUnsettled     = errors.New("cannot tell yet who may write")
 )
 
+// Redirect is the error with which a Backend sends a Movable client to another server.
+type Redirect struct{ To netip.AddrPort }
+
+func (r Redirect) Error() string { return "it is sent to " + r.To.String() }
+
 // Backend names the exports and opens them. The contexts end with the
 // handshake, so an Export must not keep one.
 type Backend interface {
@@ -44,6 +49,8 @@ type ClientInfo struct {
 	Cacheless bool
 	// Reinstates means that the client takes its handshake for the end of the connections that it has given up.
 	Reinstates bool
+	// SessionID, unless zero, is the same when the client reconnects, and differs for any other session that it has at the time.
+	SessionID uint64
 }
 
 // Process names a local process until the host restarts. It is empty if that is not known.

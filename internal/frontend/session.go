@@ -27,6 +27,12 @@ type Session interface {
 	HeldUp() time.Duration
 }
 
+// Movable is a Session whose client reconnects by itself, and follows a Redirect.
+type Movable interface {
+	// SendAway ends the connection, and asks the client to connect again at once. It does not block.
+	SendAway()
+}
+
 // SilentAfter is how long a client has to answer a probe.
 const SilentAfter = 2 * time.Second
 

@@ -43,8 +43,10 @@ func (e *export) HeldUp() time.Duration {
 }
 
 // atEachSample calls f until the process stops.
-func (p *pipeline) atEachSample(f func()) {
-	ticks := time.NewTicker(traffic.Every)
+func (p *pipeline) atEachSample(f func()) { p.every(traffic.Every, f) }
+
+func (p *pipeline) every(period time.Duration, f func()) {
+	ticks := time.NewTicker(period)
 	defer ticks.Stop()
 	for {
 		select {
@@ -63,8 +65,12 @@ func (g *Gateway) watchTraffic(l *link.Node) {
 	sample := func() {
 		p.traffic.Sample(time.Now(), g.attaches())
 		failed.afterSample(time.Now(), &p.traffic)
+		g.attached.accesses.closeIdle(attachIdleFor)
 	}
-	p.tasks.Go(func() { p.atEachSample(sample) })
+	p.tasks.Go(func() {
+		p.atEachSample(sample)
+		g.attached.accesses.closeIdle(0)
+	})
 	link.Answer(l, wire.KindActivity, func(context.Context, cluster.Identity, struct{}) ([]wire.Activity, wire.Code) {
 		return p.traffic.Activities(), wire.OK
 	})

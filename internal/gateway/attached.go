@@ -19,9 +19,9 @@ const attachedFor = 5 * beatEvery
 // They keep links to several gateways, so only their calls tell.
 type attached struct {
 	lastWords lastWords
+	accesses  attachAccesses
 
 	mu        sync.Mutex
-	requested map[string]time.Time // by credential's name
 	beating   map[attachment]time.Time
 	housed    map[attachment]time.Time // those that have this gateway as their wire.Attach.Home
 	questions map[holder]map[cluster.Nonce]openQuestion
@@ -48,18 +48,11 @@ type attachment struct {
 }
 
 func newAttached() *attached {
-	return &attached{requested: map[string]time.Time{}, beating: map[attachment]time.Time{}, housed: map[attachment]time.Time{},
+	return &attached{beating: map[attachment]time.Time{}, housed: map[attachment]time.Time{},
 		questions: map[holder]map[cluster.Nonce]openQuestion{}, stuck: map[cluster.UnitID]time.Time{}}
 }
 
-func (a *attached) note(name string, now time.Time) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.requested[name] = now
-}
-
 func (a *attached) expire() {
-	maps.DeleteFunc(a.requested, func(_ string, last time.Time) bool { return time.Since(last) > attachedFor })
 	maps.DeleteFunc(a.beating, func(_ attachment, last time.Time) bool { return time.Since(last) > attachedFor })
 	maps.DeleteFunc(a.housed, func(_ attachment, last time.Time) bool { return time.Since(last) > attachedFor })
 	maps.DeleteFunc(a.stuck, func(_ cluster.UnitID, last time.Time) bool { return time.Since(last) > stuckLasts })
@@ -82,14 +75,6 @@ func (a *attached) stuckUnits() []cluster.UnitID {
 	defer a.mu.Unlock()
 	a.expire()
 	return slices.Collect(maps.Keys(a.stuck))
-}
-
-// count returns how many send their requests through this gateway.
-func (a *attached) count() int {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.expire()
-	return len(a.requested)
 }
 
 // holders returns the identities that have a volume attached, busy or not.

@@ -61,12 +61,12 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 	if err != nil {
 		return nil, err
 	}
-	if err := g.turnsAway(); err != nil {
+	who := caller{callerOf(client), name.Tag}
+	if err := g.turnsAway(who, client.Session); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, OpenWait)
 	defer cancel()
-	who := caller{callerOf(client), name.Tag}
 	defer g.callers.add(who.identity(), name.Volume)()
 	v, readOnly, err := g.lookUp(ctx, name.Volume, name.Snapshot, who.Caller)
 	switch {
@@ -87,6 +87,11 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 	e := &guarded{export: g.pipeline.newExport(name, *v, w, client.Session, false), g: g, who: who, read: true, write: !readOnly}
 	e.traffic.Open(time.Now(), wire.Use{Volume: v.Name, Client: who.identity()}, &e.meter, e)
 	e.reader, e.identity = &e.who.Caller, who.identity()
+	opened := v.Name
+	if name.Snapshot != "" {
+		opened = cluster.SnapshotExport(v.Name, name.Snapshot)
+	}
+	e.access = accessOf(g.pipeline.log, who.Caller, who.identity(), opened, v.ID, w != nil)
 	if client.Certificate != nil {
 		e.expiry = time.AfterFunc(time.Until(client.Certificate.NotAfter), func() {
 			g.pipeline.log.Warn("hung up on a client whose credential has expired", "client", who.identity(), "volume", v.Name)
@@ -94,7 +99,7 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 		})
 	}
 	g.connections.change(func() { g.connections.open[e], g.connections.connected[e] = struct{}{}, struct{}{} })
-	if err := g.turnsAway(); err != nil { // again, now that it is listed: a drain or a removal either sees the client or stops it
+	if err := g.turnsAway(who, client.Session); err != nil { // again, now that it is listed: a drain or a removal either sees the client or stops it
 		e.Withdraw()
 		return nil, err
 	}
@@ -103,9 +108,12 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 }
 
 // turnsAway says why the gateway takes no new client, if so.
-func (g *Gateway) turnsAway() error {
+func (g *Gateway) turnsAway(who caller, s frontend.Session) error {
 	if g.retired.Load() {
 		return errRetired
+	}
+	if err := g.redirect(who.identity(), s); err != nil {
+		return err
 	}
 	if g.self().Draining {
 		return errors.New("this gateway is being drained: connect to another")
@@ -119,12 +127,14 @@ type guarded struct {
 	g      *Gateway
 	who    caller
 	expiry *time.Timer // nil without a certificate
+	access access
 
 	read, write bool
 }
 
 // Close implements frontend.Export.
 func (e *guarded) Close(orderly bool) {
+	e.access.close(time.Now())
 	e.unlist()
 	e.session.AfterEnd(e.unguard)
 	e.export.Close(orderly)
@@ -166,5 +176,6 @@ func (e *guarded) Submit(req *frontend.Request) {
 		req.Done(frontend.Denied)
 		return
 	}
+	e.access.note(req)
 	e.export.Submit(req)
 }

@@ -89,6 +89,9 @@ func (d direct) Register(ctx context.Context, q wire.Register) (wire.Registered,
 func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session, name ExportName) (*Writer, error) {
 	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce(), Caller: who.Caller}, Plain: true}
 	name.Describe(&q)
+	if g.member.View().Level >= 8 {
+		q.Writer.Session = name.session
+	}
 	return g.pipeline.pacer.open(ctx, pacedClient{volume: v.ID, identity: q.Writer.Identity}, func() (*Writer, error) {
 		leave, err := g.pipeline.pacer.opening.Enter(ctx, v.ID, openingAtOnce)
 		if err != nil {
@@ -117,7 +120,7 @@ func (w *Writer) Open(ctx context.Context, s frontend.Session, own bool) (*Write
 	if err == nil && s.Closed() { // or the log would count this as a connection that was lost
 		err = errors.New("the client gave its handshake up")
 	}
-	if err == nil && own && !w.volume.Shared {
+	if err == nil && (own || granted.Resumes) && !w.volume.Shared {
 		err = w.claimAtOpen(ctx)
 	}
 	if err == nil {

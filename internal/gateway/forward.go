@@ -108,7 +108,7 @@ func (g *Gateway) admitForward(from cluster.Caller, origin wire.Origin, io *wire
 	if io.NeedsPass() && (!origin.Pass.Covers(io) || !g.passes.genuine(g.member.View(), bearer, origin.Pass)) {
 		return wire.Denied
 	}
-	g.attached.note(from.Credential.Name, now) // even if refused: a drain is not over while it keeps asking
+	g.attached.accesses.note(g.pipeline.log, from, v, write, io, now) // even if refused: a drain is not over while it keeps asking
 	return wire.OK
 }
 

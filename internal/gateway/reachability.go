@@ -21,7 +21,7 @@ const (
 )
 
 func (g *Gateway) status() wire.Status {
-	status := wire.Status{Clients: int(g.pipeline.counts.clients.Load()) + g.attached.count(), Traffic: g.pipeline.traffic.Summary()}
+	status := wire.Status{Clients: int(g.pipeline.counts.clients.Load()) + g.attached.accesses.busy(), Traffic: g.pipeline.traffic.Summary()}
 	status.Slow = g.routes.speed.Finding()
 	status.Reachability.Stuck = forReport(append(g.attached.stuckUnits(), g.stuck.find(g.dispatcher)...))
 	reachability := &status.Reachability

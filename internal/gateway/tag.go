@@ -40,6 +40,8 @@ type ExportName struct {
 	mount string
 	// reinstates is set for an iSCSI login, which must end the sessions that its initiator has given up.
 	reinstates bool
+	// session is as frontend.ClientInfo.SessionID.
+	session uint64
 	// asReader is how the log lists the client if it may only read, or zero. process is set on an attach's socket.
 	asReader wire.Listing
 	process  frontend.Process
@@ -78,7 +80,7 @@ func splitExport(export string) (ExportName, error) {
 // ExportFor returns what a client asks for. One that keeps its tag has a mount that never changes, by which the log knows it.
 func ExportFor(export string, client frontend.ClientInfo) (ExportName, error) {
 	name, err := splitExport(export)
-	name.reinstates = client.Reinstates
+	name.reinstates, name.session = client.Reinstates, client.SessionID
 	name.asReader, name.process = name.listingOf(client), client.Process
 	if client.KeepsTag {
 		name.mount = "until its clean disconnect"

@@ -10,7 +10,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
-	"causeway/internal/frontend"
 	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/iscsi"
 	"causeway/internal/frontend/nbd"
@@ -28,7 +27,8 @@ func (p *process) runGateway(ctx context.Context) error {
 	p.health.registry.MustRegister(backoffCollector(budget.Sockets))
 	served := make(chan error, 1)
 	go func() { served <- host.ServeAll(ctx, frontEnds) }() // a client is not left to hang while there is no leader
-	g, err := gateway.Start(ctx, gateway.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers, Log: p.log})
+	portal := gateway.Portal{Address: p.settings.ISCSIPortal, Holds: heldBy(frontEnds[len(frontEnds)-1].Listener)}
+	g, err := gateway.Start(ctx, gateway.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers, Portal: portal, Log: p.log})
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func (p *process) runGateway(ctx context.Context) error {
 	return <-served
 }
 
-func (p *process) gatewayFrontEnds(backend frontend.Backend, budget *core.Budget) ([]host.FrontEnd, error) {
+func (p *process) gatewayFrontEnds(backend *joining, budget *core.Budget) ([]host.FrontEnd, error) {
 	l, err := p.listenForClients("nbd.listen", p.settings.NBD.Listen, p.settings.CheckNBDAddress)
 	if err != nil {
 		return nil, err
@@ -53,6 +53,7 @@ func (p *process) gatewayFrontEnds(backend frontend.Backend, budget *core.Budget
 	}
 	target := &iscsi.Server{
 		Backend: backend, CHAP: p.settings.CHAPKey, Admit: within(p.settings.ISCSIAllowed), Procs: &p.procs, Budget: budget, Log: p.log,
+		Advertise: backend.advertised,
 	}
 	l, err = p.listenForClients("iscsi.listen", p.settings.ISCSI.Listen, p.settings.CheckISCSIAddress)
 	return append(frontEnds, host.FrontEnd{Serve: target.Serve, Listener: l}), err
@@ -67,6 +68,21 @@ func (p *process) listenForClients(key, address string, check func(address strin
 		return nil, p.settings.Blame(key, err)
 	}
 	return l, stream.CapSegments(l)
+}
+
+// heldBy returns a test of whether connections to an address reach a listener now. A floating address comes and goes.
+func heldBy(l net.Listener) func(netip.AddrPort) bool {
+	return func(portal netip.AddrPort) bool {
+		own, _ := netip.ParseAddrPort(l.Addr().String())
+		if !own.Addr().IsUnspecified() || own.Port() != portal.Port() {
+			return own == portal
+		}
+		local, _ := net.InterfaceAddrs() // at worst an initiator is sent back here, and tries again
+		return slices.ContainsFunc(local, func(a net.Addr) bool {
+			network, err := netip.ParsePrefix(a.String())
+			return err == nil && network.Addr() == portal.Addr()
+		})
+	}
 }
 
 // within admits the addresses in some networks. With none it admits all.

@@ -15,6 +15,7 @@ import (
 	"causeway/internal/base/connlimit"
 	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
+	"causeway/internal/gateway"
 	"causeway/internal/transport/link"
 )
 
@@ -75,6 +76,17 @@ func (h *health) healthy() error {
 	return (*h.service.Load()).Healthy()
 }
 
+// serves is the check for a floating address, which only a gateway has.
+func (h *health) serves() error {
+	if err := h.joined(); err != nil {
+		return err
+	}
+	if g, isGateway := (*h.service.Load()).(*gateway.Gateway); isGateway {
+		return g.Serves()
+	}
+	return errors.New("only a gateway serves clients")
+}
+
 func (p *process) serveHealth(ctx context.Context) error {
 	if p.settings.Health.Listen == "" {
 		return nil
@@ -87,6 +99,7 @@ func (p *process) serveHealth(ctx context.Context) error {
 	mux.Handle("/livez", check(func() error { return nil }))
 	mux.Handle("/joined", check(p.health.joined))
 	mux.Handle("/healthz", check(p.health.healthy))
+	mux.Handle("/serves", check(p.health.serves))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(p.health.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	if p.settings.Health.Pprof {
 		mux.Handle("/debug/pprof/", localOnly(pprof.Index))

@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"causeway/internal/frontend"
+	"causeway/internal/gateway"
 )
 
 // joinWait is how long a client waits for a gateway that has only just started.
@@ -17,7 +19,7 @@ var errNotJoined = fmt.Errorf("%w: this gateway has not reached the managers' le
 // knows no volumes, and "no such export" would be untrue.
 type joining struct {
 	joined  chan struct{} // closed once backend is set
-	backend frontend.Backend
+	backend *gateway.Gateway
 	// stopping is closed when the process ends.
 	stopping <-chan struct{}
 }
@@ -26,7 +28,7 @@ func newJoining(ctx context.Context) *joining {
 	return &joining{joined: make(chan struct{}), stopping: ctx.Done()}
 }
 
-func (j *joining) serve(b frontend.Backend) {
+func (j *joining) serve(b *gateway.Gateway) {
 	j.backend = b
 	close(j.joined)
 }
@@ -39,6 +41,13 @@ func (j *joining) await() bool {
 	case <-time.After(joinWait):
 	}
 	return false
+}
+
+func (j *joining) advertised(local netip.AddrPort) netip.AddrPort {
+	if !j.await() {
+		return local // and List hangs up
+	}
+	return j.backend.Advertised(local)
 }
 
 // List implements frontend.Backend.

@@ -53,6 +53,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A rack's loss and return in a fleet](fleet-returns.md)
 - [Floors and receipts](floors-and-receipts.md)
 - [A server behind a full port](full-ports.md)
+- [Surviving a gateway with the system's own initiator](gateway-failover.md)
 - [Gateways, not servers, call the managers](gateways-make-the-rounds.md)
 - [Large work gives way](giving-way.md)
 - [Going on after a power cut, with one command](going-on-after-a-power-cut.md)
@@ -161,6 +162,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Wrong answers that no node can know to be wrong](what-no-node-can-know.md)
 - [Where a cut's time goes](where-a-cuts-time-goes.md)
 - [Counting what each client gets](who-is-hurt.md)
+- [Who opened which volume](who-opened-a-volume.md)
 - [Whose word counts](whose-word-counts.md)
 - [Going wide](wide-loads.md)
 - [Work for each core: where it stands](work-for-each-core.md)

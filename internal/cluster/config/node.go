@@ -100,6 +100,11 @@ type ISCSI struct {
 	// It serves workstations that have no NBD (journal/design/iscsi.md). It is off because iSCSI is
 	// not encrypted. Turn it on for a network that you trust.
 	Listen string `toml:"listen"`
+	// Portal is the `IP:port` that initiators should use: the gateway's floating address, or its balancer's. Discovery names it, and gateways that have one send initiators to each other. Off by default.
+	//
+	// A drain then stalls an initiator for a moment, and not until an operator moves it (journal/design/gateway-failover.md). It is off because
+	// only you know that address, and not every initiator follows a redirect. Turn it on for Linux, Windows and QEMU.
+	Portal string `toml:"portal,omitempty"`
 	// CHAPKey is the file from `causeway credential chap`. With it, every initiator must log in with CHAP. The default is none.
 	CHAPKey string `toml:"chap_key,omitempty"`
 	// Allow lists the networks that may connect: `["10.1.0.0/16"]`. The default is any.
@@ -153,7 +158,8 @@ type Node struct {
 	MemoryBytes   int64          // for requests; zero on all but servers
 	Allowed       []netip.Prefix // for NBD
 	ISCSIAllowed  []netip.Prefix
-	CHAPKey       *chap.Key // nil without CHAP
+	ISCSIPortal   netip.AddrPort // zero if there is none
+	CHAPKey       *chap.Key      // nil without CHAP
 	LogLevel      slog.Level
 
 	file *file
@@ -294,6 +300,12 @@ func (n *Node) checkISCSI() {
 	f.require(n.ISCSI.Listen != "", "iscsi.listen", `missing: give one such as ":3260", or remove the [iscsi] section`)
 	f.check("iscsi.listen", checkListen(n.ISCSI.Listen))
 	n.ISCSIAllowed = f.networks("iscsi.allow", n.ISCSI.Allow)
+	if n.ISCSI.Portal != "" {
+		n.ISCSIPortal, _ = netip.ParseAddrPort(n.ISCSI.Portal)
+		at := n.ISCSIPortal
+		f.require(at.IsValid() && at.Port() != 0 && !at.Addr().IsUnspecified() && at.Addr().Zone() == "", "iscsi.portal",
+			`give the IP address and port that initiators connect to, such as "10.0.2.101:3260"`)
+	}
 	if n.ISCSI.CHAPKey != "" {
 		var err error
 		n.CHAPKey, err = chap.LoadKey(f.resolve(n.ISCSI.CHAPKey))

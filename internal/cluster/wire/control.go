@@ -12,6 +12,8 @@ import (
 type Join struct {
 	Addr, Rack string
 	Boot       cluster.Nonce
+	// Portal is as in cluster.Node. Below level 8 the leader leaves it out of the log.
+	Portal string `cbor:",omitempty" json:",omitempty"`
 	// Release is what the process runs.
 	Release cluster.Release `cbor:",omitzero"`
 	// Trial only asks whether Release would be taken, and changes nothing.

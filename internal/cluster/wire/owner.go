@@ -54,6 +54,9 @@ type Registered struct {
 	Fence cluster.Generation
 	// Owner is the owner's identity, if the volume has one.
 	Owner string `cbor:",omitempty"`
+	// Resumes, from level 8, means that this writer reinstates the owner's own session. It then claims the volume as it opens, so that
+	// its clean disconnect frees the volume even if it never writes. See cluster.Writer.Session.
+	Resumes bool `cbor:",omitempty" json:",omitempty"`
 	// Listed means that the log has acted on Register.Lists. It does not until the upgrade has been finished.
 	Listed bool `cbor:",omitempty"`
 	// OwnerToken is the owner's, if that and this writer are processes of one identity.

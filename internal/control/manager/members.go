@@ -53,7 +53,11 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 	if err := l.commitFloors(); err != nil {
 		return wire.Joined{}, err
 	}
-	l.View(func(s *placement.State) { s.DescribeDisk(j) })
+	l.View(func(s *placement.State) {
+		if s.DescribeDisk(j); s.Level() < 8 || from.Role != cluster.Gateway {
+			j.Portal = ""
+		}
+	})
 	j.Written, j.Incomplete, j.Behind, j.Reached, j.Record = nil, nil, nil, wire.Reached{}, nil // too long for the log
 	result, err := l.propose(ctx, &placement.Command{Join: j})
 	if errors.Is(result.Err, placement.ErrRestoring) {

@@ -68,7 +68,7 @@ func (t *txn) admit(j *Join) (*Node, error) {
 	switch {
 	case name == "" || !server && j.From.Role != cluster.Gateway:
 		return nil, errors.New("only servers and gateways join: start this node with a certificate for one of those roles")
-	case j.Boot == 0 || max(len(j.Addr), len(j.MachineName)) > maxAddress:
+	case j.Boot == 0 || max(len(j.Addr), len(j.MachineName), len(j.Portal)) > maxAddress:
 		return nil, fmt.Errorf("%s sent a malformed request to join", name)
 	case j.Cluster != 0 && j.Cluster != t.p.Cluster:
 		return nil, errOtherCluster(name)

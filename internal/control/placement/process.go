@@ -17,7 +17,7 @@ func (t *txn) recordProcess(n *Node, j *Join) {
 	n.Failed, n.Unheard, n.Directory = false, false, j.Directory // the leader has checked the epochs on its disk
 	n.Kernel, n.System = j.Kernel, j.System                      // no entry before format 5 has these
 	n.Unfit = j.Unfit
-	n.Release = j.Release
+	n.Release, n.Portal = j.Release, j.Portal
 	var over []cluster.Nonce
 	for _, b := range slices.Concat(n.Over, j.Earlier[max(0, len(j.Earlier)-keptBoots):], []cluster.Nonce{last}) {
 		if b != 0 && b != j.Boot {

@@ -48,6 +48,7 @@ type Conn struct {
 	out         *stream.Batch // replies to send; nil once nothing more will be sent
 	finished    Charge        // the part of held that sending out frees
 	said        int64         // the part of loose that is in out
+	last        bool          // the connection ends once out is sent
 	owed, moved int64         // bytes that were asked for, and those that have come in this step
 }
 
@@ -179,6 +180,18 @@ func (c *Conn) Say(length int, add func(*stream.Batch)) {
 	})
 }
 
+// lastWordWait is how long SayLast gives a client that reads nothing.
+const lastWordWait = 500 * time.Millisecond
+
+// SayLast is Say, after which the client is hung up on.
+func (c *Conn) SayLast(length int, add func(*stream.Batch)) {
+	c.Say(length, func(out *stream.Batch) {
+		add(out)
+		c.last = true
+	})
+	time.AfterFunc(lastWordWait, c.hangUp)
+}
+
 func (c *Conn) send(to *stream.Writer, readsToEnd bool) {
 	batch := new(stream.Batch)
 	step := func() { c.sending.since.Store(c.memory.now()) }
@@ -189,13 +202,13 @@ func (c *Conn) send(to *stream.Writer, readsToEnd bool) {
 			c.mu.Unlock()
 			return
 		}
-		finished, said := c.finished, c.said
+		finished, said, last := c.finished, c.said, c.last
 		batch, c.out, c.finished, c.said = c.out, batch, Charge{}, 0
 		c.mu.Unlock()
 
 		failed := c.Muted() || batch.Send(to, step) != nil
 		leftToReader := failed && readsToEnd && !c.Muted() && stream.Ended(c.Socket)
-		if failed && !leftToReader {
+		if last || failed && !leftToReader {
 			c.hangUp()
 		}
 		c.sending.since.Store(0)

@@ -2,7 +2,6 @@ package iscsi
 
 import (
 	"fmt"
-	"net"
 	"slices"
 
 	"causeway/internal/cluster/iqn"
@@ -11,7 +10,7 @@ import (
 
 // listing is the answer to a text request, which may take several responses.
 type listing struct {
-	portal  net.Addr
+	portal  fmt.Stringer
 	targets []iqn.Target // those that text does not have yet
 	text    []byte
 }
@@ -34,7 +33,7 @@ func (l *listing) answer(q *pdu.Header, text []byte, segment int, all func() []i
 	segment = min(segment, maxListing)
 	for ; len(l.text) <= segment && len(l.targets) > 0; l.targets = l.targets[1:] {
 		l.text = pdu.AppendKey(l.text, "TargetName", l.targets[0])
-		l.text = pdu.AppendKey(l.text, "TargetAddress", fmt.Sprintf("%s,%d", l.portal, portalGroup))
+		l.text = appendPortal(l.text, l.portal)
 	}
 	n := min(len(l.text), segment)
 	text, l.text = l.text[:n], l.text[n:]
@@ -63,7 +62,7 @@ func (l *listing) begin(keys pdu.Keys, all func() []iqn.Target) {
 
 // discover serves a discovery session, until its logout or its login's deadline.
 func (l *login) discover() error {
-	list := listing{portal: l.client.Socket.LocalAddr()}
+	list := listing{portal: l.server.advertised(l.client.Socket)}
 	for {
 		if err := l.in.Next(); err != nil {
 			return err

@@ -33,6 +33,7 @@ const (
 type loginStatus uint16
 
 const (
+	movedTemporarily     loginStatus = 0x0101
 	initiatorError       loginStatus = 0x0200
 	authenticationFailed loginStatus = 0x0201
 	notAuthorized        loginStatus = 0x0202
@@ -101,7 +102,11 @@ func (l *login) run(ctx context.Context) error {
 		var refused refusal
 		if errors.As(err, &refused) {
 			pdu.Order.PutUint16(response[36:], uint16(refused.status))
-			_ = l.send(&response, nil) // the reason is of more use in the log
+			text = nil // the reason is of more use in the log
+			if redirect, ok := errors.AsType[frontend.Redirect](refused.error); ok {
+				text = appendPortal(nil, redirect.To)
+			}
+			_ = l.send(&response, text)
 		}
 		if err == nil {
 			err = l.send(&response, text)
@@ -246,6 +251,9 @@ func (l *login) open(ctx context.Context) (err error) {
 	var name string
 	name, info.KeepsTag = exportFor(l.target.Volume, l.initiator, l.in.Last.HasRandomID())
 	info.Viewer, info.Reinstates = l.target.ReadOnly, true
+	if info.KeepsTag { // an initiator keeps its part of the session's ID to reinstate it, and for nothing else (RFC 7143, section 4.4.3)
+		info.SessionID = pdu.Order.Uint64(l.in.Last[8:]) | 1 // the last two bytes are the target's part, and are zero
+	}
 	ctx, cancel := context.WithTimeout(ctx, core.HandshakeTimeout)
 	defer cancel()
 	l.export, err = l.server.Backend.Open(ctx, name, *info)
@@ -254,6 +262,8 @@ func (l *login) open(ctx context.Context) (err error) {
 	switch {
 	case err == nil:
 		return nil
+	case errors.As(err, new(frontend.Redirect)):
+		status = movedTemporarily
 	case errors.Is(err, frontend.ErrUnknownExport):
 		status = targetNotFound
 	case errors.Is(err, frontend.ErrDenied):

@@ -21,6 +21,8 @@ type Server struct {
 	CHAP *chap.Key
 	// Admit, if set, says which addresses may connect. Others are hung up on.
 	Admit func(netip.Addr) bool
+	// Advertise, if set, returns the portal that discovery names to a client which has connected to a local address.
+	Advertise func(local netip.AddrPort) netip.AddrPort
 	// Procs, if set, says when to wait for a fuller batch.
 	Procs *procs.Governor
 	// Budget is shared with the process's other front ends.

@@ -73,7 +73,7 @@ func newSession(l *login) *session {
 	})
 	return &session{
 		Conn: conn, terms: l.terms, client: l.client, budget: l.server.Budget, in: pdu.Reader{From: conn.In, Digests: l.terms.digests},
-		export: l.export, stretch: info.Stretch, target: l.target, listing: listing{portal: conn.Socket.LocalAddr()},
+		export: l.export, stretch: info.Stretch, target: l.target, listing: listing{portal: l.server.advertised(conn.Socket)},
 		log: l.server.Log, disk: scsi.NewDisk(info), numbers: numbers{statSN: l.statSN, expCmdSN: l.expCmdSN},
 		turn: make(turn, 1), over: make(chan struct{}), ended: make(chan struct{}, 1), tasks: map[uint32]*task{}, pings: map[uint32]chan struct{}{},
 	}

@@ -28,6 +28,8 @@ type machine struct {
 	shared string
 	// forwards are QEMU's guestfwd options: all that the guest can reach.
 	forwards string
+	// roams lets it reach all that this process can, as well. It is for a test that has a network namespace of its own.
+	roams bool
 
 	qemu    *exec.Cmd // nil while it is off
 	session io.Writer
@@ -66,6 +68,10 @@ func (m *machine) boot() {
 
 func (m *machine) switchOn() {
 	m.t.Helper()
+	restrict := "on"
+	if m.roams {
+		restrict = "off"
+	}
 	// One CPU only: with two, the emulator can miss a change that the kernel makes to its own code, and the guest panics.
 	// No cmpxchg16b: a guest has panicked with a pointer in its flags, in the allocator's loop around that instruction.
 	m.qemu = exec.Command("qemu-system-x86_64", "-accel", "tcg", "-cpu", "qemu64,-cx16", "-m", "512", "-nodefaults", "-display", "none", "-no-reboot",
@@ -74,7 +80,7 @@ func (m *machine) switchOn() {
 			"systemd.show_status=no systemd.journald.forward_to_console=yes systemd.machine_id="+m.id(),
 		"-drive", "if=virtio,cache=unsafe,format=qcow2,file="+m.image.disk,
 		"-virtfs", "local,mount_tag=job,security_model=none,path="+m.shared,
-		"-nic", "user,model=virtio-net-pci,restrict=on,ipv6=off,net=10.0.0.0/8,host=10.255.0.1,dns=10.255.0.2"+m.forwards,
+		"-nic", "user,model=virtio-net-pci,restrict="+restrict+",ipv6=off,net=10.0.0.0/8,host=10.255.0.1,dns=10.255.0.2"+m.forwards,
 		"-device", "virtio-rng", "-device", "virtio-serial",
 		"-chardev", "stdio,id=session,signal=off", "-device", "virtserialport,chardev=session,name=session",
 		"-chardev", "file,id=console,append=on,path="+filepath.Join(m.shared, "console"), "-serial", "chardev:console")

@@ -39,8 +39,10 @@ type Client struct {
 	Conn net.Conn
 	// Deaf makes it answer no pings.
 	Deaf atomic.Bool
-	// IDType is the first byte of its session's ID.
-	IDType byte
+	// IDType is the first byte of its session's ID, and IDNumber the last.
+	IDType, IDNumber byte
+	// Redirect is the TargetAddress of a login that was sent elsewhere.
+	Redirect string
 
 	in                 pdu.Reader
 	immediate, segment int
@@ -76,7 +78,7 @@ func New(conn net.Conn) *Client {
 // Step sends one login request, which asks to go from one stage to another. Each key is "key=value".
 func (c *Client) Step(from, to byte, keys ...string) (pdu.Keys, error) {
 	h := pdu.New(pdu.Login|pdu.Immediate, pdu.Final|from<<2|to, 0)
-	h[8] = c.IDType
+	h[8], h[13] = c.IDType, c.IDNumber
 	h.Set(pdu.CmdSN, c.cmdSN)
 	if err := c.Send(&h, []byte(strings.Join(keys, "\x00")+"\x00")); err != nil {
 		return nil, err
@@ -86,6 +88,8 @@ func (c *Client) Step(from, to byte, keys ...string) (pdu.Keys, error) {
 	}
 	text, err := c.in.Segment()
 	if status := pdu.Order.Uint16(c.in.Last[36:]); status != 0 {
+		answer, _ := pdu.ParseKeys(text)
+		c.Redirect = answer["TargetAddress"]
 		return nil, Refused(status)
 	} else if err != nil {
 		return nil, err

@@ -48,6 +48,8 @@ type Cluster struct {
 	Exited atomic.Bool
 	// NeverPutBack is the setting of each server that starts.
 	NeverPutBack atomic.Bool
+	// Portals has each gateway that starts state its PortalOf.
+	Portals atomic.Bool
 
 	// upgraded is set once new processes run this release, whatever the shape's level.
 	upgraded atomic.Bool
@@ -204,7 +206,7 @@ func (c *Cluster) run(ctx context.Context, self cluster.Address, p *Process, lin
 		<-ctx.Done()
 		return nil
 	default:
-		g, err := gateway.Start(ctx, gateway.Config{Link: links, Self: self, Managers: c.Managers, Log: log})
+		g, err := gateway.Start(ctx, gateway.Config{Link: links, Self: self, Managers: c.Managers, Portal: c.portal(self.Name), Log: log})
 		if err != nil {
 			return err
 		}

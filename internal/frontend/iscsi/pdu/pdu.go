@@ -35,6 +35,7 @@ const (
 	DataIn                 Opcode = 0x25
 	LogoutResponse         Opcode = 0x26
 	ReadyToTransfer        Opcode = 0x31
+	AsyncMessage           Opcode = 0x32
 	Reject                 Opcode = 0x3f
 )
 

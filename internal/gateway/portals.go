@@ -1,0 +1,170 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"hash/fnv"
+	"net/netip"
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/member"
+	"causeway/internal/frontend"
+	"causeway/internal/transport/link"
+)
+
+// An iSCSI initiator keeps one session, and repeats a failed request on it. So a gateway that is draining or cut off sends
+// its sessions away, and answers their next logins with another gateway's portal.
+//
+// No safety rests on any of this. To the cluster a session that is sent away is a lost connection, and its next login,
+// at whichever gateway, fences it as after a crash.
+
+const (
+	// stuckFor is how long a session's requests must have stood still before a gateway that is cut off sends it away.
+	stuckFor = time.Second
+	// detourWait is how long a check looks for a detour. It is well below a checker's time-out of a second.
+	detourWait = 500 * time.Millisecond
+	// sessionsReviewedEvery paces the look at the sessions.
+	sessionsReviewedEvery = 100 * time.Millisecond
+)
+
+// Portal says where initiators reach a gateway. With the zero Portal, it sends nobody away, and nobody is sent to it.
+type Portal struct {
+	Address netip.AddrPort
+	// Holds reports whether connections to an address come to this gateway now, as those to a floating address may.
+	Holds func(netip.AddrPort) bool
+}
+
+// portalsOf returns the portals of the gateways that pass a test, in the order of their IDs.
+func portalsOf(view *member.View, suits func(*cluster.Node) bool) (portals []netip.AddrPort) {
+	for _, n := range view.Nodes() {
+		if portal, err := netip.ParseAddrPort(n.Portal); err == nil && suits(n) {
+			portals = append(portals, portal)
+		}
+	}
+	return portals
+}
+
+// Advertised returns the address that discovery names to a client which has connected to a local one: that address if it is
+// some gateway's portal, and otherwise this gateway's, which may be a balancer's.
+func (g *Gateway) Advertised(local netip.AddrPort) netip.AddrPort {
+	isAPortal := slices.Contains(portalsOf(g.member.View(), func(*cluster.Node) bool { return true }), local)
+	if isAPortal || !g.portal.Address.IsValid() {
+		return local
+	}
+	return g.portal.Address
+}
+
+// elsewhere returns the portals to which initiators should go, or none if they should stay.
+func (g *Gateway) elsewhere() []netip.AddrPort {
+	if !g.portal.Address.IsValid() {
+		return nil
+	}
+	// A drain can wait, and without a leader no login would succeed.
+	if draining := g.self().Draining && g.member.HearsLeader(); !draining && !g.cutOff() {
+		return nil
+	}
+	healthy := func(n *cluster.Node) bool { return !n.Removed && !n.Down && !n.Draining && !n.Slow && n.Fenced == 0 }
+	leadsHere := func(portal netip.AddrPort) bool { return portal == g.portal.Address || g.portal.Holds(portal) }
+	return slices.DeleteFunc(portalsOf(g.member.View(), healthy), leadsHere)
+}
+
+// redirect returns the error that sends a new client to another gateway, or nil. One client always gets the same.
+func (g *Gateway) redirect(identity string, s frontend.Session) error {
+	if _, movable := s.(frontend.Movable); !movable {
+		return nil
+	}
+	portals := g.elsewhere()
+	if len(portals) == 0 {
+		return nil
+	}
+	hash := fnv.New32a()
+	_, _ = hash.Write([]byte(identity))
+	return frontend.Redirect{To: portals[hash.Sum32()%uint32(len(portals))]}
+}
+
+// cutOff reports whether the gateway hears no leader, and has lost its direct links to most servers.
+func (g *Gateway) cutOff() bool {
+	if g.member.HearsLeader() {
+		return false
+	}
+	linked, cut := g.serverLinks()
+	return len(cut) > linked
+}
+
+// serverLinks counts the servers whose direct links are not cut, and returns the others. It leaves out those that are down.
+func (g *Gateway) serverLinks() (linked int, cut []*link.Peer) {
+	g.dispatcher.mu.Lock()
+	defer g.dispatcher.mu.Unlock()
+	for _, node := range g.routes.view.Nodes() {
+		if node.Role != cluster.Server || node.Removed || node.Down {
+			continue
+		}
+		if peer := g.routes.peer(node.ID); peer.Cell() == cluster.Cut {
+			cut = append(cut, peer)
+		} else {
+			linked++
+		}
+	}
+	return linked, cut
+}
+
+// Serves says why the gateway should give its floating address up, if so. Unlike Healthy, it passes one that is fenced, slow or draining:
+// that still serves its clients, or redirects them.
+func (g *Gateway) Serves() error {
+	if g.retired.Load() {
+		return errRetired
+	}
+	if g.member.HearsLeader() { // so there is a route to every server that does
+		return nil
+	}
+	linked, cut := g.serverLinks()
+	if linked > 0 || len(cut) == 0 {
+		return nil
+	}
+	// One server speaks for all: a link may pass through any node, so a detour to one leads on to the others.
+	ctx, cancel := context.WithTimeout(g.pipeline.ctx, detourWait)
+	defer cancel()
+	if slices.MinFunc(cut, func(a, b *link.Peer) int { return cmp.Compare(a.Answered(), b.Answered()) }).Reach(ctx) {
+		return nil
+	}
+	return errors.New("this gateway reaches neither a server nor a leader")
+}
+
+// standstill is when a session was first seen waiting, and how many pieces it had been served by then.
+type standstill struct {
+	since  time.Time
+	served uint64
+}
+
+// sendSessionsAway runs until the gateway stops. A gateway that is cut off keeps the sessions that are idle or are
+// being served, since they might not be able to log in anywhere.
+func (g *Gateway) sendSessionsAway() {
+	var waiting map[*guarded]standstill
+	g.pipeline.every(sessionsReviewedEvery, func() {
+		before, stuck := waiting, []*guarded(nil)
+		waiting = map[*guarded]standstill{}
+		draining := g.self().Draining && g.member.HearsLeader()
+		for _, e := range g.connections.all() {
+			if _, movable := e.session.(frontend.Movable); !movable || !draining && e.Unfinished() == 0 {
+				continue
+			}
+			still, known := before[e]
+			if !known || still.served != e.served.Load() {
+				still = standstill{time.Now(), e.served.Load()}
+			}
+			if waiting[e] = still; draining || time.Since(still.since) >= stuckFor {
+				stuck = append(stuck, e)
+			}
+		}
+		if len(stuck) == 0 || len(g.elsewhere()) == 0 {
+			return
+		}
+		g.pipeline.log.Info("sending iSCSI sessions to other gateways", "sessions", len(stuck), "draining", draining)
+		for _, e := range stuck {
+			e.session.(frontend.Movable).SendAway()
+		}
+	})
+}
