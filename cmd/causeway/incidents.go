@@ -80,6 +80,9 @@ func (a *app) printIncidents(found []admin.Incident, page int) {
 }
 
 func (a *app) printIncident(in admin.Incident) {
+	if in.MoreVolumes {
+		in.Volumes = append(in.Volumes, "and others that were not kept")
+	}
 	a.printf("Incident %d, from %s (%s)\n%s\n\n", in.ID, localTime(in.Start), lasted(in), in.Summary)
 	a.printf("longest stall  %s\nerrors         %s\non one copy    %s\nvolumes        %s\n\nWhat was wrong:\n",
 		formatWait(in.LongestStall), countErrors(in), formatWait(1000*in.OneCopySeconds), orNone(strings.Join(in.Volumes, ", ")))

@@ -38,6 +38,14 @@ was slowed by its own last seconds. Each sample now keeps its finding. A victim 
 
 A client is also **slowed** if its mean is over a frame in each of three seconds. A wait of 100 ms in each had missed the viewer for part of the flood.
 
+## A volume's history
+
+A producer asks what happened to one volume. An incident listed 50 volumes, and only those that were unserved or lacked a copy, so the history of the 51st was empty.
+It now lists 256, with those that a decision touched, and follows a rename. One that has had to leave some out appears in every volume's history,
+since a history that hid an outage would be worse than one with a stranger. A gateway's fault lists only its clients' volumes.
+
+A search for one volume also shows its servers, and a clone's parent. The page keeps only the last such answer, since a large volume has many units to fetch.
+
 ## Other links
 
 Servers already reported on their partners. Reports now also name the managers to which a node's direct link is cut, which adds no byte while there is none.

@@ -19,7 +19,7 @@ type IncidentFilter struct {
 	// SinceSeconds, unless zero, leaves out those that ended longer ago.
 	SinceSeconds float64 `json:"since_seconds"`
 	// Search has words. Each must be a node, rack, volume, client or kind of cause of the incident, or be in its summary.
-	// Or it is "volume=NAME", for that volume alone.
+	// Or it is "volume=NAME" or "client=NAME", for that one alone. Any volume finds the incidents that have MoreVolumes.
 	Search string `json:"search"`
 	// Open keeps only those that have not ended, and Harmful only the harmful ones.
 	Open    bool `json:"open"`
@@ -43,8 +43,12 @@ type Incident struct {
 	// Causes has the one that explains most first.
 	Causes    []Cause    `json:"causes"`
 	Reactions []Reaction `json:"reactions"`
-	// Volumes has up to 50: those whose clients were hurt, then those that were not served, then those that had one copy.
-	Volumes []string `json:"volumes"`
+	// Volumes has those whose clients were hurt, then those that were not served, then those that had one copy, and then any others
+	// that the managers' reactions changed, or whose clients lost a gateway. MoreVolumes means that there were too many to keep.
+	Volumes     []string `json:"volumes"`
+	MoreVolumes bool     `json:"more_volumes,omitempty"`
+	// Stranded counts the clients that needed another gateway.
+	Stranded int `json:"stranded_clients,omitempty"`
 	// Clients has up to 50 that got errors or waited for 100 ms, worst first, but with a flood last, unless a fault other than a slow node explains its waits.
 	// ClientCount is a lower bound once there are many.
 	Clients     []HurtClient `json:"clients"`
@@ -147,7 +151,7 @@ func (s *Service) countIncidents() (counts IncidentCounts) {
 
 func describeIncident(in *incident.Incident) Incident {
 	described := Incident{ID: in.ID, Start: in.Start.UTC(), Summary: in.Summary(), Harmful: in.Harmful(), Incomplete: len(in.Gaps()) > 0,
-		Volumes: list(in.Volumes()), ClientCount: in.Clients,
+		Volumes: list(in.Volumes()), MoreVolumes: in.MoreVolumes, Stranded: in.Stranded(), ClientCount: in.Clients,
 		LongestStall: milliseconds(in.Longest), Errors: in.Errors, OneCopySeconds: in.OneCopy.Seconds(),
 		Causes: each(in.Explained(), func(c incident.Cause) Cause {
 			nodes := slices.SortedFunc(slices.Values(c.Nodes), compareNames)

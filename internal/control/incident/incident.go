@@ -111,6 +111,9 @@ type Incident struct {
 	OneCopyUntil Time `cbor:",omitempty"`
 	// Unserved and Exposed are the volumes of its Outage and its Behind.
 	Unserved, Exposed []string `cbor:",omitempty"`
+	// Touched are those that the managers' reactions changed, or whose clients lost a gateway. See volumes.go.
+	Touched     []string `cbor:",omitempty"`
+	MoreVolumes bool     `cbor:",omitempty"`
 	// Hurt has the worst off of so many Clients, first. Once some are Unnamed, there may have been more.
 	Unnamed bool          `cbor:",omitempty"`
 	Hurt    []wire.Hurt   `cbor:",omitempty"`
@@ -125,7 +128,7 @@ type Incident struct {
 }
 
 const (
-	// Listed bounds an incident's lists of volumes and clients.
+	// Listed bounds an incident's list of clients.
 	Listed      = 50
 	busiestKept = 3
 	// floodQueue is the bytes that a flood keeps waiting, as its rate times its wait. A slow node makes those take that much longer.
@@ -169,16 +172,7 @@ func (in *Incident) Victims() []wire.Hurt {
 	return in.Hurt
 }
 
-// Volumes returns those whose clients were hurt, then those that were not served, and then those that lacked a copy.
-func (in *Incident) Volumes() []string {
-	var hurt []string
-	for _, h := range in.Victims() {
-		hurt = append(hurt, h.Volume)
-	}
-	return union(nil, slices.Concat(hurt, in.Unserved, in.Exposed), Listed)
-}
-
-// Clone returns a copy that later steps leave alone. The lists of names are only ever appended to.
+// Clone returns a copy that later steps leave alone. The lists of names are never changed in place.
 func (in *Incident) Clone() *Incident {
 	c := *in
 	c.Causes, c.Reactions, c.Hurt, c.Busiest = slices.Clone(c.Causes), slices.Clone(c.Reactions), slices.Clone(c.Hurt), slices.Clone(c.Busiest)
@@ -186,9 +180,9 @@ func (in *Incident) Clone() *Incident {
 	return &c
 }
 
-func union(names, more []string, limit int) []string {
+func union(names, more []string) []string {
 	for _, name := range more {
-		if len(names) < limit && !slices.Contains(names, name) {
+		if !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	}

@@ -2,7 +2,6 @@ package incident
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -24,6 +23,7 @@ type Observation struct {
 	Now       Time
 	Faults    []Fault
 	Decisions []Decision
+	Renamings []Renaming
 	Harms     []Harm
 	Busiest   []Busy
 	// Told has the gateways whose Harms have all been read, and Silent those that cannot be asked.
@@ -35,6 +35,7 @@ type Observation struct {
 type Fault struct {
 	Condition
 	Volumes []string
+	named   map[string]bool // see NameVolume
 	// StuckAt has, for an Outage, the gateways whose requests get no answer.
 	StuckAt []string
 	// Over means that it does not hold, or may not: it is known only to have held from Since to Until.
@@ -51,6 +52,9 @@ type Decision struct {
 	Verdict Kind
 	Nodes   []string
 	Units   int
+	// Volumes are those of its units, and MoreVolumes says that there may be others.
+	Volumes     []string
+	MoreVolumes bool
 }
 
 // Harm is what one gateway's clients suffered, in the second up to a time.
@@ -65,6 +69,13 @@ func (h *Harm) began() Time { return h.At.Add(-max(h.Longest, time.Second)) }
 // Step takes an observation.
 func (b *Book) Step(o Observation) {
 	b.Revision++
+	for _, r := range o.Renamings {
+		for _, in := range b.Incidents {
+			if in.rename(r) {
+				in.Revision = b.Revision
+			}
+		}
+	}
 	b.noteEnds(o)
 	b.takeFaults(o)
 	b.takeHarms(o)
@@ -172,6 +183,7 @@ func (b *Book) takeFaults(o Observation) {
 		if in == nil {
 			in = b.open(f.Since)
 		}
+		in.backdate(&f)
 		in.suffer(&f)
 		if !f.Over {
 			units[causeOf{in, f.Kind}] += f.Units
@@ -190,6 +202,14 @@ func (b *Book) takeFaults(o Observation) {
 	}
 }
 
+// backdate dates an outage at a gateway that was cut off from when that went down. The gateway could tell of it only once it was back.
+func (in *Incident) backdate(f *Fault) {
+	down := in.Cause(Down)
+	if f.Kind == Outage && in.Cause(Outage) == nil && down != nil && overlap(down.Nodes, f.StuckAt) {
+		f.Since = min(f.Since, down.Since)
+	}
+}
+
 func (in *Incident) suffer(f *Fault) {
 	if in.Cause(f.Kind) == nil {
 		in.Causes = append(in.Causes, Cause{Condition: Condition{Kind: f.Kind, Since: f.Since, Planned: f.Planned}, Last: f.Since})
@@ -198,7 +218,7 @@ func (in *Incident) suffer(f *Fault) {
 	}
 	c := in.Cause(f.Kind)
 	c.Restarted, c.Stalled = c.Restarted || f.Restarted, c.Stalled || f.Stalled
-	nodes := union(c.Nodes, f.Nodes, math.MaxInt)
+	nodes := union(c.Nodes, f.Nodes)
 	if begins := !c.Holds || len(nodes) > len(c.Nodes); begins { // a verdict can outlast the maintenance
 		c.Planned = c.Planned && f.Planned
 	}
@@ -206,7 +226,7 @@ func (in *Incident) suffer(f *Fault) {
 		in.Turned, c.Stranded = max(in.Turned, f.Since), c.Stranded+f.Stranded
 	}
 	if len(f.Racks) > 0 {
-		c.InRacks = union(c.InRacks, f.Nodes, math.MaxInt)
+		c.InRacks = union(c.InRacks, f.Nodes)
 	}
 	if f.Over {
 		in.Turned = max(in.Turned, f.Until)
@@ -216,15 +236,17 @@ func (in *Incident) suffer(f *Fault) {
 		from = max(c.Last, f.Since)
 	}
 	c.Lasted += max(0, f.Until.Sub(from))
-	c.Nodes, c.Racks, c.Units, c.Last = nodes, union(c.Racks, f.Racks, math.MaxInt), max(c.Units, f.Units), max(c.Last, f.Until)
+	c.Nodes, c.Racks, c.Units, c.Last = nodes, union(c.Racks, f.Racks), max(c.Units, f.Units), max(c.Last, f.Until)
 	in.Start, in.Last, in.Open = min(in.Start, f.Since), max(in.Last, f.Until), true
 	switch {
 	case f.Kind == Outage:
-		in.Unserved = union(in.Unserved, f.Volumes, Listed)
+		in.listVolumes(&in.Unserved, f.Volumes)
 	case f.Kind == Behind && f.Units > 0:
-		in.Exposed = union(in.Exposed, f.Volumes, Listed)
+		in.listVolumes(&in.Exposed, f.Volumes)
 		in.OneCopy += max(0, f.Until.Sub(max(from, in.OneCopyUntil)))
 		in.OneCopyUntil = max(in.OneCopyUntil, f.Until)
+	default:
+		in.listVolumes(&in.Touched, f.Volumes)
 	}
 }
 
@@ -344,14 +366,17 @@ func (in *Incident) react(d Decision) {
 	}
 	in.Reactions[at].Decisions++
 	in.Reactions[at].Units += d.Units
+	in.listVolumes(&in.Touched, d.Volumes)
+	in.MoreVolumes = in.MoreVolumes || d.MoreVolumes
 }
 
 // Harmful reports whether a unit went unserved, or a client was failed, was slowed or lost its gateway.
 func (in *Incident) Harmful() bool {
-	return in.Cause(Outage) != nil || in.Cause(Clients) != nil || in.stranded() > 0
+	return in.Cause(Outage) != nil || in.Cause(Clients) != nil || in.Stranded() > 0
 }
 
-func (in *Incident) stranded() int {
+// Stranded counts the clients that its gateways had as they went down.
+func (in *Incident) Stranded() int {
 	if down := in.Cause(Down); down != nil {
 		return down.Stranded
 	}

@@ -127,9 +127,9 @@ func (in *Incident) Summary() string {
 	if outage := in.Cause(Outage); outage != nil && outage != main {
 		effects = append(effects, in.Clause(outage))
 	}
-	stranded := in.stranded() > 0
+	stranded := in.Stranded() > 0
 	if stranded {
-		effects = append(effects, words.Count(in.stranded(), "client")+" needed another gateway")
+		effects = append(effects, words.Count(in.Stranded(), "client")+" needed another gateway")
 	}
 	switch {
 	case in.Errors > 0 && in.Unnamed:
@@ -185,18 +185,19 @@ func (in *Incident) victims(onlyFailed bool) string {
 }
 
 // Matches reports whether each word is one of the incident's nodes, racks, volumes, clients or kinds, or is in its summary. Case does not matter.
-// A search for "volume=NAME" finds only that volume.
+// A search for "volume=NAME" or "client=NAME" finds only that one.
 func (in *Incident) Matches(search string) bool {
-	if name, exact := strings.CutPrefix(search, "volume="); exact {
-		return slices.Contains(in.Unserved, name) || slices.Contains(in.Exposed, name) ||
-			slices.ContainsFunc(in.Hurt, func(h wire.Hurt) bool { return h.Volume == name }) ||
-			slices.ContainsFunc(in.Busiest, func(b Busy) bool { return b.Volume == name })
+	switch field, name, _ := strings.Cut(strings.TrimSpace(search), "="); {
+	case field == "volume" && name != "":
+		return in.mayConcern(name)
+	case field == "client" && name != "":
+		return in.hasClient(name)
 	}
 	wanted := strings.Fields(search)
 	if len(wanted) == 0 {
 		return true
 	}
-	known := slices.Concat(in.Unserved, in.Exposed)
+	known := slices.Concat(in.Unserved, in.Exposed, in.Touched)
 	for word := range strings.FieldsSeq(in.Summary()) {
 		known = append(known, strings.Trim(word, ".,:()"))
 	}

@@ -23,6 +23,8 @@ type observer struct {
 	outage  []incident.Fault
 	recount time.Time
 	leaving leaving
+	// named is the epoch up to which the volumes of gateways' verdicts have been named.
+	named cluster.Epoch
 	// serving has when each gateway last reported clients, if that was lately.
 	serving map[incident.Process]incident.Time
 }
@@ -62,7 +64,7 @@ func (o *observer) step(faults []incident.Fault) {
 		seen.Now = incident.At(time.Now())
 		o.seeDecisions(&seen, e.State, read)
 		read = e.State.Epoch()
-		seeVerdicts(&seen, e)
+		o.seeVerdicts(&seen, e)
 		seeDisks(&seen, e)
 		seeStaleCopies(&seen, e.State)
 		seeTraffic(&seen, e)
@@ -119,12 +121,15 @@ func (o *observer) seeDecisions(seen *incident.Observation, s *placement.State, 
 		if left := o.leaving.follow(d); len(left) > 0 {
 			nodes = s.Names(left)
 		}
+		if d.Action == placement.ActionRename {
+			seen.Renamings = append(seen.Renamings, incident.Renaming{From: d.Fact.Other, To: d.Fact.Name})
+		}
 		// With no incidents yet, as after an upgrade, the log's older decisions tell too little to make any.
 		if !incident.IsReaction(string(d.Action)) || after == 0 && seen.Now.Sub(at) > time.Minute {
 			continue
 		}
 		seen.Decisions = append(seen.Decisions, incident.Decision{Epoch: d.Epoch, At: at, Action: string(d.Action),
-			Verdict: incident.Kind(d.Verdict), Nodes: nodes, Units: len(d.Units)})
+			Verdict: incident.Kind(d.Verdict), Nodes: nodes, Units: len(d.Units), Volumes: d.Volumes, MoreVolumes: d.MayOmitVolumes()})
 		if d.Action == placement.ActionDegrade && len(d.Units) > 0 { // the copies may be back before the next look
 			f := fault(incident.Behind, at, s.Name(d.Units[0].Secondary))
 			f.Over, f.Until = true, at
@@ -146,15 +151,12 @@ func countUnit(f *incident.Fault, s *placement.State, id cluster.UnitID) {
 }
 
 func nameVolume(f *incident.Fault, s *placement.State, id cluster.VolumeID) {
-	if len(f.Volumes) >= incident.Listed {
-		return
-	}
-	if v := s.Volume(id); v != nil && !slices.Contains(f.Volumes, v.Name) {
-		f.Volumes = append(f.Volumes, v.Name)
+	if v := s.Volume(id); v != nil {
+		f.NameVolume(v.Name)
 	}
 }
 
-func seeVerdicts(seen *incident.Observation, e Evidence) {
+func (o *observer) seeVerdicts(seen *incident.Observation, e Evidence) {
 	s, alive := e.State, map[string]bool{} // by rack
 	for _, n := range s.Nodes() {
 		alive[n.Rack] = alive[n.Rack] || !n.Removed && !n.Down
@@ -182,8 +184,13 @@ func seeVerdicts(seen *incident.Observation, e Evidence) {
 				f.Stranded += last.Status.Traffic.Clients
 			}
 		}
+		// Only once: that takes a pass over the volumes, and the gateway's clients soon leave it.
+		if aboutGateway := v.Kind == cluster.VerdictGateway || len(v.Servers) == 0; aboutGateway && v.Epoch > o.named {
+			f.Volumes = o.planner.VolumesOf(v)
+		}
 		seen.Faults = append(seen.Faults, f)
 	}
+	o.named = s.Epoch()
 }
 
 // suddenFor is how long after a gateway's last fresh report a fault may open its incident.

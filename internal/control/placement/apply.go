@@ -291,6 +291,9 @@ func (t *txn) decide(d Decision) {
 // namedVolumes bounds Decision.Volumes.
 const namedVolumes = 200
 
+// MayOmitVolumes reports whether the decision may concern more volumes than it names.
+func (d *Decision) MayOmitVolumes() bool { return len(d.Volumes) >= namedVolumes }
+
 func (s *State) volumesOf(units iter.Seq[cluster.UnitID]) []string {
 	seen := map[cluster.VolumeID]bool{}
 	var names []string

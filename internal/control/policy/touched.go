@@ -8,22 +8,19 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// VolumesOf returns the sorted names of the volumes that a verdict's fault can touch. They are those with a copy
-// on one of its servers, and their clones; and if it is about a gateway, those with a client there. The caller must not change them.
+// VolumesOf returns the sorted names of the volumes that a verdict's fault can touch. If it is about a gateway, they are
+// those with a client there. Otherwise they are those with a copy on one of its servers, and their clones. The caller must not change them.
 func (b *Planner) VolumesOf(v placement.Standing) []string {
 	if b.volumes.epoch != b.state.Epoch() {
 		b.volumes = volumeCache{epoch: b.state.Epoch(), names: map[cluster.Epoch][]string{}}
 	}
+	if v.Kind == cluster.VerdictGateway || len(v.Servers) == 0 {
+		return slices.Compact(slices.Sorted(slices.Values(b.volumesThrough(v.Gateways))))
+	}
 	if _, known := b.volumes.names[v.Epoch]; !known {
 		b.volumes.names[v.Epoch] = b.state.WithClones(b.state.VolumesOn(v.Servers))
 	}
-	names := b.volumes.names[v.Epoch]
-	if v.Kind == cluster.VerdictGateway || len(v.Servers) == 0 {
-		names = slices.Concat(names, b.volumesThrough(v.Gateways))
-		slices.Sort(names)
-		names = slices.Compact(names)
-	}
-	return names
+	return b.volumes.names[v.Epoch]
 }
 
 // volumeCache remembers, for one epoch, what takes a search of the log's state.

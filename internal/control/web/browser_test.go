@@ -126,7 +126,7 @@ func TestTheKeyboardSearchesAndPagesWhileThePageChanges(t *testing.T) {
 	press(kb.Tab + kb.Tab + kb.Tab + "REEL89")
 	b.Shows("volume-pager", "1–50 of 111")
 
-	b.Do(chromedp.Focus(chromedp.CSS("#volume-pager a")))
+	b.Do(chromedp.Focus(chromedp.CSS("#volume-pager a:not(.off)")))
 	press(kb.Enter)
 	b.Shows("volume-pager", "51–100 of 111")
 	press(kb.Enter) // the link has kept the focus

@@ -99,6 +99,17 @@ func (f *fake) populate(volumes int) {
 	f.matrix.OtherCuts = []admin.Cuts{{Node: "m2", From: []string{"s7", hostile}}}
 }
 
+func (f *fake) volumeFor(args []byte) admin.Volume {
+	var asked struct{ Name string }
+	_ = json.Unmarshal(args, &asked)
+	for _, v := range f.volumes {
+		if v.Name == asked.Name {
+			return v
+		}
+	}
+	return admin.Volume{}
+}
+
 // incidentsFor heeds only the paging.
 func (f *fake) incidentsFor(args []byte) []admin.Incident {
 	var filter admin.IncidentFilter
@@ -133,6 +144,7 @@ func (f *fake) Call(_ context.Context, c admin.Call) (admin.Reply, error) {
 	result, err := json.Marshal(map[string]any{
 		"status": f.status, "matrix": f.matrix, "decisions": f.decisions,
 		"top": f.top, "volumes": f.volumes, "nodes": f.nodes, "capacity": f.capacity, "incidents": f.incidentsFor(c.Args),
+		"volume": f.volumeFor(c.Args), "placement": []admin.Unit{{Copies: []string{"s1", "s2"}, Current: 1}},
 		"traffic": []admin.TrafficPoint{{Time: time.Now()}},
 		"explain": admin.Explanation{Decision: f.decisions[1], Evidence: []string{"3 gateways miss s1."}, Alternatives: []string{"Not a link fault."}},
 	}[c.Op])

@@ -25,6 +25,7 @@ type lists struct {
 	top      shared[admin.Top]
 	volumes  shared[[]admin.Volume]
 	capacity shared[admin.Capacity]
+	details  details
 }
 
 // keepFor makes the leader's work for each second about the same at any size: see journal/design/the-page.md.
@@ -89,10 +90,12 @@ func number(r *http.Request, name string) int {
 	return max(n, 0)
 }
 
+func searchText(r *http.Request) string { return strings.TrimSpace(r.FormValue("search")) }
+
 // searchOf returns a test of whether each of the request's words is in one of a row's texts. Case does not matter.
 // The page's own links search for "volume=NAME" or "client=NAME", which only that very name meets.
 func searchOf(r *http.Request) func(volume string, clients []string, others ...string) bool {
-	search := r.FormValue("search")
+	search := searchText(r)
 	words := strings.Fields(strings.ToLower(search))
 	field, name, exact := strings.Cut(search, "=")
 	return func(volume string, clients []string, others ...string) bool {
@@ -190,7 +193,10 @@ func (l *lists) searchVolumes(r *http.Request) (any, error) {
 		}
 	}
 	slices.SortStableFunc(rows, func(a, b volume) int { return a.rank - b.rank })
-	return pageOf(rows, number(r, "offset"), pageRows, top).aged(l.volumes.age()), err
+	if err != nil {
+		return nil, err
+	}
+	return l.withDetail(r, pageOf(rows, number(r, "offset"), pageRows, top).aged(l.volumes.age()))
 }
 
 func describeVolume(of *admin.Volume, uses []admin.Activity) volume {
@@ -205,7 +211,7 @@ func describeVolume(of *admin.Volume, uses []admin.Activity) volume {
 
 // incidents returns the newest first.
 func (l *lists) incidents(r *http.Request) (any, error) {
-	found, err := l.client.Incidents(r.Context(), admin.IncidentFilter{Search: r.FormValue("search"),
+	found, err := l.client.Incidents(r.Context(), admin.IncidentFilter{Search: searchText(r),
 		Harmful: r.FormValue("harmful") != "", Before: uint64(number(r, "before")), Last: pageIncidents + 1})
 	slices.Reverse(found)
 	return map[string]any{"rows": found[:min(len(found), pageIncidents)], "more": len(found) > pageIncidents}, err

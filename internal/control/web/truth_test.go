@@ -64,7 +64,7 @@ func TestTheLineUnderTheMatrixFollowsItsLink(t *testing.T) {
 func TestLinksBetweenViewsMatchWholeNames(t *testing.T) {
 	_, b := open(t, "volumes", func(f *fake) { f.volumes[0].Name, f.top.Rows[0].Volume = "e", "e" })
 	b.Shows("volume-pager", "of 5")
-	b.Do(chromedp.Click(chromedp.CSS("#volume-list a")))
+	b.Do(chromedp.Click(chromedp.CSS(`#volume-list a[href^="#clients"]`)))
 	b.Shows("client-pager", "1–1 of 1")
 	b.Do(chromedp.Click(chromedp.CSS("#client-list a")))
 	b.Shows("volume-pager", "1–1 of 1")
@@ -109,4 +109,49 @@ func TestNotesHaveNoBackticksAndTheHeaderNoDeadLeader(t *testing.T) {
 func TestALongListSaysHowOldItIs(t *testing.T) {
 	_, b := open(t, "volumes", func(f *fake) { f.populate(9000) })
 	b.Shows("volume-pager", " s ago)")
+}
+
+func TestAViewShowsNoRowsOfAnEarlierVisit(t *testing.T) {
+	f, b := open(t, "volumes", func(f *fake) { f.timeout = time.Second })
+	b.Shows("volume-list", "reel4 healthy")
+	b.Visit("overview")
+	b.Shows("legend", "up")
+	f.with(func() { f.silent = true })
+	b.Visit("volumes")
+	b.Shows("banner", "no answer from the managers")
+	if b.Shows("loading", "Asking the managers"); b.Text("volume-list") != "" {
+		t.Errorf("it shows the old rows: %s", b.Text("volume-list"))
+	}
+	f.with(func() { f.silent, f.volumes[4].Units = false, admin.UnitCounts{Total: 1, Unavailable: 1} })
+	b.Shows("volume-list", "reel4 unavailable")
+}
+
+func TestAVolumeAmongThousandsOpensToItsServersAndItsParent(t *testing.T) {
+	_, b := open(t, "volumes?search=volume%3Dreel8999+", func(f *fake) {
+		f.volumes, f.top.Rows, f.nodes = nil, nil, nil
+		f.populate(9000)
+		f.volumes[8999].Parent, f.volumes[8999].Units.Unavailable, f.volumes[3].Units.Unavailable = "reel3@gold", 2, 5
+		f.nodes[4].State = "down" // s2
+	})
+	b.Shows("volume-detail", "reel8999 is a clone of reel3@gold", "does not serve 5 units", "Leads s2 r2 down 0 1 0 s1 r1 up 1 0 1")
+	b.Do(chromedp.Click(chromedp.CSS("#volume-detail a")))
+	b.Shows("volume-detail", "The servers of reel3")
+}
+
+func TestAnIncidentSaysWhomItStrandedAndWhatItLeftOut(t *testing.T) {
+	_, b := open(t, "incidents", func(f *fake) {
+		last := &f.incidents[44]
+		last.Harmful, last.Stranded, last.Clients, last.Volumes, last.MoreVolumes = true, 1, []admin.HurtClient{}, []string{"reel1"}, true
+	})
+	b.Shows("incident-list", "Who was hurt 1 client needed another gateway.", "reel1, and others that were not kept", "Who waited briefly")
+}
+
+func TestNextKeepsTheFocusOnTheLastPage(t *testing.T) {
+	_, b := open(t, "volumes", func(f *fake) { f.populate(60) })
+	b.Shows("volume-pager", "1–50 of 65")
+	b.Do(chromedp.SendKeys(chromedp.CSS("#volume-pager a:last-child"), kb.Enter))
+	b.Shows("volume-pager", "51–65 of 65")
+	if focus := browser.Get(b, chromedp.Evaluate[string]("document.activeElement.innerText")); focus != "Next" {
+		t.Errorf("the focus is on %.40q", focus)
+	}
 }

@@ -60,6 +60,8 @@ type row struct {
 	samples  []sample  // oldest first
 	errors   int64
 	failedAt time.Time
+	// unserved is set from a fault until a request succeeds, or none waits. Errors come only at the deadline, so most samples have none.
+	unserved bool
 }
 
 // end closes the current sample, and starts the next.
@@ -82,6 +84,8 @@ func (r *row) end(now time.Time) *sample {
 	if failed := Errors(&r.current); failed > 0 {
 		r.errors, r.failedAt = r.errors+failed, now
 	}
+	succeeded := Requests(&r.current) > Errors(&r.current)
+	r.unserved = !succeeded && r.current.Unfinished > 0 && (r.unserved || faults(&r.current) > 0)
 	r.samples = append(slices.Delete(r.samples, 0, max(0, len(r.samples)+1-window)), sample{Served: r.current, lasted: now.Sub(r.began)})
 	r.current, r.began = wire.Served{}, now
 	last := &r.samples[len(r.samples)-1]
@@ -99,7 +103,9 @@ func (r *row) recent() (sum sample) {
 }
 
 func (s *sample) rates() wire.Rates {
-	rate := func(n int64) int64 { return int64(math.Ceil(float64(n) / max(s.lasted, Every).Seconds())) }
+	rate := func(n int64) int64 { // a trickle is not shown as nothing
+		return max(int64(math.Round(float64(n)/max(s.lasted, Every).Seconds())), min(n, 1))
+	}
 	return wire.Rates{ReadBytes: rate(s.ReadBytes), WrittenBytes: rate(s.WrittenBytes), Requests: rate(Requests(&s.Served))}
 }
 
@@ -109,7 +115,7 @@ func (s *sample) mean() time.Duration { return s.Time / time.Duration(max(Reques
 // state says how the client has fared in the last samples.
 func (r *row) state() wire.ClientState {
 	switch {
-	case r.count(func(s *sample) bool { return faults(&s.Served) > 0 }) > 0:
+	case r.unserved, r.count(func(s *sample) bool { return faults(&s.Served) > 0 }) > 0:
 		return wire.ClientFailing
 	case r.backlogged():
 		return wire.ClientBacklogged

@@ -48,6 +48,9 @@ func (t *Table) Open(now time.Time, use wire.Use, m *Meter, c Connection) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r := t.row(use, now)
+	if r.connections() == 0 { // its errors count from when it connected
+		r.errors = 0
+	}
 	r.conns = append(r.conns, &metered{Connection: c, meter: m})
 }
 

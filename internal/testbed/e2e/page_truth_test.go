@@ -53,3 +53,34 @@ func TestThePageShowsAFailingCloneAndWhatTheManagersCannotKnow(t *testing.T) {
 		r.expectSaid(command, " unknown")
 	}
 }
+
+func TestThePageFollowsAVolumeThroughItsTroubles(t *testing.T) {
+	r := newRig(t)
+	r.create(admin.NewVolume{Name: "os", Size: 1 << 20, UnitSize: 1 << 20})
+	r.scribble("os", 0, 4096)
+	r.do("snapshot create os gold")
+	r.do("volume clone os@gold vm1")
+	r.create(admin.NewVolume{Name: "film", Size: 1 << 20, UnitSize: 1 << 20})
+	page := r.openAsViewer()
+
+	r.must(r.connect(0, "film").Read(make([]byte, 4096), 0))
+	r.await("the reader", func(s admin.Status) bool { return s.Serving.Clients == 1 })
+	r.do("lab kill g1")
+	page.Visit("incidents?search=volume%3Dfilm")
+	page.Shows("incident-list", "g1 could not be reached", "Who was hurt 1 client needed another gateway.")
+	r.do("lab start g1")
+	r.calm()
+	r.do("volume rename film reel7")
+	page.Visit("incidents?search=volume%3Dreel7")
+	page.Shows("incident-list", "Volumes reel7")
+
+	server := r.units("os")[0].Copies[1]
+	r.do("lab kill " + server)
+	page.Visit("volumes?search=volume%3Dvm1")
+	page.Shows("volume-list", "vm1 on one copy")
+	page.Shows("volume-detail", "vm1 is a clone of os@gold")
+	page.Visit("volumes?search=volume%3Dos")
+	page.Shows("volume-detail", "Leads "+server+" ", " down ")
+	page.Visit("incidents?search=volume%3Dvm1")
+	page.Shows("incident-list", server+" could not be reached")
+}

@@ -18,6 +18,7 @@ const inputs = () => [...$(`${chosen()}-view`).querySelectorAll("input[name]")];
 let status = null;
 let received = performance.now();
 let failure = ""; // why the last poll got no answer
+let shown = "";   // the view whose rows are of this visit
 let timer = 0;    // of the one poll whose answer is still wanted
 
 function pollIn(delay) {
@@ -31,6 +32,7 @@ async function poll() {
     const [s, loaded] = await Promise.all([ask("status"), view.load(params)]);
     if (timer !== mine) return;
     [status, received, failure] = [s, performance.now(), ""];
+    reveal(chosen());
     view.show(loaded, s, params);
   } catch (error) {
     if (timer !== mine) return;
@@ -58,9 +60,16 @@ function tick() {
   fill($("source"), `leader ${current ? s.leader : "unknown"} · epoch ${s.epoch}`);
 }
 
+// reveal hides every other view. One that has yet to load would have the rows of an earlier visit, which nothing marks as old.
+function reveal(view) {
+  shown = view;
+  for (const name of views.keys()) $(`${name}-view`).hidden = name !== view;
+  $("loading").hidden = view !== "";
+}
+
 function arrive() {
   const { params } = place();
-  for (const name of views.keys()) $(`${name}-view`).hidden = name !== chosen();
+  if (shown !== chosen()) reveal("");
   for (const tab of $("tabs").children) set(tab, { "aria-current": tab.hash === `#${chosen()}` ? "page" : "false" });
   for (const input of inputs()) {
     if (input.type === "checkbox") input.checked = Boolean(params[input.name]);

@@ -1,4 +1,4 @@
-import { $, el, fill, table, badge, facts, number, some, rate, wait, duration, clock } from "./dom.js";
+import { $, el, fill, table, badge, facts, number, count, some, rate, wait, duration, clock } from "./dom.js";
 import { ask, link, withParams } from "./place.js";
 
 const latest = 2, namedClients = 8;
@@ -25,14 +25,15 @@ function describe(i, whole) {
     el("div.thirds",
       part("What was wrong", list(i.causes.map(c => [el("span.dim", `${c.found_late ? "by " : ""}${clock(c.start)} `), c.sentence])),
         i.busiest.length > 0 && [el("h4", "Busiest meanwhile"), list(i.busiest.map(b => `${b.client} on ${b.volume}, ${rate(b.bytes_per_second)}`))]),
-      part("Who was hurt",
+      part(i.harmful || hurt.length === 0 ? "Who was hurt" : "Who waited briefly",
         table(["Client", "Volume", "#Stall", "#Errors"], hurt.map(c => [c.client, c.volume, wait(c.longest_stall_ms), number(c.errors)])) ||
-          el("p.dim", "Nobody, as far as the gateways saw."),
+          !i.stranded_clients && el("p.dim", "Nobody, as far as the gateways saw."),
+        i.stranded_clients > 0 && el("p", `${count(i.stranded_clients, "client")} needed another gateway.`),
         i.client_count > hurt.length && el("p.dim", `and at least ${number(i.client_count - hurt.length)} more`),
         facts({
           "Longest stall": wait(i.longest_stall_ms),
           ...i.one_copy_seconds > 0 && { "On one copy": duration(i.one_copy_seconds) },
-          ...i.volumes.length > 0 && { "Volumes": some(i.volumes, i.volumes.length, whole ? Infinity : 6) },
+          ...i.volumes.length > 0 && { "Volumes": some(i.volumes, i.volumes.length, whole ? Infinity : 6) + (i.more_volumes ? ", and others that were not kept" : "") },
         })),
       part("What the managers did", i.reactions.length ? list(i.reactions.map(r => r.sentence)) : el("p.dim", "Nothing."))));
 }

@@ -26,10 +26,10 @@ export const capacity = {
       c.archives > 0 && tile(`In ${count(c.archives, "archive")}`, bytes(c.archive_bytes ?? 0)),
       tile("Snapshots", number(c.snapshots)),
       tile("Volumes in the trash", number(c.trashed_volumes)));
-    fill($("racks"), table(["Rack", "#Servers", "Used", "#Stored", "Its loss"],
-      c.racks.map(r => [linkTo("machines", "rack", r.name), number(r.servers), used(r), of(r), loss(r)])));
-    fill($("fullest"), table(["Server", "Rack", "Used", "#Stored"], c.servers.slice(0, fullest).map(s =>
-      [[linkTo("machines", "name", s.name), " ", full(s.name) && badge("bad", "full")], s.rack, used(s), of(s)])),
+    fill($("racks"), table(["Rack", "#Servers", "Used", "#Stored", "#Spare", "Its loss"],
+      c.racks.map(r => [linkTo("machines", "rack", r.name), number(r.servers), used(r), of(r), bytes(r.spare_bytes), loss(r)])));
+    fill($("fullest"), table(["Server", "Rack", "Used", "#Stored", "#Spare"], c.servers.slice(0, fullest).map(s =>
+      [[linkTo("machines", "name", s.name), " ", full(s.name) && badge("bad", "full")], s.rack, used(s), of(s), bytes(s.spare_bytes)])),
       c.unheard_servers.length > 0 && el("p.warn", `The use of ${some(c.unheard_servers)} is not known.`));
   },
 };
@@ -60,7 +60,7 @@ export const machines = {
   load: () => ask("nodes"),
   show(nodes, status, params) {
     const all = [...status.managers.map(m => ({ ...m, role: "manager" })), ...nodes];
-    const found = [...Map.groupBy(all, n => `${n.role} ${n.rack} ${n.machine ?? n.name}`).values()].filter(searchFor(params.search ?? ""))
+    const found = [...Map.groupBy(all, n => `${n.role} ${n.rack} ${n.machine ?? n.name}`).values()].filter(searchFor((params.search ?? "").trim()))
       .sort((a, b) => a.every(well) - b.every(well));
     const offset = params.offset > 0 && params.offset < found.length ? Math.floor(params.offset) : 0, rows = found.slice(offset, offset + size);
     fill($("machine-list"), table(["Machine", "Role", "Rack", "Nodes", "Used", "#Stored", "#Copies", "#Clients", "Address", "Release"], rows.map(row)));

@@ -119,7 +119,7 @@ export class Matrix {
       return el("li", swatch, `${tally[cell].toLocaleString("en")} ${name}`);
     }));
     this.#canvas.ariaLabel = `${count(this.#data.servers.length, "server")} by ` +
-      `${count(this.#data.gateways.length, "gateway")}: ${tally.X} links cut, ${tally["~"]} impaired, ${tally["?"]} unknown`;
+      `${count(this.#data.gateways.length, "gateway")}: ${count(tally.X, "link")} cut, ${tally["~"]} impaired, ${tally["?"]} unknown`;
   }
 
   #y(row) { return top + row * this.#h; }

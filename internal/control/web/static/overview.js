@@ -122,7 +122,7 @@ function showDecisions(decisions) {
 function entry(d) {
   const body = el("div.dim", "Loading…");
   const details = el("details", el("summary", el("span.dim", `${d.epoch}`), el("span.dim", clock(d.time)),
-    el("span", el(d.verdict ? "span.kind.bad" : "span.kind.dim", d.action), prose(d.reason))), body);
+    el("span", el(d.verdict && d.action !== "lift" ? "span.kind.bad" : "span.kind.dim", d.action), prose(d.reason))), body);
   const list = (title, items) => items.length ? [el("h3", title), el("ul", items.map(i => el("li", prose(i))))] : [];
   details.ontoggle = async () => {
     if (!details.open) return;

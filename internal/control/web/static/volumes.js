@@ -10,7 +10,19 @@ function health(v) {
 
 function owner(v) {
   if (!v.owner) return el("span.dim", v.shared ? "shared" : "none");
-  return [v.owner.identity, !v.owner.connected && el("span.warn", v.owner.gateway_down ? " (its gateway is down)" : " (not connected)")];
+  return [el("span.wraps", v.owner.identity), !v.owner.connected && el("span.warn", v.owner.gateway_down ? " (its gateway is down)" : " (not connected)")];
+}
+
+function parent(d) {
+  const source = linkTo("volumes", "volume", d.parent.split("@")[0], d.parent);
+  return el("p", `${d.name} is a clone of `, source, ", from which it reads whatever it has not written.",
+    d.parent_unavailable > 0 && el("span.warn", ` That volume does not serve ${count(d.parent_unavailable, "unit")}.`));
+}
+
+function detail(d) {
+  return [d.parent !== "" && parent(d), el("h4", `The servers of ${d.name}`), table(["Server", "Rack", "State", "#Current copies", "#Stale copies", "#Leads"],
+    d.servers.map(s => [linkTo("machines", "name", s.name), s.rack, badge(s.state === "up" ? "good" : "warn", s.state),
+      number(s.current), number(s.stale), number(s.primaries)]))];
 }
 
 function archive(a) {
@@ -25,9 +37,10 @@ export const volumes = {
   show(page) {
     fill($("volume-list"), silence(page), table(
       ["Volume", "Health", "Owner", "Clients", "#Traffic", "#Size", "#Copies", "#Snapshots", "Archive", "History"],
-      page.rows.map(v => [el("strong", v.name), health(v), owner(v),
+      page.rows.map(v => [el("strong", linkTo("volumes", "volume", v.name)), health(v), owner(v),
         v.client_count ? linkTo("clients", "volume", v.name, some(v.clients, v.client_count, 3)) : el("span.dim", "none"),
         rate(v.bytes_per_second), bytes(v.size), v.copies, number(v.snapshots), archive(v.archive), linkTo("incidents", "volume", v.name, "incidents")])));
     fill($("volume-pager"), pager(page));
+    fill($("volume-detail"), page.detail && detail(page.detail));
   },
 };

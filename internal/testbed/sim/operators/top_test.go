@@ -61,7 +61,7 @@ func TestTopListsEveryKindOfClientBusiestFirst(t *testing.T) {
 		if r := got.Rows[0]; r.Client != "busy" || r.Volume != "v" || r.IOPS < 6 || r.IOPS > 14 || r.Read < 6*4096 || r.P99 <= 0 {
 			s.Errorf("the busiest is %+v", r)
 		}
-		if r := got.Rows[1]; r.Gateway != "g3" || r.Written != 1366 || got.Rows[2].IOPS != 0 {
+		if r := got.Rows[1]; r.Gateway != "g3" || r.Written != 1365 || got.Rows[2].IOPS != 0 {
 			s.Errorf("the others are %+v", got.Rows[1:])
 		}
 		if sums := top(s, admin.TopFilter{By: "volume"}).Rows; len(sums) != 1 || sums[0].Connections != 4 {
