@@ -16,20 +16,22 @@ type budget struct {
 	tasks, units load
 }
 
+// load has a count for each machine and each rack, by their numbers.
 type load struct {
-	machines map[cluster.Machine]int
-	racks    map[string]int
-	all      int
+	machines, racks []int
+	all             int
 }
 
-func newLoad() load { return load{machines: map[cluster.Machine]int{}, racks: map[string]int{}} }
+func (f *Fleet) newLoad() load {
+	return load{machines: make([]int, len(f.machineNumbers)), racks: make([]int, len(f.racks))}
+}
 
 func (f *Fleet) newBudget() *budget {
-	b := &budget{Fleet: f, left: min(f.Settings.MovesCluster, tasksPerGateway*f.Gateways), tasks: newLoad(), units: newLoad()}
+	b := &budget{Fleet: f, left: min(f.Settings.MovesCluster, tasksPerGateway*f.Gateways), tasks: f.newLoad(), units: f.newLoad()}
 	for _, s := range f.servers {
 		if s != nil && s.UnitMoves > 0 {
-			b.units.machines[s.Machine()] += s.UnitMoves
-			b.units.racks[s.Rack] += s.UnitMoves
+			b.units.machines[s.machine] += s.UnitMoves
+			b.units.racks[s.rack] += s.UnitMoves
 			b.units.all += s.UnitMoves
 		}
 	}
@@ -38,7 +40,8 @@ func (f *Fleet) newBudget() *budget {
 }
 
 // parties returns the servers that a task reads or writes.
-func (b *budget) parties(t Task) (servers []*server) {
+func (b *budget) parties(t Task) []*server {
+	servers := make([]*server, 0, cluster.MaxShards)
 	copies := t.Work == wire.Rebuild && !slices.ContainsFunc(t.Targets, func(at cluster.ShardAt) bool {
 		return b.Condition(t.Set, at.Shard) != Whole
 	})
@@ -56,28 +59,30 @@ func (b *budget) parties(t Task) (servers []*server) {
 	return servers
 }
 
-// admit counts a task, if there is room for it.
-func (b *budget) admit(t Task, afterUnits bool) bool {
-	units := load{}
+// fits reports whether there is room for a task.
+func (b *budget) fits(t Task, afterUnits bool) bool {
+	share := 0
 	if afterUnits {
-		units = b.units
+		share = 1
 	}
-	if b.left == 0 || b.tasks.all+units.all >= b.Settings.MovesCluster {
+	full := func(s *server) bool {
+		return b.tasks.machines[s.machine]+share*b.units.machines[s.machine] >= b.Settings.MovesServer ||
+			b.tasks.racks[s.rack]+share*b.units.racks[s.rack] >= b.Settings.MovesRack
+	}
+	return b.left > 0 && b.tasks.all+share*b.units.all < b.Settings.MovesCluster && !slices.ContainsFunc(b.parties(t), full)
+}
+
+// admit counts a task, if it fits.
+func (b *budget) admit(t Task, afterUnits bool) bool {
+	if !b.fits(t, afterUnits) {
 		return false
 	}
-	parties, racks := b.parties(t), map[string]bool{}
-	for _, s := range parties {
-		machineFull := b.tasks.machines[s.Machine()]+units.machines[s.Machine()] >= b.Settings.MovesServer
-		if machineFull || b.tasks.racks[s.Rack]+units.racks[s.Rack] >= b.Settings.MovesRack {
-			return false
+	parties := b.parties(t)
+	for i, s := range parties {
+		b.tasks.machines[s.machine]++
+		if spread(parties[:i]).inRack(s.rack) == 0 {
+			b.tasks.racks[s.rack]++
 		}
-		racks[s.Rack] = true
-	}
-	for _, s := range parties {
-		b.tasks.machines[s.Machine()]++
-	}
-	for rack := range racks {
-		b.tasks.racks[rack]++
 	}
 	b.left, b.tasks.all = b.left-1, b.tasks.all+1
 	return true

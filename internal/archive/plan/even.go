@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -18,6 +19,9 @@ const (
 // even looks at the sets that need nothing else. It moves shards during a rebalance, and off a server that is over full-percent.
 func (p *planning) even(whole []candidate) {
 	emptiest, tries := p.emptiest(), 0
+	if !slices.ContainsFunc(p.servers, func(s *server) bool { return s.takes() && s.fullness(0)-emptiest >= unevenBy }) {
+		return
+	}
 	for _, i := range rand.New(rand.NewPCG(uint64(p.Clock), 0)).Perm(len(whole)) {
 		set := whole[i].Set
 		for shard, id := range set.Servers {
@@ -50,7 +54,7 @@ func (f *Fleet) emptiest() float64 {
 func (f *Fleet) muchEmptier(set *cluster.ShardSet, shard int) *server {
 	source, others := f.server(set.Servers[shard]), f.spreadWithout(set, shard)
 	return f.target(set, shard, func(s *server) bool {
-		return source.fullness(-set.Room())-s.fullness(set.Room()) < unevenBy || others.racks[s.Rack] > others.racks[source.Rack]
+		return source.fullness(-set.Room())-s.fullness(set.Room()) < unevenBy || others.inRack(s.rack) > others.inRack(source.rack)
 	})
 }
 
@@ -64,6 +68,7 @@ func (p *planning) startEvening(set *cluster.ShardSet, shard int, target *server
 	change := ChangeOf(set)
 	change.Start = []cluster.ShardMove{{ShardAt: at, Cause: cluster.ShardRebalance}}
 	p.Changes = append(p.Changes, change)
-	source.reserved, target.reserved = source.reserved-set.Room(), target.reserved+set.Room()
+	p.reserve(source, -set.Room())
+	p.reserve(target, set.Room())
 	return true
 }

@@ -3,6 +3,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,16 +39,24 @@ type Fleet struct {
 	// Gateways counts those that can work on sets.
 	Gateways int
 
-	servers  []*server // by NodeID
-	troubles map[placed]Condition
+	servers []*server // by NodeID
+	// racks has the servers that take shards, the emptiest of each rack first.
+	racks [][]*server
+	// A plan walks every shard, so it compares racks and machines by number.
+	rackNumbers    map[string]int
+	machineNumbers map[cluster.Machine]int
+	troubles       map[placed]Condition
 	// surplus has the servers that keep each shard beside its own.
 	surplus map[cluster.UnitID][]spareShard
 }
 
 type server struct {
 	Server
+	rack, machine int
 	// reserved is the room of the shards that it has yet to build.
 	reserved int64
+	// calm means that it has reported all its shards whole, and has no reason to give any up.
+	calm bool
 }
 
 type placed struct {
@@ -65,14 +74,24 @@ func (f *Fleet) Add(s Server) {
 	if short := int(s.ID) + 1 - len(f.servers); short > 0 {
 		f.servers = append(f.servers, make([]*server, short)...)
 	}
-	f.servers[s.ID] = &server{Server: s}
+	if f.troubles == nil {
+		f.troubles, f.surplus = map[placed]Condition{}, map[cluster.UnitID][]spareShard{}
+		f.rackNumbers, f.machineNumbers = map[string]int{}, map[cluster.Machine]int{}
+	}
+	added := &server{Server: s, rack: number(f.rackNumbers, s.Rack), machine: number(f.machineNumbers, s.Machine())}
+	f.servers[s.ID] = added
+	if added.rack == len(f.racks) {
+		f.racks = append(f.racks, nil)
+	}
+	if added.takes() {
+		f.racks[added.rack] = append(f.racks[added.rack], added)
+		f.reserve(added, 0)
+	}
 	if s.Status == nil || s.Status.Shards == nil {
 		return
 	}
-	if f.troubles == nil {
-		f.troubles, f.surplus = map[placed]Condition{}, map[cluster.UnitID][]spareShard{}
-	}
 	report := s.Status.Shards
+	added.calm = added.works() && !s.Draining && !s.Shunned && len(report.Lacking)+len(report.Damaged) == 0
 	for _, id := range report.Lacking {
 		f.troubles[placed{s.ID, id}] = Lacking
 	}
@@ -81,6 +100,25 @@ func (f *Fleet) Add(s Server) {
 	}
 	for _, ref := range report.Surplus {
 		f.surplus[ref.Unit] = append(f.surplus[ref.Unit], spareShard{s.ID, ref.Digest})
+	}
+}
+
+// number returns a key's place in the order of first sight.
+func number[K comparable](numbers map[K]int, key K) int {
+	if _, seen := numbers[key]; !seen {
+		numbers[key] = len(numbers)
+	}
+	return numbers[key]
+}
+
+// reserve promises some of a server's room, and keeps its rack in order.
+func (f *Fleet) reserve(s *server, bytes int64) {
+	s.reserved += bytes
+	rack := f.racks[s.rack]
+	if i := slices.Index(rack, s); i >= 0 {
+		rack = slices.Delete(rack, i, i+1)
+		i, _ = slices.BinarySearchFunc(rack, s.fullness(0), func(o *server, fullness float64) int { return cmp.Or(cmp.Compare(o.fullness(0), fullness), -1) })
+		f.racks[s.rack] = slices.Insert(rack, i, s)
 	}
 }
 
@@ -126,6 +164,8 @@ func (f *Fleet) Condition(set *cluster.ShardSet, shard int) Condition {
 	switch {
 	case s == nil || s.DiskLost:
 		return Gone
+	case s.calm && set.Encoded() && s.Status.Shards.AsOf >= set.Dated:
+		return Whole
 	case !s.works():
 		return Away
 	case !set.Encoded():
@@ -134,9 +174,6 @@ func (f *Fleet) Condition(set *cluster.ShardSet, shard int) Condition {
 	report := s.Status.Shards
 	if report == nil || report.AsOf < set.Dated {
 		return Away
-	}
-	if len(report.Lacking)+len(report.Damaged) == 0 {
-		return Whole
 	}
 	condition, listed := f.troubles[placed{s.ID, set.ID.Shard(shard)}]
 	if !listed && report.Truncated {
@@ -185,7 +222,7 @@ func (f *Fleet) keepsSurplus(id cluster.NodeID, set *cluster.ShardSet, shard int
 func (f *Fleet) Reserve(sets []*cluster.ShardSet) {
 	reserve := func(id cluster.NodeID, bytes int64) {
 		if s := f.server(id); s != nil {
-			s.reserved += bytes
+			f.reserve(s, bytes)
 		}
 	}
 	for _, set := range sets {

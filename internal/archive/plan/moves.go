@@ -102,8 +102,8 @@ func (f *Fleet) wanted(set *cluster.ShardSet, shard int, h Health) cluster.Shard
 func (f *Fleet) crowds(set *cluster.ShardSet, shard int) bool {
 	own, inRack := f.server(set.Servers[shard]), 0
 	for _, id := range set.Servers[:shard] {
-		if other := f.server(id); other.Rack == own.Rack {
-			if inRack++; inRack == cluster.Parity || other.Machine() == own.Machine() {
+		if other := f.server(id); other.rack == own.rack {
+			if inRack++; inRack == cluster.Parity || other.machine == own.machine {
 				return true
 			}
 		}
@@ -145,7 +145,8 @@ func (f *Fleet) starts(in Input, h Health) (moves []cluster.ShardMove, wait Wait
 		}
 		if target != nil {
 			move := cluster.ShardMove{ShardAt: cluster.ShardAt{Shard: shard, Server: target.ID}, Cause: cause}
-			moves, set.Moves, target.reserved = append(moves, move), append(set.Moves, move), target.reserved+set.Room()
+			moves, set.Moves = append(moves, move), append(set.Moves, move)
+			f.reserve(target, set.Room())
 		}
 	}
 	return moves, wait
@@ -180,7 +181,7 @@ func (f *Fleet) rebuildElsewhere(in Input, set *cluster.ShardSet, shard int, h H
 // target leaves out the servers that keep another of the set's shards, which could not take it back if it were needed.
 func (f *Fleet) target(set *cluster.ShardSet, shard int, unless func(*server) bool) *server {
 	others := f.spreadWithout(set, shard)
-	return f.choose(&others, set.Room(), func(s *server) bool {
+	return f.choose(others, set.Room(), func(s *server) bool {
 		if unless != nil && unless(s) {
 			return true
 		}

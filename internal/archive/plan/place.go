@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -13,42 +14,29 @@ import (
 // The rule: a machine has at most one shard of a set, and a rack at most cluster.Parity. Each shard goes
 // to a rack with the fewest, so that a rack has no more than its even share wherever the machines allow that.
 
-// spread counts some of a set's shards by where they are.
-type spread struct {
-	machines []cluster.Machine
-	racks    map[string]int
-}
+// spread has the servers that count against the rule for some of a set's shards.
+type spread []*server
 
-func (p *spread) add(s *server) {
-	if p.racks == nil {
-		p.racks = map[string]int{}
+func (p spread) inRack(rack int) (count int) {
+	for _, s := range p {
+		if s.rack == rack {
+			count++
+		}
 	}
-	p.machines = append(p.machines, s.Machine())
-	p.racks[s.Rack]++
+	return count
 }
 
-func (p *spread) admits(s *server) bool {
-	return p.racks[s.Rack] < cluster.Parity && !slices.Contains(p.machines, s.Machine())
+func (p spread) admits(s *server) bool {
+	return p.inRack(s.rack) < cluster.Parity && !slices.ContainsFunc(p, func(o *server) bool { return o.machine == s.machine })
 }
 
-// spreadWithout counts a set's other shards. One that moves counts at both ends, since the move may be given up.
+// spreadWithout counts a set's other shards, each where it will be once any move has ended.
+// If that move is given up, the rule may be broken, and a later one mends that.
 func (f *Fleet) spreadWithout(set *cluster.ShardSet, shard int) (p spread) {
 	for i, id := range set.Servers {
-		source := f.server(id)
-		move, moves := set.MoveOf(i)
-		target := f.server(move.Server)
-		if i == shard {
-			continue
-		}
-		if target != nil {
-			p.add(target)
-		}
-		switch {
-		case source == nil || source.DiskLost || moves && move.Cause.Loss():
-		case target != nil && target.Rack == source.Rack:
-			p.machines = append(p.machines, source.Machine())
-		default:
-			p.add(source)
+		move, _ := set.MoveOf(i)
+		if s := f.server(cmp.Or(move.Server, id)); i != shard && s != nil && !s.DiskLost {
+			p = append(p, s)
 		}
 	}
 	return p
@@ -65,32 +53,32 @@ func (s *server) fullness(more int64) float64 {
 func (s *server) takes() bool { return s != nil && s.Takes && s.works() }
 
 // choose returns the emptiest server that may have another shard, of the racks with the fewest. It returns nil if there is none.
-func (f *Fleet) choose(p *spread, bytes int64, unless func(*server) bool) (best *server) {
-	for _, s := range f.servers {
-		if !s.takes() || f.spare(s) < bytes+cluster.ChunkSize {
+func (f *Fleet) choose(p spread, bytes int64, unless func(*server) bool) (best *server) {
+	fewest := cluster.Parity - 1
+	fits := func(s *server) bool {
+		return f.spare(s) >= bytes+cluster.ChunkSize && p.admits(s) && (unless == nil || !unless(s))
+	}
+	for rack, servers := range f.racks {
+		count := p.inRack(rack)
+		if count > fewest {
 			continue
 		}
-		if best != nil {
-			if ahead := p.racks[s.Rack] - p.racks[best.Rack]; ahead > 0 || ahead == 0 && s.fullness(bytes) >= best.fullness(bytes) {
-				continue
-			}
-		}
-		if p.admits(s) && (unless == nil || !unless(s)) {
-			best = s
+		if i := slices.IndexFunc(servers, fits); i >= 0 && (best == nil || count < fewest || servers[i].fullness(bytes) < best.fullness(bytes)) {
+			best, fewest = servers[i], count
 		}
 	}
 	return best
 }
 
-// places returns how many shards of one set some servers could have.
+// places returns how many shards of one set some servers could have, up to cluster.MaxShards.
 func (f *Fleet) places(counts func(*server) bool) int {
 	var p spread
 	for _, s := range f.servers {
-		if s != nil && counts(s) && p.admits(s) {
-			p.add(s)
+		if s != nil && len(p) < cluster.MaxShards && counts(s) && p.admits(s) {
+			p = append(p, s)
 		}
 	}
-	return len(p.machines)
+	return len(p)
 }
 
 // Allows returns why the servers that take new copies cannot hold a set of a code, if so.
@@ -131,13 +119,12 @@ func (f *Fleet) Place(c cluster.Code, data []int64) ([]*cluster.ShardSet, error)
 		set := &cluster.ShardSet{Data: bytes, Stored: Estimate(c, bytes)}
 		var p spread
 		for range c.Shards() {
-			s := f.choose(&p, set.Room(), nil)
+			s := f.choose(p, set.Room(), nil)
 			if s == nil {
 				return nil, f.errNoRoom(c, needs, spare)
 			}
-			p.add(s)
-			// Even an empty shard counts for something, so that the empty sets are spread too.
-			set.Servers, s.reserved = append(set.Servers, s.ID), s.reserved+max(set.Room(), cluster.BlockSize)
+			p, set.Servers = append(p, s), append(set.Servers, s.ID)
+			f.reserve(s, max(set.Room(), cluster.BlockSize)) // so that the empty sets are spread too
 		}
 		sets[i] = set
 	}

@@ -77,7 +77,8 @@ func (c candidate) urgency() int {
 // Plan takes every set. Room must have been reserved for them.
 func (f *Fleet) Plan(sets []Input) Plan {
 	p := planning{Fleet: f, Plan: Plan{Waits: map[cluster.VolumeID]Wait{}}, budget: f.newBudget()}
-	var busy, whole []candidate
+	var busy []candidate
+	whole := make([]candidate, 0, len(sets))
 	for _, in := range sets {
 		if c := (candidate{in, f.Health(in.Set)}); f.isSettled(c) {
 			whole = append(whole, c)
@@ -92,8 +93,8 @@ func (f *Fleet) Plan(sets []Input) Plan {
 	for _, c := range busy {
 		p.tend(c)
 	}
-	for _, c := range slices.Concat(busy, whole) {
-		if task := (Task{Set: c.Set, Work: wire.Verify, Purpose: wire.ForUpkeep}); c.Verify && p.budget.admit(task, true) {
+	for _, in := range sets {
+		if task := (Task{Set: in.Set, Work: wire.Verify, Purpose: wire.ForUpkeep}); in.Verify && p.budget.admit(task, true) {
 			p.Tasks = append(p.Tasks, task)
 		}
 	}
@@ -107,7 +108,7 @@ func (f *Fleet) isSettled(c candidate) bool {
 		return false
 	}
 	for shard := range set.Servers {
-		if f.wanted(set, shard, c.health) != "" {
+		if s := f.server(set.Servers[shard]); (!s.calm || f.crowds(set, shard)) && f.wanted(set, shard, c.health) != "" {
 			return false
 		}
 	}
@@ -143,15 +144,16 @@ func (p *planning) tend(c candidate) {
 		p.Changes = append(p.Changes, change)
 		return
 	}
-	if p.budget.left == 0 {
-		return
+	afterUnits := c.health.Spare() > 0 || !set.Checked
+	if p.budget.left == 0 || c.health.Unreadable() > 0 && len(set.Moves) == 0 && !p.budget.fits(Task{Set: set}, afterUnits) {
+		return // no decoding would be admitted, so no target need be sought
 	}
 	starts, wait := p.starts(c.Input, c.health)
 	p.wait(set, wait)
 	task, wait := p.taskOf(c, starts)
 	p.wait(set, wait)
 	switch needsWork := task.Work != 0; {
-	case needsWork && (c.Resting || !p.budget.admit(task, c.health.Spare() > 0 || !set.Checked)):
+	case needsWork && (c.Resting || !p.budget.admit(task, afterUnits)):
 	case len(starts) > 0:
 		change.Start = starts
 		p.Changes = append(p.Changes, change)
