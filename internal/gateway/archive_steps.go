@@ -27,23 +27,24 @@ type archivedSnapshot struct {
 	id     cluster.SnapshotID
 }
 
-func (s archivedSnapshot) call(op wire.IOOp, x cluster.Extent) reply {
-	h := heir{d: s.g.dispatcher, p: newPiece(wire.IO{}, terms{}.lasting(time.Now(), s.g.pipeline.deadline()))}
-	return h.call(h.piece(wire.IO{Op: op, Unit: cluster.UnitOf(s.volume.ID, x.Unit), Offset: x.Offset, Length: x.Length, Snapshot: s.id}))
+func (s archivedSnapshot) call(op wire.IOOp, x cluster.Extent) (reply, wire.Timed) {
+	h := heir{d: s.g.dispatcher, p: newPiece(wire.IO{Scheduled: true}, terms{}.lasting(time.Now(), s.g.pipeline.deadline()))}
+	r := h.call(h.piece(wire.IO{Op: op, Unit: cluster.UnitOf(s.volume.ID, x.Unit), Offset: x.Offset, Length: x.Length, Snapshot: s.id}))
+	return r, h.p.timed
 }
 
 // Read implements coder.Snapshot.
-func (s archivedSnapshot) Read(offset, length int64) (buf.Buf, wire.Code) {
+func (s archivedSnapshot) Read(offset, length int64) (buf.Buf, wire.Timed, wire.Code) {
 	var whole buf.Buf
 	for at := int64(0); at < length; {
 		x := s.volume.Layout().Locate(offset + at)
 		x.Length = min(x.Length, length-at, cluster.ChunkSize-x.Offset%cluster.ChunkSize)
-		r := s.call(wire.Read, x)
+		r, timed := s.call(wire.Read, x)
 		if r.code == wire.OK && int64(len(r.body.B)) != x.Length {
 			r.code = wire.NeedsParent
 		}
 		if r.code == wire.OK && x.Length == length {
-			return r.body, wire.OK
+			return r.body, timed, wire.OK
 		}
 		if at == 0 {
 			whole = buf.Get(int(length))
@@ -51,10 +52,10 @@ func (s archivedSnapshot) Read(offset, length int64) (buf.Buf, wire.Code) {
 		at += int64(copy(whole.B[at:], r.body.B))
 		if r.body.Release(); r.code != wire.OK {
 			whole.Release()
-			return buf.Buf{}, r.code
+			return buf.Buf{}, wire.Timed{}, r.code
 		}
 	}
-	return whole, wire.OK
+	return whole, wire.Timed{}, wire.OK
 }
 
 // mapsAtOnce bounds the units that are mapped side by side.
@@ -95,7 +96,7 @@ func (s archivedSnapshot) Stored(offset, length int64) ([]bool, wire.Code) {
 // dataIn returns the parts of a unit's range that are not holes.
 func (s archivedSnapshot) dataIn(x cluster.Extent) (data []cluster.Extent, _ wire.Code) {
 	for x.Length > 0 {
-		r := s.call(wire.Map, x)
+		r, _ := s.call(wire.Map, x)
 		extents := r.extents()
 		if len(extents) == 0 {
 			return nil, cmp.Or(r.code, wire.Invalid)

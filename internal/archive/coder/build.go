@@ -21,7 +21,7 @@ func (s *step) encode(ctx context.Context) error {
 	s.result.Digests = make([]cluster.Digest, len(s.Set.Servers))
 	hasData := func(_ int, stored []bool) bool { return slices.Contains(stored, true) }
 	return s.eachRow(ctx, true, hasData, func(ctx context.Context, row int, stored []bool) error {
-		cs, err := s.snapshot.readRow(row, stored)
+		cs, err := s.snapshot.readRow(ctx, row, stored)
 		if err != nil {
 			return err
 		}
@@ -55,7 +55,14 @@ func (s *step) write(ctx context.Context, at cluster.ShardAt, row int, chunk buf
 	}
 	header := wire.Marshal(wire.ShardWrite{Unit: s.Set.ID.Shard(at.Shard), Epoch: s.Set.Epoch, Row: row, Hash: hash, Purpose: s.Purpose})
 	for began := time.Now(); !s.hasFailed(at.Shard); wait.Sleep(ctx, timing.Stall) {
-		switch outcome := call(ctx, s.bulk(at.Server), upkeepPatience, wire.KindShardWrite, header, chunk).code; {
+		crossing := s.out.enter(ctx)
+		answer := call(ctx, s.bulk(at.Server), upkeepPatience, wire.KindShardWrite, header, chunk)
+		var timed wire.Timed
+		if answer.code == wire.OK && hash != 0 {
+			timed.Cut(answer.header)
+		}
+		crossing.end(timed, s.Purpose)
+		switch outcome := answer.code; {
 		case outcome == wire.OK:
 			s.counts.built.Add(uint64(len(chunk.B)))
 			return nil
@@ -136,7 +143,7 @@ func (s *step) rebuildRow(ctx context.Context, row int, stored []bool, targets [
 	}
 	cs, err := s.decodeRow(ctx, row, shards)
 	if cs == nil && err == nil && s.HasSnapshot { // a digest shows whether that has given the right bytes
-		cs, _ = s.snapshot.readRow(row, stored)
+		cs, _ = s.snapshot.readRow(ctx, row, stored)
 	}
 	if cs == nil {
 		s.note(func(r *wire.ArchiveStepped) { r.Lost++ })

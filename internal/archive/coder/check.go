@@ -35,7 +35,7 @@ func (s *step) checkRow(ctx context.Context, row int, stored []bool) error {
 	if err := g.read(ctx, g.readable(g.all()), true); err != nil {
 		return err
 	}
-	want, err := g.expected(stored)
+	want, err := g.expected(ctx, stored)
 	if want == nil {
 		s.note(func(r *wire.ArchiveStepped) { r.Lost++ })
 		return err
@@ -60,9 +60,9 @@ func (s *step) checkRow(ctx context.Context, row int, stored []bool) error {
 }
 
 // expected encodes the row afresh: from the snapshot, or for a Verify from the shards' own data. It is nil if that cannot be read.
-func (g *gathering) expected(stored []bool) (chunks, error) {
+func (g *gathering) expected(ctx context.Context, stored []bool) (chunks, error) {
 	if g.Work == wire.Compare {
-		return g.snapshot.readRow(g.row, stored)
+		return g.snapshot.readRow(ctx, g.row, stored)
 	}
 	cs := make(chunks, len(g.parts))
 	for i := range g.Archive.Code.Data() {

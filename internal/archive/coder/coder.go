@@ -22,6 +22,8 @@ type Coder struct {
 	link   *link.Node
 	counts counters
 	maps   rowMaps
+	// in and out pace the steps' reads and writes.
+	in, out window
 
 	mu   sync.Mutex
 	view *member.View
@@ -58,12 +60,15 @@ func (c *Coder) Apply(view *member.View, d *cluster.Delta) {
 			}
 		}
 	}
-	for _, id := range d.DeletedVolumes { // an archive that is destroyed is among them
-		maps.DeleteFunc(c.readable, func(_ cluster.VolumeID, a cluster.ArchiveOrigin) bool { return a.ID == id || a.Volume == id })
-		for i := 0; i < cluster.MaxSets && c.sets[cluster.SetOf(id, i)] != nil; i++ {
-			delete(c.sets, cluster.SetOf(id, i))
-		}
+	if len(d.DeletedVolumes) == 0 {
+		return
 	}
+	deleted := map[cluster.VolumeID]bool{} // an archive that is destroyed is among them
+	for _, id := range d.DeletedVolumes {
+		deleted[id] = true
+	}
+	maps.DeleteFunc(c.readable, func(_ cluster.VolumeID, a cluster.ArchiveOrigin) bool { return deleted[a.ID] || deleted[a.Volume] })
+	maps.DeleteFunc(c.sets, func(id cluster.SetID, _ *cluster.ShardSet) bool { return deleted[id.Archive()] })
 }
 
 // locate returns the set with a byte of an archive. The code is NoRoute for one whose record is lacking.

@@ -72,9 +72,12 @@ func (g *gathering) read(ctx context.Context, shards []int, fromDisk bool) error
 		reads.Go(func() error {
 			q := wire.ShardRead{ShardRef: wire.RefOf(g.Set, i), Offset: int64(g.row) * cluster.ChunkSize, Length: cluster.ChunkSize,
 				Purpose: g.Purpose, FromDisk: fromDisk}
+			crossing := g.in.enter(ctx)
 			o := call(ctx, g.bulk(g.Set.Servers[i]), upkeepPatience, wire.KindShardRead, q.Append(nil), noBody)
 			defer o.body.Release()
-			switch r := parseReply(i, q.Length, o.code, o.header, o.body); {
+			r := parseReply(i, q.Length, o.code, o.header, o.body)
+			crossing.end(r.timed, g.Purpose)
+			switch {
 			case r.code == wire.OK:
 				g.data[i], g.parts[i] = r.data, code.Part{Data: r.data.B, Bad: r.bad}
 				g.note(func(result *wire.ArchiveStepped) { result.BadBlocks += r.bad.Count() })

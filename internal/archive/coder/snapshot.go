@@ -1,6 +1,7 @@
 package coder
 
 import (
+	"context"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,8 @@ const leastMapped = 128
 // snapshotRows reads one set's rows from the snapshot.
 type snapshotRows struct {
 	Snapshot
+	window  *window
+	purpose wire.Purpose
 	archive cluster.ArchiveOrigin
 	// first is the set's offset in the volume.
 	first int64
@@ -82,14 +85,14 @@ func (cs chunks) addParity() error {
 }
 
 // readData returns a row without its parity. With no map, it reads every chunk.
-func (s *snapshotRows) readData(row int, stored []bool) (chunks, error) {
+func (s *snapshotRows) readData(ctx context.Context, row int, stored []bool) (chunks, error) {
 	cs := make(chunks, s.archive.Code.Shards())
 	var reads errgroup.Group
 	for i := range s.archive.Code.Data() {
 		offset := s.offset(row) + int64(i)*cluster.ChunkSize
 		if offset < s.archive.Size && (stored == nil || stored[i]) {
 			reads.Go(func() (err error) {
-				cs[i], err = s.readChunk(offset)
+				cs[i], err = s.readChunk(ctx, offset)
 				return err
 			})
 		}
@@ -102,8 +105,13 @@ func (s *snapshotRows) readData(row int, stored []bool) (chunks, error) {
 }
 
 // readChunk pads the volume's last with zeros.
-func (s *snapshotRows) readChunk(offset int64) (buf.Buf, error) {
-	data, outcome := s.Read(offset, min(cluster.ChunkSize, s.archive.Size-offset))
+func (s *snapshotRows) readChunk(ctx context.Context, offset int64) (buf.Buf, error) {
+	crossing := s.window.enter(ctx)
+	data, timed, outcome := s.Read(offset, min(cluster.ChunkSize, s.archive.Size-offset))
+	if len(data.B) < cluster.ChunkSize {
+		timed = wire.Timed{}
+	}
+	crossing.end(timed, s.purpose)
 	if outcome != wire.OK {
 		return buf.Buf{}, outcome
 	}
@@ -117,8 +125,8 @@ func (s *snapshotRows) readChunk(offset int64) (buf.Buf, error) {
 }
 
 // readRow returns a row with its parity.
-func (s *snapshotRows) readRow(row int, stored []bool) (chunks, error) {
-	cs, err := s.readData(row, stored)
+func (s *snapshotRows) readRow(ctx context.Context, row int, stored []bool) (chunks, error) {
+	cs, err := s.readData(ctx, row, stored)
 	if err != nil {
 		return nil, err
 	}

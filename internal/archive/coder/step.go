@@ -29,8 +29,8 @@ const (
 
 // Snapshot reads the one that an archive is of. Offsets are the volume's.
 type Snapshot interface {
-	// Read returns a range within one chunk. The caller releases it.
-	Read(offset, length int64) (buf.Buf, wire.Code)
+	// Read returns a range within one chunk. The caller releases it. The Timed is zero unless one call has read it all.
+	Read(offset, length int64) (buf.Buf, wire.Timed, wire.Code)
 	// Stored reports, for each chunk of a range of whole ones, whether it may have data. The last may end early.
 	Stored(offset, length int64) ([]bool, wire.Code)
 }
@@ -61,7 +61,7 @@ func (c *Coder) Step(ctx context.Context, q wire.ArchiveStep, snapshot Snapshot)
 	ctx, cancel := context.WithTimeout(ctx, longestStep)
 	defer cancel()
 	s := &step{Coder: c, ArchiveStep: q, view: c.currentView(), unheard: map[int]wire.Code{}}
-	s.snapshot = snapshotRows{Snapshot: snapshot, archive: q.Archive, first: int64(q.Set.ID.Index()) * q.Archive.Code.SetSize()}
+	s.snapshot = snapshotRows{Snapshot: snapshot, window: &c.in, purpose: q.Purpose, archive: q.Archive, first: int64(q.Set.ID.Index()) * q.Archive.Code.SetSize()}
 	s.result.Failed = map[int]wire.Code{}
 	var err error
 	switch q.Work {

@@ -35,6 +35,9 @@ func (k *Keeper) handleRead(call *link.Request) {
 		call.Reply(refusal, nil, buf.Buf{})
 		return
 	}
+	if r.Purpose != wire.ForClient {
+		call.Arrived = k.host.Timed(call).Answered
+	}
 	switch {
 	case r.FromDisk:
 		k.host.Spawn(func() { r.pay(k.readChecked(r.Unit, int(r.Offset/cluster.ChunkSize))) })

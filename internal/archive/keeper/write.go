@@ -16,7 +16,11 @@ import (
 const labelRow = cluster.SetRows
 
 func (k *Keeper) handleWrite(call *link.Request) {
-	k.host.Spawn(func() { call.Reply(k.write(call), nil, buf.Buf{}) })
+	call.Arrived = k.host.Timed(call).Answered
+	k.host.Spawn(func() {
+		outcome, timed := k.write(call), k.host.Timed(call)
+		call.Reply(outcome, timed.Append(nil), buf.Buf{})
+	})
 }
 
 // write returns once the row is durable, and has been paid for.

@@ -132,7 +132,7 @@ func ParseShardReply(header []byte) (timed Timed, bad Blocks, _ Code) {
 	return timed, bad, OK
 }
 
-// ShardWrite gives one row of a shard its body, which is a chunk, or empty for zeros. A repeat is harmless.
+// ShardWrite gives one row of a shard its body, which is a chunk, or empty for zeros. A repeat is harmless. The reply's header is a Timed.
 // The code is Stale or Busy unless Epoch is that of the server's record, and Denied if it would change a complete shard.
 type ShardWrite struct {
 	Unit  cluster.UnitID

@@ -54,7 +54,9 @@ func tell(t *testing.T, shape sim.Shape, v admin.NewVolume, script func(f *film)
 		clear(f.image[2*mib+block : 2*mib+4*block])
 		c := s.Connect("w1", "g1")
 		s.Must(c.Write(f.image[:9*mib], 0))
-		s.Must(c.Write(f.image[11*mib:], 11*mib))
+		for at := 11 * mib; at < len(f.image); at += 16 * mib {
+			s.Must(c.Write(f.image[at:min(at+16*mib, len(f.image))], int64(at)))
+		}
 		c.Disconnect(s.Context())
 		time.Sleep(2 * time.Second) // for every server's report
 		script(f)
