@@ -68,6 +68,20 @@ groups:
         annotations:
           summary: "Scheduled snapshots are failing, or were missed in the last day: `causeway status` names the volumes."
           runbook: docs/snapshots.md#schedules
+      - alert: CausewayArchiveUnreadable
+        expr: (max(causeway_cluster_archives_unreadable) or max(last_over_time(causeway_cluster_archives_unreadable[2m]))) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Too few shards of an archive are in reach: `causeway archive list` names their servers."
+          runbook: docs/archives.md#repair
+      - alert: CausewayArchiveDegraded
+        expr: (max(causeway_cluster_archives_degraded) or max(last_over_time(causeway_cluster_archives_degraded[2m]))) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "An archive has lacked shards for two hours: `causeway archive list` says what its repair waits for."
+          runbook: docs/archives.md#repair
       - alert: CausewayUnitsOnOneCopy
         expr: (max(causeway_cluster_units_degraded) or max(last_over_time(causeway_cluster_units_degraded[2m]))) > 0
         for: 15m

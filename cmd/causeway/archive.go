@@ -17,10 +17,8 @@ import (
 
 func init() {
 	register(func(a *app) *cobra.Command {
-		cmd := commandGroup("archive", "Keep an erasure-coded copy of a volume, which survives three lost disks",
-			a.archiveCreate(), a.archiveList(), a.archiveVerify(), a.archiveDelete(), a.archiveUndelete())
-		cmd.Hidden = true
-		return cmd
+		return commandGroup("archive", "Keep an erasure-coded copy of a volume, which survives three lost disks",
+			a.archiveCreate(), a.archiveList(), a.archiveShards(), a.archiveVerify(), a.archiveDelete(), a.archiveUndelete())
 	})
 }
 
@@ -163,6 +161,43 @@ func (a *app) printArchives(list []admin.Archive) {
 	}
 }
 
+func (a *app) archiveShards() *cobra.Command {
+	return a.inspect("shards VOLUME[@ARCHIVE]", "Show which servers have an archive's shards", cobra.ExactArgs(1),
+		func(ctx context.Context, c *admin.Client, args []string) error {
+			ref, err := splitArchive(args[0])
+			if err != nil {
+				return err
+			}
+			sets, err := c.ArchiveSets(ctx, ref)
+			if err != nil {
+				return err
+			}
+			return a.emit(sets, func() {
+				a.table("SET\tOFFSET\tSPARE\tDATA\tPARITY", func(row func(...any)) {
+					for i, set := range sets {
+						k := len(set.Shards) - cluster.Parity
+						row(i, formatSize(set.Offset), max(set.Spare, 0), describeShards(set.Shards[:k]), describeShards(set.Shards[k:]))
+					}
+				})
+			})
+		})
+}
+
+func describeShards(shards []admin.Shard) string {
+	var texts []string
+	for _, s := range shards {
+		text := orNone(s.Server)
+		if s.State != "whole" {
+			text += "(" + s.State + ")"
+		}
+		if s.MovingTo != "" {
+			text += ">" + s.MovingTo
+		}
+		texts = append(texts, text)
+	}
+	return strings.Join(texts, " ")
+}
+
 func describeArchiveState(x admin.Archive) string {
 	switch {
 	case x.State == admin.ArchiveEncoding:
@@ -177,6 +212,9 @@ func describeArchiveState(x admin.Archive) string {
 
 // printArchiveOf is a line of `volume show`.
 func (a *app) printArchiveOf(v admin.Volume) {
+	if p := v.ParentArchive; p != nil && p.Note() != "" {
+		a.printf("Its parent %s.\n", p.Note())
+	}
 	x := v.Archive
 	switch {
 	case x == nil:
@@ -196,8 +234,10 @@ func describeArchiveCounts(c admin.ArchiveCounts) string {
 	switch {
 	case c.Unreadable > 0:
 		text += fmt.Sprintf("; %d cannot be read in full", c.Unreadable)
+	case c.Spare != nil && *c.Spare <= 0:
+		text += "; the weakest has no shard to spare"
 	case c.Spare != nil:
-		text += fmt.Sprintf("; all survive %s", words.Count(max(*c.Spare, 0), "more lost disk"))
+		text += fmt.Sprintf("; all survive %s", words.Count(*c.Spare, "more lost disk"))
 	}
 	for _, more := range []struct {
 		count int
@@ -237,7 +277,7 @@ func (a *app) archiveVerify() *cobra.Command {
 }
 
 func findings(v admin.Verification) error {
-	met := fmt.Sprintf("%s could not be read, and %s were bad", words.Count(v.UnreadShards, "shard"), words.Count(v.BadBlocks, "block"))
+	met := fmt.Sprintf("%s and %s", words.Count(v.UnreadShards, "unreadable shard"), words.Count(v.BadBlocks, "bad block"))
 	switch {
 	case v.Sound:
 		return nil
@@ -246,10 +286,10 @@ func findings(v admin.Verification) error {
 	case v.UnreadSets > 0:
 		return fmt.Errorf("%s of shards could not be read, because %s: see `causeway archive list`", words.Count(v.UnreadSets, "set"), v.Cause)
 	case v.LostRows > 0:
-		return fmt.Errorf("%s cannot be decoded, since %s: bring back any server that is away, and see `causeway archive list`",
+		return fmt.Errorf("%s cannot be decoded, with %s: bring back any server that is away, and see `causeway archive list`",
 			words.Count(v.LostRows, "row"), met)
 	}
-	return fmt.Errorf("all the data can be read, but %s: `causeway archive list` shows their repair", met)
+	return fmt.Errorf("all the data can be read, but the archive has %s: `causeway archive list` follows the repair", met)
 }
 
 func (a *app) archiveDelete() *cobra.Command {

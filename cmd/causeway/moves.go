@@ -38,8 +38,11 @@ func (a *app) movesList() *cobra.Command {
 			return a.emit(s.Copies, func() {
 				if s.CopyCount > 0 {
 					a.printCopies(s, len(s.Copies))
-				} else {
+				} else if s.Archives.MovingShards == 0 {
 					a.printf("No move or resync is running.\n")
+				}
+				if n := s.Archives.MovingShards; n > 0 {
+					a.printf("Archives are moving %s: see `causeway archive list`.\n", words.Count(n, "shard"))
 				}
 				if s.MovesPaused {
 					a.printf("Moves are paused until `causeway moves resume`.\n")

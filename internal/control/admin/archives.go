@@ -16,8 +16,9 @@ import (
 )
 
 func (s *Service) handleArchives() {
-	s.archiving, s.guarding = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+	s.archiving = semaphore.NewWeighted(1)
 	handle(s, opArchives, func(_ context.Context, _ Call, of ofVolume) ([]Archive, error) { return s.listArchives(of.Volume) })
+	handleLarge(s, opArchiveSets, s.listSets)
 	handle(s, opPlanArchive, func(ctx context.Context, _ Call, n NewArchive) (ArchivePlan, error) {
 		p, err := s.planArchive(ctx, n)
 		return p.ArchivePlan, err

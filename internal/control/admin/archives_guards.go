@@ -100,26 +100,23 @@ func (s *Service) guardDrains(names []string) error {
 }
 
 // commitGuarded commits a command that may take servers away from archives.
-// Such commands take turns, since two that are harmless alone may not be together.
 func (s *Service) commitGuarded(ctx context.Context, c Call, cmd placement.Command) (placement.Result, error) {
-	if err := s.guarding.Acquire(ctx, 1); err != nil {
-		return placement.Result{}, err
+	var archived bool
+	s.manager.View(func(state *placement.State) { archived = len(state.ShardSets()) > 0 })
+	if !archived {
+		return s.commit(ctx, c, cmd)
 	}
-	defer s.guarding.Release(1)
-	var err error
-	switch {
-	case s.repeated(c):
-	case cmd.Drain != nil && cmd.Drain.On:
-		err = s.guardDrains([]string{cmd.Drain.Name})
-	case cmd.DrainAll != nil && cmd.DrainAll.On:
-		err = s.guardDrains(cmd.DrainAll.Servers)
-	case cmd.Maintain != nil && cmd.Maintain.On:
-		err = s.guardShards(ctx, cmd.Maintain.Servers, true, "take fewer servers at a time, or wait until `causeway archive list` shows more to spare")
-	case cmd.DiskLost != "":
-		err = s.guardShards(ctx, []string{cmd.DiskLost}, false, "its disk still works, so drain it instead")
-	}
-	if err != nil {
-		return placement.Result{}, err
-	}
-	return s.commit(ctx, c, cmd)
+	return s.commitInTurn(ctx, c, cmd, func() error {
+		switch {
+		case cmd.Drain != nil && cmd.Drain.On:
+			return s.guardDrains([]string{cmd.Drain.Name})
+		case cmd.DrainAll != nil && cmd.DrainAll.On:
+			return s.guardDrains(cmd.DrainAll.Servers)
+		case cmd.Maintain != nil && cmd.Maintain.On:
+			return s.guardShards(ctx, cmd.Maintain.Servers, true, "take fewer servers at a time, or wait until `causeway archive list` shows more to spare")
+		case cmd.DiskLost != "":
+			return s.guardShards(ctx, []string{cmd.DiskLost}, false, "its disk still works, so drain it instead")
+		}
+		return nil
+	})
 }

@@ -61,6 +61,26 @@ func (s *Service) listArchives(volume string) (_ []Archive, err error) {
 	return view.describeAll(), err
 }
 
+func (s *Service) listSets(_ context.Context, _ Call, ref ArchiveRef) (_ []ArchiveSet, err error) {
+	var view archiveView
+	var a cluster.Archive
+	var sets []*cluster.ShardSet
+	s.manager.Inspect(func(e manager.Evidence) {
+		if a, err = findArchive(e.State, ref, false); err == nil {
+			view, sets = s.viewArchives(e, a.Volume), slices.Clone(e.State.SetsOf(a.ID))
+		}
+	})
+	return each(sets, func(set *cluster.ShardSet) ArchiveSet {
+		offset := int64(set.ID.Index()) * a.Code.SetSize()
+		d := ArchiveSet{Offset: offset, Length: min(a.Code.SetSize(), a.Size-offset), Spare: view.Health(set).Spare()}
+		for shard, id := range set.Servers {
+			move, _ := set.MoveOf(shard)
+			d.Shards = append(d.Shards, Shard{view.servers[id], view.Condition(set, shard).String(), view.servers[move.Server]})
+		}
+		return d
+	}), err
+}
+
 func (v archiveView) describeAll() []Archive {
 	all := each(v.List, v.describe)
 	slices.SortStableFunc(all, func(a, b Archive) int { return strings.Compare(a.Volume, b.Volume) })
@@ -131,6 +151,7 @@ func (s *Service) listVolumes(ctx context.Context, c Call, _ none) ([]Volume, er
 	archives, _ := s.listArchives("")
 	for i := range volumes {
 		volumes[i].noteArchive(archives)
+		volumes[i].noteParentArchive(archives)
 	}
 	return volumes, err
 }
@@ -139,9 +160,20 @@ func (s *Service) showVolume(ctx context.Context, c Call, n named) (Volume, erro
 	v, err := inspecting(s, showVolume)(ctx, c, n)
 	if err == nil {
 		archives, _ := s.listArchives(n.Name) // it may have just been deleted
+		parent, _, _ := cluster.SplitExport(v.Parent)
 		v.noteArchive(archives)
+		if parent != "" {
+			archives, _ = s.listArchives(parent)
+			v.noteParentArchive(archives)
+		}
 	}
 	return v, err
+}
+
+func (v *Volume) noteParentArchive(archives []Archive) {
+	if i := slices.IndexFunc(archives, func(a Archive) bool { return v.Parent != "" && a.Export == v.Parent }); i >= 0 {
+		v.ParentArchive = &archives[i]
+	}
 }
 
 // noteArchive adds a volume's archive, unless that is in the trash.

@@ -67,11 +67,16 @@ func (s *Status) judgeArchives() {
 
 // Note says what is the matter with an archive, as the rest of a sentence about it. It is empty if nothing is.
 func (a Archive) Note() (note string) {
-	where := ""
-	if len(a.Servers) > 0 {
-		where = ", on " + words.Some(a.Servers, len(a.Servers))
+	var kinds []string
+	for i, count := range []int{a.Away, a.Lost, a.Damaged} {
+		if count > 0 {
+			kinds = append(kinds, fmt.Sprint(count, []string{" away", " lost", " damaged"}[i]))
+		}
 	}
-	lacking := fmt.Sprintf("of its %d shards, %d are away, %d lost and %d damaged%s", a.Shards, a.Away, a.Lost, a.Damaged, where)
+	lacking := fmt.Sprintf("of its %d shards it has %s", a.Shards, words.And(kinds))
+	if len(a.Servers) > 0 {
+		lacking += " (" + words.Some(a.Servers, len(a.Servers)) + ")"
+	}
 	switch {
 	case a.State == ArchiveFailed:
 		return fmt.Sprintf("has failed, as `causeway decisions` explains: run `causeway archive delete %s`, and make it again", a.Volume)
@@ -79,6 +84,8 @@ func (a Archive) Note() (note string) {
 		return "is not ready yet, and waits because " + a.Waits
 	case a.State == ArchiveEncoding:
 		return ""
+	case a.UnreadableSets > 0 && len(kinds) == 0:
+		return "cannot be read in full until the sets that a restore lost have been encoded again"
 	case a.UnreadableSets > 0:
 		note = "cannot be read in full: " + lacking
 	case a.Spare < 0:

@@ -9,6 +9,7 @@ import (
 
 var (
 	opArchives        = op[ofVolume, []Archive]{"archives", question}
+	opArchiveSets     = op[ArchiveRef, []ArchiveSet]{"archive-sets", question}
 	opPlanArchive     = op[NewArchive, ArchivePlan]{"plan-archive", question}
 	opCreateArchive   = op[NewArchive, Archive]{"create-archive", command}
 	opVerifyArchive   = op[verifying, Verification]{"verify-archive", command}
@@ -71,6 +72,25 @@ type ArchiveHealth struct {
 	Moving  int `json:"moving_shards"`
 	// Servers names those with the shards that are not whole.
 	Servers []string `json:"troubled_servers,omitempty"`
+}
+
+// ArchiveSet is the shards that cover one range of an archive.
+type ArchiveSet struct {
+	Offset int64 `json:"offset"`
+	Length int64 `json:"length"`
+	// Spare is as in ArchiveHealth.
+	Spare int `json:"spare"`
+	// Shards has the data first, and then three of parity.
+	Shards []Shard `json:"shards"`
+}
+
+// Shard is one of a set's.
+type Shard struct {
+	// Server is empty if a restore found none.
+	Server string `json:"server"`
+	// State is "whole", "damaged" by bad blocks, "lacking" until its server has built it, "away" with its server, or "gone" with its disk.
+	State    string `json:"state"`
+	MovingTo string `json:"moving_to,omitempty"`
 }
 
 // NewArchive describes an archive to make.
@@ -141,6 +161,11 @@ type Verification struct {
 // Archives returns a volume's archives, or with no name every volume's.
 func (c *Client) Archives(ctx context.Context, volume string) ([]Archive, error) {
 	return do(ctx, c, opArchives, ofVolume{volume})
+}
+
+// ArchiveSets says where each of an archive's shards is.
+func (c *Client) ArchiveSets(ctx context.Context, ref ArchiveRef) ([]ArchiveSet, error) {
+	return do(ctx, c, opArchiveSets, ref)
 }
 
 // PlanArchive changes nothing, and refuses what CreateArchive would.

@@ -8,6 +8,7 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
+	"causeway/internal/testbed/known"
 )
 
 func (f *film) moves() int { return f.Decided(string(placement.ActionShardMove)) }
@@ -224,5 +225,23 @@ func TestMoreThanThreeLostShardsAreBuiltFromTheSnapshot(t *testing.T) {
 		f.awaitSpare(3)
 		f.Must(f.deleteSnapshot())
 		f.expectArchive()
+	})
+}
+
+// A digest covers a whole shard, so one row that cannot be decoded keeps a new shard from ever matching it.
+func TestShardsAreRebuiltAroundARowThatIsLost(t *testing.T) {
+	tellArchived(t, wide, func(f *film) {
+		time.Sleep(time.Minute)
+		f.rot(10 * block)
+		wiped := f.holders()[1:4]
+		f.kill(wiped...)
+		for _, server := range wiped {
+			f.Must(f.Wipe(server))
+		}
+		f.start(wiped...)
+		time.Sleep(30 * time.Second)
+		f.Must(f.read(f.open("g1"), 8*mib, 8*mib))
+		a := f.listed()
+		known.Bug(f, known.Always, a.Lost > 0, a.Waits)
 	})
 }
