@@ -29,7 +29,9 @@ type task struct {
 	borrowed int64
 	cost     cost // of a task with no data
 	due      rank
-	staging  bool // under queue.mu: its data is not yet durable in its place
+	// likelySlot is where its data will go, unless an earlier task changes that.
+	likelySlot slot
+	staging    bool // under queue.mu: its data is not yet durable in its place
 	// began is when that data went to the disk, if it has. It is under queue.mu.
 	began time.Time
 }
@@ -145,9 +147,11 @@ func (s *Store) enqueueLocked(t *task) error {
 // Anything else, and an overwrite where there is no space for a second copy, goes through the journal.
 func (s *Store) admit(t *task) error {
 	if t.Kind == join {
+		t.likelySlot = t.place.slot
 		return s.admitJoin(t)
 	}
 	var placed bool
+	var c chunk
 	// A record that outgrows the journal's own space needs more. If it waited for that, so would every op behind it.
 	if t.tableSize > maxBatch {
 		t.borrowed = int64(framedSize(t.size())) + journalSlack
@@ -163,14 +167,14 @@ func (s *Store) admit(t *task) error {
 		t.promised, t.borrowed = t.cost.charge, t.cost.takes-t.cost.charge
 	}
 	if !t.Blocks.Empty() {
-		used, c := s.index.used(), s.index.lookup(t.Unit, t.chunk())
+		c = s.index.lookup(t.Unit, t.chunk())
 		growth := int64(t.Blocks.Without(c.backed()).Count()) * blockSize
 		charge := growth
 		if c.version == 0 && t.chunk() >= layerChunks {
 			charge += blockSize
 		}
 		claimed := s.queue.useClaim(t.key(), c, t.Blocks)
-		if !s.space.admits(used, charge, claimed, t.Kind == Write && t.Head != cluster.Head{}) {
+		if !s.space.admits(s.index.used(), charge, claimed, t.Kind == Write && t.Head != cluster.Head{}) {
 			return ErrNoSpace
 		}
 		t.staging = t.whole() && t.creates() && (growth == chunkSize || s.space.lends(chunkSize))
@@ -192,6 +196,9 @@ func (s *Store) admit(t *task) error {
 		if t.place, ok = s.slots.take(t.staging && t.whole()); !ok {
 			return ErrNoSpace
 		}
+	}
+	if t.likelySlot = t.place.slot; c.hasSlot() && !t.staging {
+		t.likelySlot = c.slot
 	}
 	s.space.promised.Add(t.promised)
 	s.space.borrowed.Add(t.borrowed)

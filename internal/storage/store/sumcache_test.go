@@ -3,9 +3,11 @@ package store
 import (
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"causeway/internal/storage/disk"
 )
@@ -110,4 +112,46 @@ func TestAStoreFarLargerThanItsCacheReadsRightly(t *testing.T) {
 			t.Fatalf("chunk %d has tag %d", i, le.Uint64(got))
 		}
 	}
+}
+
+// The block is held in RAM for a second, and only then is its checksum saved.
+func TestACommitStartsTheReadThatItsChecksumsWillNeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &triedReads{Mem: disk.NewMem(1)}
+		s := open(t, d, Options{})
+		for chunk := range int64(2 * pageSlots) {
+			do(t, s, write(1, chunk*chunkSize, 1, 1))
+		}
+		time.Sleep(2 * checkpointAfter)
+		d.offsets = nil
+		do(t, s, write(1, 5*chunkSize, 1, 2))
+		do(t, s, write(1, 5*chunkSize, 1, 3))
+		if want := s.index.lookup(1, 5).slot.sumOffset(0); !slices.Equal(d.offsets, []int64{want}) {
+			t.Errorf("reads were started at %v, and not once at %d", d.offsets, want)
+		}
+	})
+}
+
+// triedReads is a disk that lists the offsets of each TryReadAt of checksums.
+type triedReads struct {
+	*disk.Mem
+	offsets []int64
+}
+
+type triedFile struct {
+	disk.File
+	d *triedReads
+}
+
+func (d *triedReads) Open(name string) (disk.File, error) {
+	f, err := d.Mem.Open(name)
+	if name == sumsName {
+		f = triedFile{f, d}
+	}
+	return f, err
+}
+
+func (f triedFile) TryReadAt(p []byte, off int64) bool {
+	f.d.offsets = append(f.d.offsets, off)
+	return f.File.TryReadAt(p, off)
 }

@@ -19,6 +19,7 @@ type sumFile struct {
 	uncached disk.Uncached
 	shards   [cacheShards]sumShard
 	unread   unreadPages
+	unwanted [1]byte // what prepareSave reads
 }
 
 type sumShard struct {

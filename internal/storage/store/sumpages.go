@@ -51,6 +51,17 @@ func (u *unreadPages) list() map[int64]time.Time {
 	return maps.Clone(u.since)
 }
 
+// prepareSave has Linux begin to read the page that a save for a slot will need, and does not wait. The saves of a
+// store that is far larger than the cache would otherwise read theirs one after another, while commits waited.
+func (f *sumFile) prepareSave(s slot) {
+	shard := f.lock(s)
+	_, justSaved := shard.recent[s]
+	shard.Unlock()
+	if off := s.sumOffset(0); !justSaved && !f.unread.has(off) {
+		f.TryReadAt(f.unwanted[:], off)
+	}
+}
+
 // save writes pinned checksums to the file, or leaves that to the checkpoint.
 func (f *sumFile) save(sums []byte, off int64) error {
 	if f.unread.has(off) {

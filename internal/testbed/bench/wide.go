@@ -35,7 +35,7 @@ func WideSets() []WideSet {
 		{"unaligned", "512-byte requests, and writes that begin and end inside blocks", (*wide).unaligned},
 		{"thin", "first writes to space that was never written", (*wide).thin},
 		{"cold", "reads while the servers' files are dropped from the page cache", (*wide).cold},
-		{"archive", "small reads from disk, spread over 256 times the size, with three settings of the servers' memory", (*wide).archive},
+		{"archive", "small requests to disk, spread over 256 times the size, with three settings of the servers' memory", (*wide).archive},
 		{"sustained", "writes for six times the duration, with the slowest second", (*wide).sustained},
 		{"neighbours", "quiet volumes' latency, alone and beside a hot one on their gateway", (*wide).neighbours},
 		{"clients", "75 workstations of 100 IOPS on one gateway", (*wide).workstations},

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"causeway/internal/cluster/config"
+	"causeway/internal/testbed/load"
 )
 
 // archive reads volumes that have one block in each MiB. They take little space, and yet have as many
@@ -38,7 +39,22 @@ func (w *wide) archive(ctx context.Context) (err error) {
 			}
 		}
 	}
-	return nil
+	return w.overwriteArchive(ctx, s)
+}
+
+// overwriteArchive begins with no checksums in the page cache, where a server saves them. Each block gets the data that it has.
+func (w *wide) overwriteArchive(ctx context.Context, s *scattered) error {
+	if err := w.dropSumsToo(); err != nil {
+		return err
+	}
+	err := w.timed(ctx, "write", func() (load.Stats, error) {
+		stats, _, err := workers(len(s.sent), s.size, upTo(math.MaxInt64), w.config.Duration, func(worker int, _ int64) error {
+			client, p, offset := s.request(worker, rand.Int64N(s.sent[worker]))
+			return client.Write(p, offset)
+		})
+		return stats, err
+	})
+	return errors.Join(err, s.check())
 }
 
 func (w *wide) dropSumsToo() error { return errors.Join(w.dropCaches(), w.dropCachesOf("sums")) }
