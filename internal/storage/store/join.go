@@ -164,7 +164,7 @@ func (s *Store) readForJoin(t *task) (buf.Buf, error) {
 	data := buf.Get(t.Blocks.Count() * blockSize)
 	rest := data.B
 	for first, n := range t.Blocks.Runs() {
-		if err := s.Read(t.Unit, t.Offset+int64(first)*blockSize, rest[:n*blockSize]); err != nil {
+		if err := s.ReadOnce(t.Unit, t.Offset+int64(first)*blockSize, rest[:n*blockSize]); err != nil {
 			return data, err
 		}
 		rest = rest[n*blockSize:]
