@@ -55,22 +55,27 @@ func cpuTime(b *testing.B) time.Duration {
 }
 
 // BenchmarkWrite counts the CPU of the closing checkpoint too. "over" is
-// random overwrites, and "first" is sequential writes to thin space.
+// random overwrites, "stream" is sequential ones, and "first" is sequential writes to thin space.
 func BenchmarkWrite(b *testing.B) {
 	for _, c := range []struct {
 		kind       string
 		kib, depth int
 	}{
 		{"over", 4, 1}, {"over", 4, 64}, {"first", 4, 64},
-		{"first", 128, 8}, {"over", 256, 8}, {"first", 256, 8}, {"first", 512, 8},
+		{"over", 64, 8}, {"stream", 64, 8}, {"first", 64, 8},
+		{"over", 128, 8}, {"stream", 128, 1}, {"stream", 128, 8}, {"first", 128, 1},
+		{"first", 128, 8}, {"stream", 256, 8}, {"over", 256, 8}, {"first", 256, 8}, {"first", 512, 8},
 		{"over", 1024, 1}, {"over", 1024, 8}, {"first", 1024, 8},
 	} {
 		b.Run(fmt.Sprintf("%s-%dKiB-depth%d", c.kind, c.kib, c.depth), func(b *testing.B) {
 			s, size := filled(b)
 			step := int64(c.kib) << 10
 			offset := func(int) int64 { return rand.Int64N(size/step) * step }
-			if c.kind == "first" {
+			switch c.kind {
+			case "first":
 				offset = func(i int) int64 { return size + int64(i)*step }
+			case "stream":
+				offset = func(i int) int64 { return int64(i) * step % size }
 			}
 			b.SetBytes(step)
 			b.ReportAllocs()
