@@ -16,6 +16,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Groups in access lists](access-groups.md)
 - [Operators' calls: race the managers, and let the log ignore repeats](admin-api.md)
 - [Aiming random faults at operations](aimed-faults.md)
+- [What a copy costs, and allocating ahead](allocating-ahead.md)
 - [Deadlines allow for the longest queue](allowing-for-queues.md)
 - [How fast to approve degraded writes](approval-speed.md)
 - [`attach` on Windows and macOS](attach-on-windows-and-macos.md)
@@ -29,6 +30,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [When a request goes through another gateway](changing-gateways.md)
 - [Checking owners: a model, rivals and a contest](checking-owners.md)
 - [Checkpoints without bursts](checkpoint-pace.md)
+- [Checksums of a store that is far larger than memory](checksum-cache.md)
 - [The classifier](classifier.md)
 - [Clients' segments fit Ethernet](client-segments.md)
 - [Clones and rollback](clones-and-rollback.md)
@@ -119,6 +121,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A server's return](returns.md)
 - [Operators' roles](roles.md)
 - [Room for the index](room-for-the-index.md)
+- [Reading a range that lies in many layers](scattered-reads.md)
 - [A learner is sealed only once it keeps up](sealing-late.md)
 - [Sealing a detour](sealing.md)
 - [Separate machines: what the lab could not show](separate-machines.md)

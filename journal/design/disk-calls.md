@@ -67,7 +67,7 @@ Those figures are the trial's. The product adds three rules, and was not timed t
 - A disk that has lately been slow gets threads, as before.
 
 **Writes onto holes gain nothing.** With `RWF_NOWAIT`, ext4 refuses a write that must allocate, and it takes a thread. Without the flag, the server would wait for the allocation.
-Allocating some free slots ahead, in the background, is the next thing to try.
+Free slots are [now allocated ahead](allocating-ahead.md) of a stream.
 
 On ext4, 15 rounds of power cuts and 16 of disk errors lost nothing. Two earlier runs ended with the test's file system still read-only after it was mounted again, as one had before this change.
 We take it that another program's mount namespace kept it alive. The clean runs had a namespace of their own.

@@ -174,5 +174,5 @@ Of twelve bugs planted in the later work, one was missed at first: a new layer t
 ## What is not built
 
 - Nothing bounds the RAM of partial chunks but `capacity`, nor how many of a server's units merge at once but the copy rate.
-- A read across layers should go straight to the disk, as one within a layer does. Nothing gathers a scattered chunk but a merge.
+- A read across layers [now goes straight to the disk](scattered-reads.md). Nothing gathers a scattered chunk but a merge.
 - Every server's catalog has the whole list of each of its volumes. Schedules on thousands of volumes were not measured.
