@@ -83,6 +83,7 @@ func (l *Link) Received(c *Conn) {
 		c.LongestGap = max(c.LongestGap, l.Quiet(c))
 	}
 	c.HeardAt = l.now
+	l.noteArrival(c)
 }
 
 // Excuse starts c's silence again, since it is not the peer's: the link was idle, or our own reader is behind.

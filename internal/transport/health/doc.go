@@ -14,6 +14,7 @@
 //	pauses.go    this process's own lateness
 //	queue.go     every guess at whether a silence is a queue; see journal/design/behind-a-queue.md
 //	resends.go   a queue or heavy loss, by what TCP sends again
+//	stale.go     a queue on the way in, by what its segments acknowledge
 package health
 
 import (
@@ -42,7 +43,7 @@ type Host interface {
 	CellChanged(was, is cluster.Cell)
 	// SawLoss says that the carrier is losing packets.
 	SawLoss()
-	// SawQueue says that the kernel has timed a round trip of timing.MaxPatience or more, which loss does not explain.
+	// SawQueue says that a round trip takes timing.MaxPatience or more, which loss does not explain.
 	SawQueue(trip time.Duration)
 }
 

@@ -59,7 +59,7 @@ type queueRecord struct {
 	longUntil time.Duration
 	// See sampleResends.
 	seldomLosesUntil, oftenLosesUntil time.Duration
-	// provenUntil is when the last proof of a queue will be forgotten. See lateDuplicates.
+	// provenUntil is when the last proof of a queue will be forgotten. See lateDuplicates and staleArrivals.
 	provenUntil time.Duration
 }
 
@@ -73,6 +73,7 @@ type queueWatch struct {
 	atBriskPong resends
 	expected    bool // see mayBeHealedCut
 	duplicates  lateDuplicates
+	stale       staleArrivals
 	lastWait    time.Duration // for the last pong
 }
 
@@ -96,11 +97,24 @@ func (l *Link) LookForQueue(c *Conn) {
 	}
 	w.expected = w.expected || waited < suddenQueue
 	if trip >= timing.MaxPatience {
+		l.creditQueue(l.creditedQueue(c, trip, waited))
+	}
+	l.rememberQueue(c, trip, waited)
+}
+
+// creditQueue puts deadlines off for a queue, unless its length is zero.
+func (l *Link) creditQueue(length time.Duration) {
+	if until := &l.queue.path.explainsUntil; length > 0 {
+		l.host.SawQueue(length)
+		until.Store(max(until.Load(), int64(l.nodeNow+SlackTrips*length)))
+	}
+}
+
+// rememberQueue takes a slow round trip on c, whose ping has waited so long.
+func (l *Link) rememberQueue(c *Conn, trip, waited time.Duration) {
+	q, w := &l.queue, &c.queue
+	if trip >= timing.MaxPatience {
 		q.longUntil = l.nodeNow + timing.Memory
-		if length := l.creditedQueue(c, trip, waited); length > 0 {
-			l.host.SawQueue(length)
-			q.path.explainsUntil.Store(max(q.path.explainsUntil.Load(), int64(l.nodeNow+SlackTrips*length)))
-		}
 	}
 	if q.doubted == nil {
 		q.earlier, w.rechecked = q.path.last.Load(), false

@@ -94,7 +94,7 @@ func (d *lateDuplicates) read(lost int32, nodeNow time.Duration) bool {
 // LosesHeavily reports whether loss, and not a queue, is why the direct link is in trouble. A queue makes TCP resend a few packets too.
 func (l *Link) LosesHeavily() bool {
 	c := l.host.Observed()
-	if c == nil {
+	if c == nil || l.nodeNow < l.queue.provenUntil {
 		return !l.Queued()
 	}
 	whileLate := resendsOf(c).since(c.queue.atBriskPong)

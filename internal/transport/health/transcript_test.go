@@ -48,6 +48,8 @@ type kernel struct {
 	trip time.Duration
 	// duplicates were sent again, and then reported to have arrived twice.
 	duplicates uint32
+	// outOfOrder have arrived behind a hole.
+	outOfOrder uint32
 }
 
 func (k *kernel) Flushes() uint64                       { return 0 }
@@ -55,7 +57,7 @@ func (k *kernel) Arrivals() uint64                      { return 0 }
 func (k *kernel) Acknowledged() (uint64, bool)          { return 0, k.deaf }
 func (k *kernel) Segments() (uint32, int32)             { return k.sent, k.lost }
 func (k *kernel) Resent() (sent, again uint32)          { return k.sent, uint32(k.lost) + k.duplicates }
-func (k *kernel) Counters() Counters                    { return Counters{Segments: k.sent, Lost: k.lost} }
+func (k *kernel) Counters() Counters                    { return Counters{k.sent, k.lost, k.outOfOrder} }
 func (k *kernel) AcksOverdue(time.Duration) bool        { return k.deaf }
 func (k *kernel) RoundTrip(time.Duration) time.Duration { return k.trip }
 
