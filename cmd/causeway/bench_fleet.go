@@ -16,7 +16,7 @@ func init() { registerUnder("bench", benchFleetCommand) }
 const benchFleetHelp = `Each part starts a throwaway lab, checks every answer that its clients get, and prints figures beside their targets.
 A missed target is marked, and is no error. These parts run --servers and --gateways, which by default need 32 cores and 24 GiB:
 
-  idle      the time to serve, and the cores and memory used at rest
+  idle      the time to serve, the cores, memory and messages used at rest, and the time to name an idle link's cut
   storm     half of the links flap under load, an unrelated server is cut off, and all heal
   clients   --clients connect at once, each to a volume of its own
   thin      2.4 PB as 1,200 units and as --units, and each command's time at that size

@@ -13,6 +13,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/bench"
+	"causeway/internal/testbed/lab"
 	"causeway/internal/testbed/load"
 )
 
@@ -26,15 +27,44 @@ const (
 func (t *trial) idle(ctx context.Context) error {
 	t.record("processes", float64(len(t.nodes)), "")
 	t.atMost(60, "serving after", t.startUp.Seconds(), "s")
+	began := time.Now()
 	if _, err := t.AwaitLinks(ctx); err != nil {
 		return err
 	}
+	t.record("every link is up after", (t.startUp + time.Since(began)).Seconds(), "s")
 	if err := t.atRest(ctx, "at rest"); err != nil {
 		return err
 	}
+	rates, err := t.watch(ctx, "all", 4*time.Second)
+	if err != nil {
+		return err
+	}
+	t.record("messages at rest", rates.sum("causeway_link_received_frames_total"), "a second")
 	decisions, err := t.decisions(ctx, 0)
+	if err != nil {
+		return err
+	}
 	t.none("verdicts", t.count(decisions, givesVerdict))
-	return err
+	return t.cutIdleLinks(ctx)
+}
+
+// cutIdleLinks cuts a few links, one after another, and times their verdicts.
+func (t *trial) cutIdleLinks(ctx context.Context) error {
+	const cuts = 3
+	gateways := t.draw(t.names(cluster.Gateway), cuts)
+	var longest time.Duration
+	for i, server := range t.draw(t.names(cluster.Server), cuts) {
+		if err := t.Lab.Cut(server, gateways[i], lab.Fault{}); err != nil {
+			return err
+		}
+		began := time.Now()
+		if _, err := t.Await(ctx, time.Minute, "a verdict on an idle link", stands(cluster.VerdictLink, server)); err != nil {
+			return err
+		}
+		longest = max(longest, time.Since(began))
+	}
+	t.atMost(5, "an idle link's cut is named after at most", longest.Seconds(), "s")
+	return nil
 }
 
 // atRest records what the whole fleet uses. Resident memory counts the program's shared pages once for each process.
