@@ -13,10 +13,11 @@ import (
 // prober models a node's link monitor: its rotation, samples and sweeps.
 type prober struct {
 	// turns is its links in the order that it visits them. Those that never fail are nil.
-	turns    []*end
-	next     int
-	perRound int
-	roundAt  time.Duration
+	turns   []*end
+	next    int
+	role    cluster.Role
+	pace    link.Pace
+	roundAt time.Duration
 	// sampleAt is when a silent link makes it visit a few more, or zero.
 	sampleAt, sampleAfter time.Duration
 
@@ -32,38 +33,40 @@ type prober struct {
 // arrange deals a node's links to its rotation.
 func (w *World) arrange(id cluster.NodeID, ends []*end) {
 	n := &w.nodes[id]
-	links := w.p.Servers
-	n.perRound = w.pace.Others
+	links, role := w.p.Servers, cluster.Gateway
 	if id < w.p.Gateway(0) {
-		links, n.perRound = w.p.Gateways, w.pace.Gateways
+		links, role = w.p.Gateways, cluster.Server
 	}
+	n.role, n.pace = role, link.PaceOf(role, w.size(), w.p.Servers, w.p.Gateways)
 	n.turns, n.roundAt = make([]*end, links), w.upTo(timing.Round)
-	n.sweeps = rate.NewLimiter(rate.Limit(w.pace.SweepRate()), link.SweepBurst*links)
+	n.sweeps = rate.NewLimiter(rate.Limit(n.pace.SweepRate()), link.SweepBurst*links)
 	copy(n.turns, ends)
 	w.rand.Shuffle(links, func(i, j int) { n.turns[i], n.turns[j] = n.turns[j], n.turns[i] })
 }
 
 // monitor sends a node's probes of the last Tick.
 func (w *World) monitor(n *node) {
-	visit := func(count int, at time.Duration) {
+	visit := func(count int, at time.Duration, onlyUsed bool) {
 		for range min(count, len(n.turns)) {
 			n.next = (n.next + 1) % len(n.turns)
-			if e := n.turns[n.next]; e != nil {
+			if e := n.turns[n.next]; e != nil && (e.serves || !onlyUsed) {
 				e.visit(at)
 			}
 		}
 	}
 	if n.roundAt <= w.now {
-		count := n.perRound
-		if n.troubled > link.SampleSize {
-			count = min(count, w.pace.Others)
+		gateways, others := n.pace.Batch(n.troubled)
+		if n.role == cluster.Server {
+			visit(gateways, n.roundAt, n.pace.Large)
+		} else {
+			visit(others, n.roundAt, false)
 		}
-		visit(count, n.roundAt)
+		w.readKeepalives(n)
 		n.roundAt = max(n.roundAt, w.now-Tick) + timing.Round*3/4 + w.upTo(timing.Round/2)
 	}
 	if at := n.sampleAt; at != 0 && at <= w.now {
 		if n.sampleAt = 0; at >= n.sampleAfter {
-			visit(link.SampleSize, at)
+			visit(link.SampleSize, at, false)
 			n.sampleAfter = at + time.Second
 		}
 	}
@@ -77,9 +80,29 @@ func (w *World) monitor(n *node) {
 	}
 }
 
+// readKeepalives has a node probe the links whose keepalives have failed.
+func (w *World) readKeepalives(n *node) {
+	for _, e := range n.turns {
+		if e == nil || n.roundAt < e.keepaliveAt+timing.Queue {
+			continue
+		}
+		if truth := e.pair.truth; truth == cluster.Cut || truth == cluster.Impaired && w.rand.IntN(4) > 0 {
+			e.probe(n.roundAt)
+		}
+		e.keepaliveAt += timing.Keepalive
+	}
+}
+
+// used puts off both ends' keepalives.
+func (l *pair) used(at time.Duration) {
+	l.ends[0].keepaliveAt, l.ends[1].keepaliveAt = at+timing.Keepalive, at+timing.Keepalive
+}
+
+func (w *World) size() int { return w.p.Servers + w.p.Gateways + managers }
+
 // sweepDelay is how long a sweep takes to reach its kth link.
 func (w *World) sweepDelay(k int) (delay time.Duration) {
-	nodes := w.p.Servers + w.p.Gateways + managers
+	nodes := w.size()
 	for batch := link.SweepBatch(nodes, 0, false); k >= batch; batch = link.SweepBatch(nodes, batch, false) {
 		k, delay = k-batch, delay+link.SweepPace
 	}
@@ -116,7 +139,7 @@ func (n *prober) cellChanged(far cluster.NodeID, now time.Duration) {
 }
 
 // troubleGap is the time between a node's tests of one link in trouble.
-func (w *World) troubleGap(n *node) time.Duration { return w.pace.TroubleGap(n.troubled) }
+func (w *World) troubleGap(n *node) time.Duration { return link.TroubleGap(w.size(), n.troubled) }
 
 // watch moves one end's knowledge of its link on by a Tick.
 func (w *World) watch(n *node, l *pair, e *end) {
@@ -142,6 +165,9 @@ func (w *World) watch(n *node, l *pair, e *end) {
 		e.testAt = w.now + w.troubleGap(n)
 	}
 	if at := e.probeAt; at != 0 && at <= w.now {
+		if l.truth == cluster.Up {
+			l.used(at)
+		}
 		if e.probeAt = 0; l.truth != cluster.Up && e.silentAt == 0 {
 			e.silentAt = max(at, l.changedAt)
 			e.sentAt, e.resendAt, e.invited = e.silentAt, e.silentAt+leastRTO, false

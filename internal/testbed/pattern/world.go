@@ -25,16 +25,15 @@ const managers = 3
 //
 // The timings follow the link layer's. An end calls a link cut 300 to 400 ms after
 // a probe of it goes unanswered. Only the gateway's end of a busy link probes at
-// once. Any other waits for its turn, a manager's request, or its node's own sweep.
+// once. Any other waits for its turn, a manager's request, its node's own sweep, or a keepalive.
 // The more of a node's links are in trouble, the less often each is tested. A link
-// that fails again within 10 s stays impaired for 3 s. A lossy link fails every probe.
+// that fails again within 10 s stays impaired for 3 s. A lossy link fails every probe, and three keepalives in four.
 type World struct {
 	p     *Pattern
 	rand  *rand.Rand
 	now   time.Duration
 	nodes []node // by ID
 	pairs []*pair
-	pace  link.Pace
 	// troubledEvery is the time between the reports of a node with a bad link.
 	troubledEvery time.Duration
 }
@@ -74,6 +73,7 @@ type pair struct {
 }
 
 type end struct {
+	pair      *pair
 	self, far cluster.NodeID
 	// known is the truth as last noticed, and shown what the node reports.
 	known, shown cluster.Cell
@@ -81,6 +81,8 @@ type end struct {
 	calls, serves bool
 	// heardAt is when the link last worked, and visitedAt when it last had its turn.
 	heardAt, visitedAt time.Duration
+	// keepaliveAt is when its kernel next sends a keepalive.
+	keepaliveAt time.Duration
 	// probeAt is when its next probe is due. One sent at silentAt is unanswered,
 	// and shows a cut at cutAt. The first two are zero if there is no such probe.
 	probeAt, silentAt, cutAt time.Duration
@@ -107,7 +109,7 @@ func NewWorld(p *Pattern) *World {
 	share, troubledEvery := wire.ReportPace(p.Servers + p.Gateways)
 	w := &World{
 		p: p, rand: rand.New(rand.NewPCG(p.Seed, 2)), nodes: make([]node, 1+p.Servers+p.Gateways),
-		pace: link.PaceOf(p.Servers+p.Gateways+managers, p.Gateways), troubledEvery: troubledEvery,
+		troubledEvery: troubledEvery,
 	}
 	var servers, gateways []cluster.NodeID
 	var toServers, toGateways cluster.Cells
@@ -119,7 +121,7 @@ func NewWorld(p *Pattern) *World {
 		gateways = append(gateways, p.Gateway(j))
 		toGateways.Set(p.Gateway(j), cluster.Up)
 	}
-	redials, burst := link.RedialRate(p.Servers+p.Gateways+managers, 0)
+	redials, burst := link.RedialRate(w.size(), 0)
 	for _, id := range slices.Concat(servers, gateways) {
 		w.nodes[id] = node{
 			cells: toGateways, shared: true, ends: map[cluster.NodeID]*end{},
@@ -140,6 +142,8 @@ func NewWorld(p *Pattern) *World {
 				if l == nil {
 					l = &pair{phase: w.rand.Float64(), busy: w.rand.Float64() < p.Busy, truth: cluster.Up}
 					l.ends = [2]end{{self: s, far: g, known: cluster.Up, shown: cluster.Up}, {self: g, far: s, known: cluster.Up, shown: cluster.Up}}
+					l.ends[0].pair, l.ends[1].pair = l, l
+					l.used(w.upTo(timing.Keepalive) - timing.Keepalive)
 					l.ends[0].serves, l.ends[1].calls = l.busy, l.busy
 					w.nodes[s].ends[g], w.nodes[g].ends[s] = &l.ends[0], &l.ends[1]
 					pairs[[2]cluster.NodeID{s, g}], w.pairs = l, append(w.pairs, l)

@@ -156,6 +156,7 @@ type conn struct {
 	local, remote               address
 	in, out                     *pipe
 	readDeadline, writeDeadline time.Time
+	keptAliveAt                 time.Time // when a keepalive was last answered
 	closed, wasReset            bool
 	writing                     bool // a Write is under way, and others must not interleave with it
 }
@@ -289,6 +290,22 @@ func (c *conn) AnswersKeepalive() bool {
 		c.in.end(syscall.ECONNRESET)
 	}
 	return !p.reader.host.silent
+}
+
+// Keepalive plays a TCP that sends one whenever nothing has come for so long. It returns how long ago
+// something last came, and whether a keepalive is unanswered. Each is judged as the network is now.
+func (c *conn) Keepalive(after time.Duration) (idle time.Duration, unanswered bool) {
+	c.host.net.mu.Lock()
+	defer c.host.net.mu.Unlock()
+	idle = min(time.Since(c.in.takenAt), time.Since(c.keptAliveAt))
+	if idle < after {
+		return idle, false
+	}
+	if !c.host.net.reaches(c.out.route.from, c.out.route.to) || c.out.reader.closed {
+		return idle, true
+	}
+	c.keptAliveAt = time.Now().Add(-(idle % after))
+	return idle % after, false
 }
 
 // onOneMachine reports whether both ends are on one machine, as those of a Unix socket are.

@@ -3,22 +3,18 @@ package link
 import (
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/transport/timing"
 )
 
 // The monitor's budgets. Those that are exported also drive the model of a
 // fleet on which the verdicts are scored.
 const (
-	// Each round, all the nodes together probe about clusterProbes links. For
-	// their links to gateways, which are the matrix, the servers share
-	// serverProbes instead, less upkeep each: what a node's reports and timers
-	// cost in any case. No batch is larger than maxProbes.
-	clusterProbes = 800
-	serverProbes  = 3000
-	upkeep        = 3
-	maxProbes     = 16
-	// To go round a row in fewer than leastRounds would find a cut no sooner than its verdict needs.
-	leastRounds = 2
+	// Visits go round a matrix of up to mostVisited links in leastRounds. Any sooner would find a cut before its verdict
+	// needs it. A larger matrix is left to the kernels' keepalives.
+	mostVisited, leastRounds = 4096, 2
+	// All the nodes together may spend about clusterProbes a round on their other links. No batch is larger than maxProbes.
+	clusterProbes, maxProbes = 800, 16
 	// SampleSize is how many more links are probed when one falls silent.
 	SampleSize = 4
 	// A sweep probes a batch of links every SweepPace. The nodes' least batches add up to leastSwept.
@@ -38,25 +34,48 @@ const (
 	fleetRedials, redialAll = 4000, 2 * timing.MaxKeep
 )
 
-// Pace is how many monitored links a node probes in a round.
+// Pace is how a node visits its monitored links.
 type Pace struct {
-	// Gateways is for a server's links to gateways. One end's probe tests both
-	// directions, and the server has the shorter row to go round. A server that
-	// has more than SampleSize links in trouble, falls back to Others.
-	Gateways int
-	// Others is for all other links. A server gives its partners half as much.
-	Others int
+	// Gateways is how many of a server's links to gateways it visits in a round. One end's probe tests
+	// both directions, and the server has the shorter row to go round. Others is for all other links.
+	Gateways, Others int
+	// Large is set for a fleet whose idle links are left to keepalives. A server then skips those, and nobody visits buddies.
+	Large bool
+	// Share is the node's share of clusterProbes, from which its budgets for trouble follow.
+	Share int
 }
 
-// PaceOf returns a node's share of the cluster's budgets.
-func PaceOf(nodes, gateways int) Pace {
-	others := min(clusterProbes/nodes+1, maxProbes)
-	affordable := min(max(serverProbes/max(nodes-gateways, 1)-upkeep, others), maxProbes)
-	return Pace{Gateways: min(affordable, max((gateways+leastRounds-1)/leastRounds, SampleSize)), Others: others}
+// PaceOf returns that of a node in a fleet.
+//
+// In a large fleet, visits only look for what keepalives would miss. A gateway's find paths that drop large packets. A server's
+// find a busy gateway's death, since its links send no keepalive for a while. One silent link then sets off a sample and a sweep.
+func PaceOf(role cluster.Role, nodes, servers, gateways int) Pace {
+	p := Pace{Large: servers*gateways > mostVisited, Share: probeShare(nodes)}
+	switch {
+	case p.Large && role == cluster.Server:
+		p.Gateways = 1
+	case p.Large:
+		p.Others = 1
+	case role == cluster.Server && gateways > 0:
+		p.Gateways, p.Others = min(max((gateways+leastRounds-1)/leastRounds, SampleSize), maxProbes), (p.Share+1)/2
+	default:
+		p.Others = p.Share
+	}
+	return p
+}
+
+func probeShare(nodes int) int { return min(clusterProbes/nodes+1, maxProbes) }
+
+// Batch returns how many links to gateways, and others, a node visits while so many of its links are in trouble.
+func (p Pace) Batch(troubled int) (gateways, others int) {
+	if troubled > SampleSize {
+		return min(p.Gateways, p.Share), p.Others
+	}
+	return p.Gateways, p.Others
 }
 
 // SweepRate is the probes a second that a row which keeps changing may spend on sweeps.
-func (p Pace) SweepRate() float64 { return float64(p.Others) / timing.Round.Seconds() }
+func (p Pace) SweepRate() float64 { return float64(p.Share) / timing.Round.Seconds() }
 
 // SweepBatch returns how many links a sweep probes next, after a batch of last, or of zero at its start.
 func SweepBatch(nodes, last int, strained bool) int {
@@ -80,8 +99,8 @@ func KeepFor(troubled int) time.Duration {
 }
 
 // TroubleGap is the time between tests of one of so many links in trouble. They share the tests that one would
-// get, until each has one a second, which shows a flap. All together get at most three times the budget of the healthy ones.
-func (p Pace) TroubleGap(troubled int) time.Duration {
+// get, until each has one a second, which shows a flap. All together get at most three times the node's share of clusterProbes.
+func TroubleGap(nodes, troubled int) time.Duration {
 	links := time.Duration(troubled)
-	return max(min(links*trialEvery, timing.Retry), links*timing.Round/time.Duration(3*p.Others))
+	return max(min(links*trialEvery, timing.Retry), links*timing.Round/time.Duration(3*probeShare(nodes)))
 }

@@ -78,9 +78,12 @@ func (n *Node) Buddies() (names []string) {
 	return names
 }
 
-func (n *Node) bay() (bay route.Bay) {
-	n.readFleet(func(f *route.Fleet) { bay = f.Bay(n.self.Name) })
-	return bay
+// pace returns this node's.
+func (n *Node) pace() (p Pace) {
+	n.readFleet(func(f *route.Fleet) {
+		p = PaceOf(n.self.Role, f.Size(), f.Count(cluster.Server), f.Count(cluster.Gateway))
+	})
+	return p
 }
 
 func (n *Node) trips() (t route.Trips) {

@@ -13,13 +13,13 @@ import (
 
 // tcpInfo has the fields of Linux's that links read. All stay zero.
 type tcpInfo struct {
-	State                                            uint8
+	State, Probes                                    uint8
 	Bytes_acked, Bytes_received                      uint64
 	Bytes_sent, Bytes_retrans                        uint64
 	Unacked, Sacked, Notsent_bytes, Snd_wnd, Snd_mss uint32
 	Data_segs_in, Data_segs_out                      uint32
 	Total_retrans, Dsack_dups, Rcv_ooopack           uint32
-	Last_ack_recv, Rtt, Rttvar                       uint32
+	Last_ack_recv, Last_data_recv, Rtt, Rttvar       uint32
 }
 
 func (*socket) useDescriptor(*net.TCPConn) {}

@@ -36,11 +36,7 @@ type place struct {
 	role    cluster.Role
 	angle   uint64 // orders the rings, and the name breaks a tie
 	machine cluster.Machine
-	bay     Bay
 }
-
-// Bay is a node's number among those of its machine, from 0.
-type Bay struct{ Index, Of int }
 
 // NewFleet takes nodes in any order.
 func NewFleet(nodes []cluster.Address) *Fleet {
@@ -112,7 +108,7 @@ func (f *Fleet) putBack(lifted map[cluster.Machine]bool) {
 		first, apart := binary.BigEndian.Uint64(sum[:]), math.MaxUint64/uint64(len(names))
 		for i, name := range names {
 			p := f.places[name]
-			p.angle, p.bay = first+uint64(i)*apart, Bay{i, len(names)}
+			p.angle = first + uint64(i)*apart
 			f.places[name] = p
 			f.names = slices.Insert(f.names, f.position(f.names, name), name)
 			f.rings[p.role] = slices.Insert(f.rings[p.role], f.position(f.rings[p.role], name), name)
@@ -127,9 +123,6 @@ func (f *Fleet) position(ring []string, name string) int {
 	})
 	return at
 }
-
-// Bay returns a node's.
-func (f *Fleet) Bay(name string) Bay { return f.places[name].bay }
 
 // elsewhereFirst puts last the relays that share a machine, and so a cable, with either end of a link.
 func (f *Fleet) elsewhereFirst(relays []string, ends ...string) []string {
@@ -146,6 +139,9 @@ func (f *Fleet) elsewhereFirst(relays []string, ends ...string) []string {
 
 // Size is the number of nodes, and at least 1.
 func (f *Fleet) Size() int { return max(len(f.names), 1) }
+
+// Count is the number of nodes with a role.
+func (f *Fleet) Count(role cluster.Role) int { return len(f.rings[role]) }
 
 // Names returns a new list of all the nodes.
 func (f *Fleet) Names() []string { return slices.Clone(f.names) }

@@ -14,24 +14,23 @@ import (
 	"causeway/internal/cluster"
 )
 
-// sortedAtOnce is the ring order and the bays as every release defines them. Nodes of two releases must agree on
+// sortedAtOnce is the ring order as every release defines it. Nodes of two releases must agree on
 // who is whose buddy.
-func sortedAtOnce(nodes map[string]cluster.Address) (names []string, bays map[string]Bay) {
+func sortedAtOnce(nodes map[string]cluster.Address) (names []string) {
 	machines := map[cluster.Machine][]string{}
 	names = slices.Sorted(maps.Keys(nodes))
 	for _, name := range names {
 		machines[nodes[name].Machine()] = append(machines[nodes[name].Machine()], name)
 	}
-	angles, bays := map[string]uint64{}, map[string]Bay{}
+	angles := map[string]uint64{}
 	for _, together := range machines {
 		sum := sha256.Sum256([]byte(together[0]))
 		for i, name := range together {
 			angles[name] = binary.BigEndian.Uint64(sum[:]) + uint64(i)*(math.MaxUint64/uint64(len(together)))
-			bays[name] = Bay{i, len(together)}
 		}
 	}
 	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(angles[a], angles[b]) })
-	return names, bays
+	return names
 }
 
 func TestTheRingDoesNotDependOnTheOrderOfJoins(t *testing.T) {
@@ -53,7 +52,7 @@ func TestTheRingDoesNotDependOnTheOrderOfJoins(t *testing.T) {
 				delete(nodes, gone)
 			}
 
-			names, bays := sortedAtOnce(nodes)
+			names := sortedAtOnce(nodes)
 			if !slices.Equal(f.Names(), names) {
 				t.Fatalf("seed %d, step %d: the order is %v, want %v", seed, step, f.Names(), names)
 			}
@@ -61,11 +60,6 @@ func TestTheRingDoesNotDependOnTheOrderOfJoins(t *testing.T) {
 				ring := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return nodes[name].Role != role })
 				if !slices.Equal(f.rings[role], ring) {
 					t.Fatalf("seed %d, step %d: the %s ring is %v, want %v", seed, step, role, f.rings[role], ring)
-				}
-			}
-			for name, bay := range bays {
-				if f.Bay(name) != bay {
-					t.Fatalf("seed %d, step %d: %s is in bay %v, want %v", seed, step, name, f.Bay(name), bay)
 				}
 			}
 		}

@@ -40,6 +40,8 @@ const (
 	Cut = 300 * time.Millisecond
 	// Keep is how long an idle connection that has fallen silent is left to TCP: until just after its fourth retransmission.
 	Keep = 1750 * time.Millisecond
+	// Keepalive is how long an idle link goes untested by its kernels. With a Round and a verdict's window, a cut there is named within 5 s.
+	Keepalive = 2 * time.Second
 	// Calm is how long a link that flaps or loses packets must pass its probes to count as healed. It is longer than a verdict's window.
 	Calm = 3 * time.Second
 	// MaxKeep is the most that Keep grows to in a wide fault, and the wait for a process that is only late.
