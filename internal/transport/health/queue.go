@@ -135,7 +135,7 @@ func (l *Link) creditedQueue(c *Conn, trip, waited time.Duration) time.Duration 
 		// A sudden queue may be timed only once before the deadline, and the kernel then shows three eighths of that.
 		// The proof often comes just behind the pong of the ping that met the queue.
 		return min(trip*8/3, max(waited, c.queue.lastWait))
-	case l.deliversLate(c) && !c.mayBeHealedCut():
+	case l.deliversLate(c, waited) && !c.mayBeHealedCut():
 		return min(trip, 2*waited)
 	}
 	return 0

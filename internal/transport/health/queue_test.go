@@ -109,3 +109,40 @@ func TestAPromptlyReportedDuplicateProvesNoQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestALuckyRunOnALossyLinkEarnsNoAllowance(t *testing.T) {
+	p := newPlayer(t)
+	exchange := func(sent, again uint32, trip time.Duration) {
+		p.kernel.sent, p.kernel.duplicates, p.kernel.trip = p.kernel.sent+sent, p.kernel.duplicates+again, trip
+		p.ping()
+		p.waitOverdue(trip)
+		p.pong()
+	}
+	for range 4 {
+		exchange(20, 10, time.Second)
+	}
+	exchange(fairSample, 0, timing.Tick)
+	exchange(fairSample/2, 0, time.Second) // its pong was lost a few times
+	if p.queue > 0 {
+		t.Errorf("loss passes for a queue of %v", p.queue)
+	}
+	for range 3 {
+		exchange(contrarySample, 0, time.Second)
+	}
+	if p.queue == 0 {
+		t.Error("a queue that follows the losses earns no allowance")
+	}
+}
+
+// Only the pong may have been lost. The ping that follows at once tells.
+func TestOneLatePingOnANewConnectionEarnsNoAllowance(t *testing.T) {
+	p := newPlayer(t)
+	p.kernel.trip = time.Second
+	for _, want := range []time.Duration{0, time.Second} {
+		p.ping()
+		p.waitOverdue(time.Second)
+		if p.pong(); p.queue != want {
+			t.Errorf("the link tells of a queue of %v, want %v", p.queue, want)
+		}
+	}
+}

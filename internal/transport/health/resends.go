@@ -10,7 +10,8 @@ import (
 // apart by the share of a connection's packets that TCP has had to send again.
 
 // A link seldom loses packets if under one in oftenLost is sent again, out of at least fairSample.
-const oftenLost, fairSample = 8, 8
+// One that loses half passes that by luck once in 256 samples. So just after losing often, it needs contrarySample.
+const oftenLost, fairSample, contrarySample = 8, 8, 24
 
 // resends is a reading of Socket.Resent, or the difference of two.
 type resends struct{ sent, again uint32 }
@@ -39,6 +40,8 @@ func (l *Link) sampleResends(c *Conn) {
 	case w.sampled == resends{}: // what was sent before the queue says nothing of it
 	case sample.sent < fairSample:
 		return
+	case sample.seldom() && sample.sent < contrarySample && l.nodeNow < l.queue.oftenLosesUntil:
+		return
 	case sample.seldom():
 		l.queue.seldomLosesUntil = l.nodeNow + timing.Memory
 	default:
@@ -52,15 +55,16 @@ func (q *queueRecord) seldomLoses(nodeNow time.Duration) bool {
 }
 
 // deliversLate reports whether a long round trip on c is of packets that waited, and not of ones that were lost.
-// Only then may it lengthen every node's deadlines. On a connection that has lost some, one ping
-// that got through shows nothing, and whoever fills a queue sends many packets.
-func (l *Link) deliversLate(c *Conn) bool {
+// Only then may it lengthen every node's deadlines. One ping that got through shows little, and whoever fills a queue
+// sends many packets. So a connection with few counts only if it has never lost any, and is late twice running or very late.
+func (l *Link) deliversLate(c *Conn, waited time.Duration) bool {
 	q, total := &l.queue, resendsOf(c)
 	if l.nodeNow < q.oftenLosesUntil && l.nodeNow >= q.seldomLosesUntil {
 		return false
 	}
 	whileLate := total.since(c.queue.atBriskPong)
-	return total.again == 0 || whileLate.sent >= fairSample/2 && whileLate.seldom()
+	lateAgain := c.queue.lastWait >= timing.Queue || waited >= suddenQueue
+	return total.again == 0 && lateAgain || whileLate.sent >= fairSample/2 && whileLate.seldom()
 }
 
 // mayBeHealedCut reports whether a long round trip may only span a cut, in which TCP resends just one packet at each time-out.
