@@ -31,7 +31,7 @@ func TestScripts(t *testing.T) {
 		{name: "only-copy-misses-upgrade-finish", fixed: true},
 		{name: "eio-behind-very-narrow-gateway-ports", fixed: true},
 		{name: "eio-behind-one-narrow-gateway-port", fixed: true},
-		{name: "port-narrows-under-a-running-stream", chance: Sometimes},
+		{name: "port-narrows-under-a-running-stream", fixed: true},
 	} {
 		t.Run(script.name, func(t *testing.T) {
 			if !script.alone {

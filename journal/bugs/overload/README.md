@@ -14,6 +14,7 @@
 - [A deep queue cost QEMU its iSCSI session](a-closed-window-cost-the-session.md)
 - [A healed cut passed for a queue](a-healed-cut-passed-for-a-queue.md)
 - [One narrow server passed for a gateway's narrow port](a-narrow-server-passed-for-a-slow-gateway.md)
+- [A queue on the way in had no length until it had passed](a-queue-on-the-way-in.md)
 - [A sudden queue passed for loss](a-sudden-queue-passed-for-loss.md)
 - [A trial for another gateway passed for the clients' load](a-trial-for-another-gateway-passed-for-load.md)
 - [A healthy server is marked down when all ports narrow at once](all-ports-narrow-at-once.md)

@@ -61,4 +61,4 @@ Behind a proven queue, a request with no route gets its error later than the ker
 We did not trace the last two errors at 64 KiB/s. The next thing to try is one proof for all of a node's links: in earlier failures, a trip of over 20 s went uncounted on a link that had no proof yet.
 
 **A stream that is already running is worse.** All the labs above narrowed the port first. An independent tester (a model) then narrowed it to 256 KiB/s under a stream of 8 MiB reads, which makes a queue of about 30 s.
-Another client read and wrote one block in turn, and got `EIO` after 15 s in 5 labs of 10, plain and through `attach`. So did both labs of c42e6f0d and both of ca46262b, so this is no regression. The cause was not traced.
+Another client read and wrote one block in turn, and got `EIO` after 15 s in 5 labs of 10, plain and through `attach`. So did both labs of c42e6f0d and both of ca46262b, so this is no regression. That had [another cause](a-queue-on-the-way-in.md).

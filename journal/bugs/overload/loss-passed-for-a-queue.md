@@ -36,3 +36,14 @@ A queue that also drops one packet in eight, on every connection through it, ear
 ## What failed
 
 Asking four packets of every connection broke the transcript `queues`: a link that carries only pings must still earn its allowance. So one that has never resent needs no sample.
+
+## Lucky runs
+
+`TestLossBetweenOthersPutsOffNoError` later failed in 4 runs of 70, with errors up to 13 s late. A build that printed each allowance showed two ways.
+
+| way | fix | failures after it |
+| --- | --- | --- |
+| Eight packets in a row got through, which marked the link as one that seldom loses, though it had lost 344 of 813. | Just after losing often, a link needs a clean sample of 24. | 3 of 177 |
+| A connection that had never resent had its first late pong. Only the other direction had lost packets. | With under four packets, a trip counts only if the last ping was late too, or it took 3 s. | RESULT |
+
+The price of the second is that a link which carries only pings tells of a short queue one trip later. `TestALuckyRunOnALossyLinkEarnsNoAllowance` and `TestOneLatePingOnANewConnectionEarnsNoAllowance` play them.

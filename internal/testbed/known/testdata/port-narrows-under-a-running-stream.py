@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A client streams reads through a gateway, whose port then narrows to 256 KiB/s. That makes a queue of about 30 s.
-Nothing is cut, but another client's read of one block gets EIO at the bare deadline, in about half of the labs."""
+Nothing is cut, so another client's read of one block must wait for that queue, and not get EIO at the bare deadline."""
 from bare import *
 
 STREAMED = 8 * M
