@@ -70,6 +70,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [An iSCSI target, and who an initiator is](iscsi.md)
 - [Joins share a ring and a delta](joins-share-a-ring-and-a-delta.md)
 - [Judging fences, releases and given-up writes exactly](judging-barriers-exactly.md)
+- [The kernels test idle links](keepalives.md)
 - [A body's key comes from the processor](keys-from-the-processor.md)
 - [A killed or stopped server](killed-servers.md)
 - [One supervisor, in two networks](lab-namespace.md)

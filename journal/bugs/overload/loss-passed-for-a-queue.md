@@ -44,6 +44,9 @@ Asking four packets of every connection broke the transcript `queues`: a link th
 | way | fix | failures after it |
 | --- | --- | --- |
 | Eight packets in a row got through, which marked the link as one that seldom loses, though it had lost 344 of 813. | Just after losing often, a link needs a clean sample of 24. | 3 of 177 |
-| A connection that had never resent had its first late pong. Only the other direction had lost packets. | With under four packets, a trip counts only if the last ping was late too, or it took 3 s. | RESULT |
+| A connection that had never resent had its first late pong. Only the other direction had lost packets. | With under four packets, a trip counts only if the last ping was late too, or it took 3 s. | 9 of 1,150 |
 
 The price of the second is that a link which carries only pings tells of a short queue one trip later. `TestALuckyRunOnALossyLinkEarnsNoAllowance` and `TestOneLatePingOnANewConnectionEarnsNoAllowance` play them.
+
+In the five of those that we printed, only the pong had been lost, six to nine times running, and the sender had resent nothing. A real TCP would have, after 200 ms without an acknowledgement.
+The simulated one does not, so its counters there are exactly those of a queue. The next step is to make it resend.
