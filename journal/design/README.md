@@ -76,6 +76,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [One supervisor, in two networks](lab-namespace.md)
 - [Starting 523 processes on 32 cores](lab-start-up.md)
 - [Large buffers, and a write's mark](large-buffers.md)
+- [Large requests, and their floor](large-requests-and-their-floor.md)
 - [Writes that arrive twice, or late](late-writes.md)
 - [Fixing bugs without stopping the cluster](level-7.md)
 - [Level 8, and what became of level 6](level-8.md)

@@ -40,7 +40,7 @@ One lab on six busy Xeon cores, with 1 GiB of data in 100 GiB. The reads are fio
 | 4 KiB reads, thousands a second | 20.4, 27.3, 28.3 | 11.9, 13.1, 12.4 |
 | 1 MiB reads a second | 1,372, 1,642, 1,603 | 1,106, 1,472, 1,348 |
 
-So an inherited small read costs two. In single runs, cloning took 35 ms, mapping the clone 58 ms, flattening it 2.5 s, and rolling back 500 MiB of overwrites 75 ms.
+So an inherited small read cost two, and [now costs 1.5 at any depth](deep-clones.md). In single runs, cloning took 35 ms, mapping the clone 58 ms, flattening it 2.5 s, and rolling back 500 MiB of overwrites 75 ms.
 
 ## Tests
 

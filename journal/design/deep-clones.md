@@ -32,6 +32,9 @@ The goroutine cost more than its creation: growing its stack was 6% of a gateway
 
 Three alternate runs then gave 102, 93 and 103 for a plain volume, and 127, 145 and 143 four deep: **1.25, 1.55 and 1.39 times**. One deep gave 171, 154 and 140, so depth no longer shows above the noise.
 
+Reads of 1 MiB gain less. Four deep with 3 writes in each generation, passing over gave 1.2, and they cost 1.2 to 1.4 times a plain read.
+With 1,000 writes in each, nearly every MiB has blocks of every generation. Nothing is passed over then, and a read costs 2.3 times a plain one.
+
 ## A wrong guess
 
 We thought that a snapshot's map never changes, since its bytes do not. But a flattening, or a write to part of a block, fills blocks beneath the clone's snapshots, and no gateway is told.
@@ -43,4 +46,5 @@ To end it when only the primary is silent would have restarted its hedge, and so
 ## What is left
 
 - With more than half a million runs, a gateway keeps forgetting them all. Reads then cost what they did, and a `Map` for each 64.
+- A large read is copied once for each generation that has a block of it, which is a fifth of the gateway in the worst case above.
 - Writes to part of an inherited block, block status and flattening still ask each generation.

@@ -12,6 +12,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 ## Entries
 
 <!-- generated: titles -->
+- [A benchmark kept an outdated tag](a-benchmark-kept-an-outdated-tag.md)
 - [A bystander on a socket let a given-up write undo a later one](a-bystander-hid-a-move-between-twins.md)
 - [A client that sent over 64 MiB before it read waited for ever](a-deaf-sender-waited-for-ever.md)
 - [A write that was given up landed on a fenced connection's](a-fenced-sibling-was-still-served.md)
