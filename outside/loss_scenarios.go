@@ -139,6 +139,7 @@ func acceptCopyKnownToBeOld(t *trial) {
 
 func acceptStaleCopyAndGoBack(t *trial) {
 	t.up(3, 1)
+	t.do("settings", "set", "deputy-log=off") // or the stale copy would take over with every write
 	v := t.create("v", 1, 4*mib)
 	newest, stale := v.copies()
 	c := v.connect(alice, "g1")

@@ -14,11 +14,11 @@ So on machines that hiccup a real pause cost 100 to 300 ms, 9% of units were sho
 | The leader drops 1,000 copies a second, and 8,192 at once. Beyond that, clients sit out the first 80 ms. | The same |
 | The server's first answer starts the refill, and each later answer the next step of the rejoin. | `watchPing`, `hurryLearners` |
 | A copy counts again once its last answers took half of the lag for which it would be dropped. | `storage/standing` |
-| If the first copy was dropped in the last 320 ms and answers, a second is dropped as quickly. Nothing is acknowledged until one of the two has caught up, or the second has been silent for as long as probers wait. | `replica/reserve.go` |
+| If the first copy was dropped in the last 320 ms and answers, a second is dropped as quickly. Nothing is acknowledged until one of the two has caught up, or the second has been silent for as long as probers wait. | Since replaced by [the deputy](the-deputy.md) |
 | A drop that is undone in 2 s makes no incident or alert, is forgotten first, and is listed only by `decisions --all`. | `placement/brief.go` |
 
 The hold-off, the memory of lags, the leader's brake and the gathering of rejoins are deleted. All these rules only choose when to ask for a compare-and-swap that is safe at any time.
-The new cause needs level 8, since an older leader would not race the accused. Units of two copies are untouched.
+The new cause needs level 8, since an older leader would not race the accused. Units of two copies came later, with [the deputy](the-deputy.md).
 
 ## Measured
 

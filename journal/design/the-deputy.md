@@ -47,6 +47,8 @@ Five servers that were paused in turn cost 30, 30, 31, 36 and 37 ms, with no wri
 - **A later epoch does not show that a relief has failed,** if a gap came between. This was found by reading, and is `RENEWS_PAST_GAP` in `model/deputy.pml`.
 - **A primary with a hung disk was never relieved,** since it had called itself slow, and a slow primary is left alone.
 - **A relief waited for ever for a fence** that the log had never sent to any server. It needs only those that a release waits for.
+- **A primary that crashed could not relieve its successor,** if the secondary had a write in flight that it lacked. Only primaries kept a tail, so the log began after that write. Both copies now keep one.
+- **The simulated fleets hung.** A lock was held across the sync that records a relief, and the simulator's clock does not move while a goroutine waits for a mutex.
 - About forty stories needed a write that only one disk has, and the deputy saved it. They now turn deputies off, and so test what a full or failed deputy leaves.
 
 ## What the prototype had tried

@@ -159,8 +159,7 @@ func (c *clients) finish() {
 		p.fenced = c.local.writers.Horizon
 	}
 	if committed >= p.lastOrdered && p.serving() {
-		c.local.agreed.reach(c.local.head)
-		c.local.tail.allAgreed()
+		p.allAgreed()
 	}
 	for c.writes.Len() > 0 && c.writes.Peek().op <= committed && !p.writeAwaitsStandIn(c.writes.Peek()) {
 		c.settle(c.writes.Pop())

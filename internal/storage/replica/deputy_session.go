@@ -120,7 +120,8 @@ func (r *Replica) LogOpened(now time.Time, session wire.Session, code wire.Code,
 // tail lacks any of those, or any write in flight, which would then be acknowledged on one disk.
 func (p *primary) bringLevel(f *follower, end wire.Receipt) bool {
 	missed, found := p.local.changesAfter(end)
-	if !found || end.Head.Epoch < f.deputy.named && len(missed) < int(p.unagreed()) {
+	lacksUnagreed := p.local.tail.overflowed || len(missed) < int(p.unagreed())
+	if !found || end.Head.Epoch < f.deputy.named && lacksUnagreed {
 		return false
 	}
 	f.state, f.deputy.unfit, f.deputy.levelAt = streaming, false, min(f.deputy.levelAt, p.local.submitted)

@@ -251,7 +251,7 @@ func (p *process) ifFollows(to cluster.NodeID, session wire.Session, text string
 
 func (p *process) send(out replica.Send) {
 	out.Data.Retain() // as a link does
-	op := []string{wire.ApplyWrite: "write", wire.ApplyZero: "zero", wire.ApplyChunk: "chunk", wire.ApplyCatchUpPoint: "seal", wire.ApplyFence: "fence", wire.ApplyTerm: "term", wire.ApplyPendingReplicas: "nominees"}[out.Msg.Op]
+	op := []string{wire.ApplyWrite: "write", wire.ApplyZero: "zero", wire.ApplyChunk: "chunk", wire.ApplyCatchUpPoint: "seal", wire.ApplyFence: "fence", wire.ApplyTerm: "term", wire.ApplyPendingReplicas: "nominees", wire.ApplyAgreed: "agreed"}[out.Msg.Op]
 	p.call(out.To, out.Msg.Session, fmt.Sprintf("%s #%d", op, out.Msg.Index), func(callee *process, c *call) bool {
 		change := replica.Change{Apply: out.Msg, From: names[p.id], Data: out.Data, Call: c}
 		if out.Msg.Op == wire.ApplyChunk {

@@ -17,8 +17,9 @@ import (
 // one, and stays so as it gets the very changes that it missed, in order, each with its stamp and its term.
 // A replay gives no consent. The session is opened again afterwards, and goes on only if the heads are then equal.
 //
-// A tail also serves a copy that has been dropped: see catchup.go. For that the primary of two copies keeps one too, and
-// for a while after a drop no change leaves it. A deputy's log begins with it: see deputy_session.go.
+// A tail also serves a copy that has been dropped: see catchup.go. For that each of two copies keeps one too, and
+// for a while after a drop no change leaves it. A deputy's log begins with it, since a primary that crashes may lack
+// what its secondary has: see deputy_session.go.
 //
 // Tails are in memory, and may be forgotten at any time. That costs a resync, and never data.
 
@@ -39,6 +40,8 @@ type tail struct {
 	bytes   int // the weight of those
 	// awaited lists the stale copies for which changes are kept, in the order of their drops.
 	awaited []awaitedCopy
+	// overflowed is set while it lacks changes that are not known to be agreed, for want of memory.
+	overflowed bool
 	// idle is set from a Sweep until the next change.
 	idle bool
 }
@@ -82,11 +85,12 @@ func (l *local) remember(before cluster.Head, msg *wire.Apply, data buf.Buf) {
 	if tooMany {
 		t.keep(0)
 	}
+	t.overflowed = tooMany || t.overflowed && t.changes.Len() <= int(msg.Unagreed)
 }
 
 // wanted reports whether another copy may come to need this one's changes.
 func (t *tail) wanted() bool {
-	mayDropPartner := t.isPrimary() && t.rec.MayDropQuickly() && t.Host.Level() >= catchUpLevel
+	mayDropPartner := t.rec.Current(t.Self) && t.rec.MayDropQuickly() && t.Host.Level() >= catchUpLevel
 	return t.rec.levelsCopies() || mayDropPartner || len(t.awaited) > 0
 }
 
@@ -99,10 +103,27 @@ func (t *tail) trim(last *wire.Apply) {
 	t.keep(needed)
 }
 
-// allAgreed frees the tail of a primary of two copies at once, so that those take no more memory than their writes in flight.
+// allAgreed frees the tail of one of two copies at once, so that those take no more memory than their writes in flight.
 func (t *tail) allAgreed() {
 	if len(t.awaited) == 0 && !t.rec.levelsCopies() {
 		t.keep(0)
+		t.overflowed = false
+	}
+}
+
+// allAgreed runs once every required copy has all that has been ordered. A secondary's tail is like this one's, and it
+// would hear of that only with the next change. A small one is left to its Sweep.
+func (p *primary) allAgreed() {
+	t := &p.local.tail
+	wasLarge := t.isLarge()
+	p.local.agreed.reach(p.local.head)
+	if t.allAgreed(); !wasLarge || t.changes.Len() > 0 {
+		return
+	}
+	for _, f := range p.followers {
+		if f.isSecondary() {
+			f.send(&wire.Apply{Op: wire.ApplyAgreed}, buf.Buf{}, 0, nil)
+		}
 	}
 }
 
