@@ -40,8 +40,8 @@ func auditEachOfThree(t *trial) {
 	}
 }
 
-// droppedNeedlessly reports whether a server was dropped with no verdict before some time, and no copy has rejoined since.
-func droppedNeedlessly(t *trial, server string, before time.Time) bool {
+// droppedNeedlessly reports whether a server was dropped with no verdict between two times, and no copy has rejoined since.
+func droppedNeedlessly(t *trial, server string, after, before time.Time) bool {
 	var decisions []struct {
 		Time                    time.Time
 		Action, Verdict, Reason string
@@ -51,7 +51,7 @@ func droppedNeedlessly(t *trial, server string, before time.Time) bool {
 		if d.Action == "rejoin" {
 			break
 		}
-		if d.Action == "drop-copy" && d.Verdict == "" && d.Time.Before(before) && strings.Contains(d.Reason, "without "+server+",") {
+		if d.Action == "drop-copy" && d.Verdict == "" && d.Time.After(after) && d.Time.Before(before) && strings.Contains(d.Reason, "without "+server+",") {
 			return true
 		}
 	}
@@ -62,7 +62,7 @@ func droppedNeedlessly(t *trial, server string, before time.Time) bool {
 // It excuses that fault's waits and errors, and no earlier or later ones.
 func sitOutNeedlessDrop(t *trial, end func(), loads []*load) {
 	const when = "while only a dropped copy ran"
-	t.limit = limit{"Brief delays cost healthy copies", []string{when}}
+	t.limit = limit{"A brief delay drops a healthy copy", []string{when}}
 	earlier := map[*load]int64{}
 	for _, l := range loads {
 		earlier[l] = l.failures.Load()
@@ -103,11 +103,12 @@ func threeCopiesGiveNoError(t *trial) {
 	}
 	for lost := 1; lost <= 2; lost++ {
 		for i, inflict := range faults {
-			t.awaitWhole()
+			var whole time.Time
+			t.await("every copy to be current", func() bool { whole = time.Now(); return t.whole() })
 			end := inflict([]string{"s1", "s2", "s3", "s1"}[i : i+lost]...)
 			inflicted := time.Now()
 			t.sleep(2 * time.Second)
-			if lost == 2 && droppedNeedlessly(t, []string{"s3", "s1", "s2"}[i], inflicted) {
+			if lost == 2 && droppedNeedlessly(t, []string{"s3", "s1", "s2"}[i], whole, inflicted) {
 				sitOutNeedlessDrop(t, end, loads)
 				continue
 			}

@@ -9,7 +9,7 @@ import "testing"
 // Chance says whether a test shows its bug in every run.
 type Chance bool
 
-// The two kinds.
+// The two kinds. Sometimes never fails, and is only for scripts, which take too long to repeat. A story uses Mostly or Rarely.
 const (
 	Always    Chance = false
 	Sometimes Chance = true

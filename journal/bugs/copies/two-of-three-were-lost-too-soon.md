@@ -4,7 +4,7 @@
 
 **A needless drop, still open.** After a cut had healed, a server rejoined, and 110 ms later was dropped again with no verdict. The scenario killed the other two just then.
 This looks like the known issue that three copies drop a healthy one at any brief delay (`TestBriefDelaysCostNoCopy`). We did not trace what delayed it. Its routes to the managers were still detours, and a copy now waits for those before it acknowledges, so that may have made it likelier.
-The scenario excuses that failure, and only if the decisions show such a drop of the survivor before the fault. At first it then excused the errors of all its faults. Now it excuses only that one's.
+The scenario excuses that failure, and only if the decisions show such a drop of the survivor before the fault. At first it then excused the errors of all its faults. Now it excuses only that one's, and only for a drop after the last status that showed every copy current.
 
 A developer (a model) later traced 120 heals on busy cores. Four were followed by a drop: three for a lost race of echoes, and one for a brief silence. None came with a late round of calls to the managers, so those are the known issue.
 The guess is a second cause all the same. A secondary waits 100 ms for the managers, and its primary 40 ms for it, so a cut from them costs the copy (`TestACutFromTheManagersCostsNoThirdCopy`).

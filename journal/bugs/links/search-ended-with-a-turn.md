@@ -22,7 +22,7 @@ With that chain at the last of 120 gateways, and 3 to 12 ms of delay at each rel
 ## A route that itself takes a second
 
 With 22 ms of delay at each relay, `attach` was served nothing in 45 s, though a plain client of such a gateway was after 13 s. The gateway's patience ended once a copy had been silent for a second.
-It now allows 3 s. `TestAnAttachFindsARouteThatTakesLongerThanALap` is then served after 24.7 s, and with 16 gateways it took 27.6. The test excuses a later lap as the known issue, which has not shown in it.
+It now allows 3 s. `TestAnAttachFindsARouteThatTakesLongerThanALap` is then served after 24.7 s, and with 16 gateways it took 27.6. The test fails at 30 s. It once excused a later lap, which never showed in it.
 
 ## What failed
 

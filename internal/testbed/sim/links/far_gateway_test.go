@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -65,7 +64,7 @@ func TestAnAttachStaysWithANarrowGatewayThatAloneCanServe(t *testing.T) {
 }
 
 func TestAnAttachFindsARouteThatTakesLongerThanATurn(t *testing.T) {
-	tellOfAFarGateway(t, 3*time.Millisecond, sim.Recovery, func(s *sim.Story, c *nbdclient.Client, _ time.Duration) {
+	tellOfAFarGateway(t, 3*time.Millisecond, func(s *sim.Story, c *nbdclient.Client) {
 		for range 10 {
 			s.Write(c, '3')
 			time.Sleep(2 * time.Second)
@@ -74,14 +73,12 @@ func TestAnAttachFindsARouteThatTakesLongerThanATurn(t *testing.T) {
 }
 
 func TestAnAttachFindsARouteThatTakesLongerThanALap(t *testing.T) {
-	tellOfAFarGateway(t, 22*time.Millisecond, 3*sim.Recovery, func(s *sim.Story, _ *nbdclient.Client, took time.Duration) {
-		known.Bug(s, known.Sometimes, took >= sim.Recovery, fmt.Sprint("no write was served for ", took))
-	})
+	tellOfAFarGateway(t, 22*time.Millisecond, func(*sim.Story, *nbdclient.Client) {})
 }
 
 // Only the last gateway is on the copies' side of a partition. Its route is a long chain, which takes it seconds to find.
-// The story goes on once a write has been served, within the limit.
-func tellOfAFarGateway(t *testing.T, delay, limit time.Duration, then func(s *sim.Story, c *nbdclient.Client, took time.Duration)) {
+// The story goes on once a write has been served in time.
+func tellOfAFarGateway(t *testing.T, delay time.Duration, then func(s *sim.Story, c *nbdclient.Client)) {
 	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 3, Servers: 15, Gateways: 30}, admin.NewVolume{}, func(s *sim.Story) {
 		c, detach := s.ConnectByAttach("w1")
 		defer detach()
@@ -95,12 +92,11 @@ func tellOfAFarGateway(t *testing.T, delay, limit time.Duration, then func(s *si
 		}
 		become(s, g)
 		cut := time.Now()
-		for c.Write(sim.BlockOf('2'), 0) != nil && time.Since(cut) < limit {
+		for c.Write(sim.BlockOf('2'), 0) != nil && time.Since(cut) < sim.Recovery {
 		}
-		took := time.Since(cut)
-		if took >= limit {
+		if took := time.Since(cut); took >= sim.Recovery {
 			s.Fatalf("no write was served for %v", took)
 		}
-		then(s, c, took)
+		then(s, c)
 	})
 }

@@ -1,14 +1,12 @@
 package open
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -37,8 +35,9 @@ func TestAPausedServerIsGivenUpInASparseNetwork(t *testing.T) {
 		s.Must(s.Pause("s2", true))
 		took, errs := sim.Flood(units, write)
 		s.Must(s.Pause("s2", false))
-		failed, longest := s.CountEIO(errs), slices.Max(took)
-		known.Bug(s, known.Sometimes, failed > 0 || longest > 5*time.Second, fmt.Sprintf("%d writes got EIO, and the longest took %v", failed, longest))
+		if failed, longest := s.CountEIO(errs), slices.Max(took); failed > 0 || longest > 5*time.Second {
+			s.Errorf("%d writes got EIO, and the longest took %v", failed, longest)
+		}
 		for _, row := range sparseCuts {
 			nodes := strings.Fields(row)
 			s.CutBetween(false, nodes[:1], nodes[1:])

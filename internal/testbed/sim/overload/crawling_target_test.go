@@ -14,29 +14,31 @@ import (
 // Left alone, the move would end in about 12 s. The writers send 16 times what its target takes.
 func TestACrawlingTargetHoldsUpNoWriter(t *testing.T) {
 	const size, span = 12 << 20, 8 * time.Second
-	sim.Tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *sim.Story) {
-		c := s.Connect("w1", "g1")
-		s.Fill(c, size>>20, 1)
-		for _, name := range s.Besides("s", s.A, s.B) {
-			s.Net.Throttle(name, 1<<20)
-		}
-		_, err := s.Admin().Drain(s.Context(), s.B, true)
-		s.Must(err)
-		time.Sleep(span)
-		writers := startHeavyLoad(s, 4*sim.MiB, c.Write)
-		defer writers.stop()
-		time.Sleep(span)
-		before := writers.bytes.Load()
-		time.Sleep(span)
-		if rate := (writers.bytes.Load() - before) / int64(span/time.Second); rate < narrowLink {
-			s.Errorf("with both copies sound, the writers got %d KiB/s", rate>>10)
-		}
-		if slowest := time.Duration(writers.slowest.Load()); slowest > time.Second {
-			s.Errorf("a write took %v", slowest)
-		}
-		known.Bug(s, known.Sometimes, s.Decided("finish-move") == 0, "the writers have kept the move from ending")
-		writers.stop()
-		s.AwaitWithin(2*time.Minute, "the move's end", func() bool { return s.Decided("finish-move") > 0 })
+	known.Mostly(t, func(t *testing.T, report known.Report) {
+		sim.Tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *sim.Story) {
+			c := s.Connect("w1", "g1")
+			s.Fill(c, size>>20, 1)
+			for _, name := range s.Besides("s", s.A, s.B) {
+				s.Net.Throttle(name, 1<<20)
+			}
+			_, err := s.Admin().Drain(s.Context(), s.B, true)
+			s.Must(err)
+			time.Sleep(span)
+			writers := startHeavyLoad(s, 4*sim.MiB, c.Write)
+			defer writers.stop()
+			time.Sleep(span)
+			before := writers.bytes.Load()
+			time.Sleep(span)
+			if rate := (writers.bytes.Load() - before) / int64(span/time.Second); rate < narrowLink {
+				s.Errorf("with both copies sound, the writers got %d KiB/s", rate>>10)
+			}
+			if slowest := time.Duration(writers.slowest.Load()); slowest > time.Second {
+				s.Errorf("a write took %v", slowest)
+			}
+			report(s.Decided("finish-move") == 0, "the writers have kept the move from ending")
+			writers.stop()
+			s.AwaitWithin(2*time.Minute, "the move's end", func() bool { return s.Decided("finish-move") > 0 })
+		})
 	})
 }
 

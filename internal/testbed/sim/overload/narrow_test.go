@@ -89,29 +89,31 @@ func TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste(t *testing.T) {
 func TestServersAndGatewaysThatNarrowTogetherLoseNoCopy(t *testing.T) {
 	const chunks, workstations = 36, 6
 	volume := admin.NewVolume{Size: chunks * sim.MiB, UnitSize: 4 * sim.MiB, Shared: true}
-	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 2, Servers: 4, Gateways: 3}, volume, func(s *sim.Story) {
-		var clients []*nbdclient.Client
-		for i := range workstations {
-			clients = append(clients, s.Connect(fmt.Sprint("w", i), fmt.Sprint("g", i%3+1)))
-			s.Write(clients[i], '1')
-		}
-		time.Sleep(2 * time.Second)
-		flood := func(withReads bool) {
-			_, errs := sim.Flood(chunks, func(i int) error {
-				if withReads && i%2 == 0 {
-					return clients[i%workstations].Read(make([]byte, sim.MiB), int64(i)*sim.MiB)
-				}
-				return clients[i%workstations].Write(sim.ChunkOf(1), int64(i)*sim.MiB)
-			})
-			s.Must(errors.Join(errs...))
-		}
-		flood(false)
-		for _, node := range slices.Concat(s.Named("s"), s.Named("g")) {
-			s.Net.Choke(node, sim.MiB)
-		}
-		flood(true)
-		harm := s.Decided("degrade") + s.Decided("mark-down") + s.Decided("fence")
-		known.Bug(s, known.Sometimes, harm > 0, fmt.Sprintf("healthy nodes were dropped, marked down or fenced %d times", harm))
+	known.Rarely(t, func(t *testing.T, report known.Report) {
+		sim.TellOn(t, sim.Shape{Managers: 3, Racks: 2, Servers: 4, Gateways: 3}, volume, func(s *sim.Story) {
+			var clients []*nbdclient.Client
+			for i := range workstations {
+				clients = append(clients, s.Connect(fmt.Sprint("w", i), fmt.Sprint("g", i%3+1)))
+				s.Write(clients[i], '1')
+			}
+			time.Sleep(2 * time.Second)
+			flood := func(withReads bool) {
+				_, errs := sim.Flood(chunks, func(i int) error {
+					if withReads && i%2 == 0 {
+						return clients[i%workstations].Read(make([]byte, sim.MiB), int64(i)*sim.MiB)
+					}
+					return clients[i%workstations].Write(sim.ChunkOf(1), int64(i)*sim.MiB)
+				})
+				s.Must(errors.Join(errs...))
+			}
+			flood(false)
+			for _, node := range slices.Concat(s.Named("s"), s.Named("g")) {
+				s.Net.Choke(node, sim.MiB)
+			}
+			flood(true)
+			harm := s.Decided("degrade") + s.Decided("mark-down") + s.Decided("fence")
+			report(harm > 0, fmt.Sprintf("healthy nodes were dropped, marked down or fenced %d times", harm))
+		})
 	})
 }
 

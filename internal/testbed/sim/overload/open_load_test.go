@@ -76,11 +76,13 @@ func TestAnOverloadOfPortsThatOutlastsTheDeadlineCostsNoCopy(t *testing.T) {
 }
 
 func TestAServerBehindANarrowPortIsNotCalledDown(t *testing.T) {
-	sim.Tell(t, sim.Spread, func(s *sim.Story) {
-		c := warmedUp(s)
-		s.Net.Choke(s.A, 128<<10)
-		writeAround(s, c, 10*time.Second)
-		known.Bug(s, known.Sometimes, s.Decided("mark-down") > 0, "a server that runs was marked down")
+	known.Mostly(t, func(t *testing.T, report known.Report) {
+		sim.Tell(t, sim.Spread, func(s *sim.Story) {
+			c := warmedUp(s)
+			s.Net.Choke(s.A, 128<<10)
+			writeAround(s, c, 10*time.Second)
+			report(s.Decided("mark-down") > 0, "a server that runs was marked down")
+		})
 	})
 }
 
