@@ -17,6 +17,11 @@ A unit has one copy for as long as its resync takes. A resync cost 3,000 µs a M
 3. After 32 new chunks with no pause, 64 free slots at a time get their space in the background. They join the stale slots, which whole chunks already took first.
    So nothing new frees them: the reclaimer does within two seconds, and a start does after a crash. A recording and a restore gain as a copy does.
 
+## A mistake
+
+The first `ReadOnce` took its turn among its unit's reads. So a resync, with one read under way, would have got a chunk for each backlog of that unit's clients, and held up writes to the chunk meanwhile.
+No simulation showed it, since their reads take no time. We found it by rereading, and `TestACopysReadWaitsForNoBacklog` fails for it.
+
 ## What did not help
 
 - **Reading three chunks ahead of the wire, not one:** 467 MiB/s twice, against 514 and 518. Here one disk serves both ends, and fio got 760 from it each way at once.

@@ -17,7 +17,7 @@ That is 900 to 1,100 µs a MiB, on top of a plain read's 1,700 to 1,900: **1.5 t
 | rule | why |
 | --- | --- |
 | A slot is read through up to 8 hidden blocks. | Layer 0 has 60 runs, and is then one or two reads. A block more costs 0.3 µs of CPU and 2 of the disk, and a read more 5.5 and 9. |
-| Such a read goes aside, and its blocks are copied. | Other layers' reads land between them meanwhile. No more than the request's size is read so. |
+| Such a read goes aside, and its blocks are copied. | Other layers' reads land between them meanwhile. The hidden blocks come to no more than the request's size. |
 | Large reads have a queue of their own. | In the common one, a small read would have waited behind 160 of each large one's. |
 | Each further read counts as 32 KiB. | The limit on what is in the disk, and the units' turns, go by bytes. |
 | A range of 8 reads or more enters the cache at its eighth miss, not its second. | See below. |

@@ -28,6 +28,7 @@ type gather struct {
 	first  int
 	p      []byte
 	joined uint64
+	upkeep bool // see ReadOnce
 
 	parts   []slotPart
 	extents []extent
@@ -68,30 +69,28 @@ var spareGathers = sync.Pool{New: func() any { return new(gather) }}
 // Gather fills p with the runs that Locate gave, end to end, under the rules of Read.
 // If it returns false, Read each of them, which finds out what is wrong.
 func (s *Store) Gather(u cluster.UnitID, runs []Run, p []byte) bool {
-	return s.gather(u, runs, p, s.blocks.misses.often)
+	return s.gather(u, runs, p, false)
 }
 
-// ReadOnce is a Read of blocks that nobody is likely to want again. It puts none of them into the cache.
+// ReadOnce is a Read for upkeep, such as a copy or a merge. It puts nothing into the cache, and does not
+// wait for clients' reads to take their turns: such work has its own pace, and holds up writes while it reads.
 func (s *Store) ReadOnce(u cluster.UnitID, off int64, p []byte) error {
-	if s.gather(u, []Run{{off, len(p)}}, p, func(blockID, int) bool { return false }) {
+	if s.gather(u, []Run{{off, len(p)}}, p, true) {
 		return nil
 	}
 	return s.Read(u, off, p)
 }
 
-// admission says whether the cache should take a range that has missed, given its first block and how many reads it takes.
-type admission func(first blockID, reads int) bool
-
-func (s *Store) gather(u cluster.UnitID, runs []Run, p []byte, caches admission) bool {
+func (s *Store) gather(u cluster.UnitID, runs []Run, p []byte, upkeep bool) bool {
 	g := spareGathers.Get().(*gather)
 	defer g.recycle()
-	g.s, g.unit, g.p = s, u, p
+	g.s, g.unit, g.p, g.upkeep = s, u, p, upkeep
 	if !disk.Aligned(p) || !g.findParts(runs) {
 		return false
 	}
 	defer s.readers.Done()
 	g.planExtents()
-	g.takeFromRAM(caches)
+	g.takeFromRAM()
 	if reads := len(g.extents) + g.takeSumsFromRAM(); reads > 0 {
 		if !g.readDisk(reads) {
 			return false
@@ -215,7 +214,7 @@ func (g *gather) place(e *extent) {
 
 // takeFromRAM reads the extents that are cached, and leaves the others, each with its way to the disk.
 // Linux has then begun to read those that go through the cache.
-func (g *gather) takeFromRAM(caches admission) {
+func (g *gather) takeFromRAM() {
 	b := &g.s.blocks
 	var missed, fills bool
 	left := g.extents[:0]
@@ -223,7 +222,7 @@ func (g *gather) takeFromRAM(caches admission) {
 		e.from = throughCache
 		if !fills && !b.uncached[e.slot%stripes].Cached(e.slot.offset(e.first), e.count*blockSize) {
 			if !missed {
-				missed, fills = true, caches(e.slot.block(e.first), len(g.extents))
+				missed, fills = true, !g.upkeep && b.misses.often(e.slot.block(e.first), len(g.extents))
 			}
 			if !fills {
 				e.from = diskOnly
@@ -252,21 +251,27 @@ func (g *gather) takeSumsFromRAM() (lacking int) {
 	return lacking
 }
 
-// readDisk waits for its turn, and then for so many reads, of extents and of checksums.
+// readDisk waits for so many reads, of extents and of checksums.
 func (g *gather) readDisk(reads int) bool {
 	class := g.s.classOf(len(g.p))
+	g.step = make(chan struct{}, 1)
+	if !g.upkeep {
+		g.awaitTurn(class, reads)
+		defer class.remove(&g.ticket)
+	}
+	g.startReads(class)
+	<-g.step
+	return g.readRest()
+}
+
+func (g *gather) awaitTurn(class *fetchClass, reads int) {
 	g.weight = (reads - 1) * readWeight
 	for _, e := range g.extents {
 		g.weight += e.count * blockSize
 	}
-	g.step = make(chan struct{}, 1)
 	g.admit = func() { g.step <- struct{}{} }
 	class.add(&g.ticket)
-	defer class.remove(&g.ticket)
 	<-g.step
-	g.startReads(class)
-	<-g.step
-	return g.readRest()
 }
 
 // startReads gives the disk's queue all that goes past the cache.

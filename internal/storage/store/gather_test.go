@@ -123,6 +123,25 @@ func TestSmallAndQuietFetchesPassABacklogOfGathers(t *testing.T) {
 	})
 }
 
+// Writes to the chunk wait meanwhile, and a unit on one copy must get its second however busy it is.
+func TestACopysReadWaitsForNoBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunks = 48
+		s, _ := coldStore(t, chunks)
+		var readers sync.WaitGroup
+		for chunk := range int64(chunks) {
+			readers.Go(func() { fetched(t, s, 1, chunk*chunkSize, chunkSize) })
+		}
+		synctest.Wait()
+		began, data := time.Now(), buf.Get(chunkSize)
+		defer data.Release()
+		if must(t, s.ReadOnce(1, 0, data.B)); time.Since(began) > time.Millisecond || le.Uint64(data.B) != 1<<16 {
+			t.Errorf("it gave tag %#x after %v", le.Uint64(data.B), time.Since(began))
+		}
+		readers.Wait()
+	})
+}
+
 func TestReadsDoNotFlowPastOneThatHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, m, _, _ := scatteredStore(t, 1)
