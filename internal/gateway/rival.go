@@ -25,6 +25,7 @@ type rivalry struct {
 	gateways *handover
 	policy   hedge.Rivalry
 	left     func(gateway string)
+	last     *link.Peer // the current gateway at the last review
 
 	// slow and spare are the gateways of the race that is on, or nil. twins counts its calls in flight.
 	slow, spare *candidate
@@ -59,11 +60,16 @@ func (r *rivalry) review(now time.Time) {
 	if r.slow != nil && r.twins == 0 {
 		r.end(now)
 	}
-	if due := r.policy.Look(r.someAreLate(now), now); !due || r.slow != nil {
+	if current := r.gateways.current().peer; current != r.last {
+		r.last = current
+		r.policy.Changed()
+	}
+	room := r.policy.Look(r.someAreLate(now), now)
+	if room == 0 || r.slow != nil {
 		return
 	}
 	if r.spare = r.gateways.promptSpare(); r.spare != nil {
-		r.begin(now)
+		r.begin(room, now)
 	}
 }
 
@@ -92,9 +98,9 @@ func (r *rivalry) someAreLate(now time.Time) bool {
 }
 
 // begin enters the newest pieces, late or not. They have most of the queue before them.
-func (r *rivalry) begin(now time.Time) {
+func (r *rivalry) begin(room int64, now time.Time) {
 	var bytes int64
-	for p := r.d.pieces.last; p != nil && r.twins < hedge.RacePieces && bytes < hedge.RaceBytes; p = p.before {
+	for p := r.d.pieces.last; p != nil && r.twins < hedge.RacePieces && bytes < room; p = p.before {
 		if r.mayRace(p) {
 			bytes += p.cost()
 			r.enter(p)

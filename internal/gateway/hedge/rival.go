@@ -9,31 +9,35 @@ import (
 
 // A gateway whose port is narrow is never silent, and refuses nothing. So when a workstation's requests are late, it races
 // its gateway against the spare: a few pieces are sent through both. The spare wins if it moves data at least twice as
-// fast as the current gateway does with all that it has. If the cause is a server, or the workstation's own port or appetite,
+// fast as the workstation has just been served. If the cause is a server, or the workstation's own port or appetite,
 // it cannot. journal/design/a-sick-gateway.md has the options.
 
 const (
-	// RaceBytes and RacePieces end the entries to one race. The last piece may go beyond the first.
-	RaceBytes, RacePieces = cluster.ChunkSize, 16
+	// A race takes what the gateway moves in raceWorth, within these bounds, and at most RacePieces.
+	raceWorth                     = mostRest / bytesPerRaced
+	leastRaceBytes, mostRaceBytes = 256 << 10, cluster.ChunkSize
+	RacePieces                    = 16
 	// RaceMargin is how far ahead the spare must be with a piece. Both gateways answer together when a server's stall ends.
 	RaceMargin = timing.Tick
 	// rateTimes is how many times as fast it must be.
 	rateTimes = 2
 	// A gateway is left at the second win in a row, which must begin within winLasts. One may be for a hiccup.
 	winLasts = 5 * timing.Stall
-	// Races that are lost may cost one byte in bytesPerRaced, and racedBurst can be saved up.
-	bytesPerRaced, racedBurst = 32, 4 * RaceBytes
+	// Races that are lost may cost one byte in bytesPerRaced, and racedRate a second more. racedBurst can be saved up.
+	bytesPerRaced, racedRate, racedBurst = 32, 2 * mostRaceBytes, 4 * mostRaceBytes
 	// A rest ends early if the gateway's rate falls to a collapseShare of what it was in the last race.
 	collapseShare = 4
 )
 
 // Rivalry is one workstation's policy for those races. The zero Rivalry is ready.
 type Rivalry struct {
-	// served counts the bytes that the current gateways have answered. The marks are two earlier readings, the older first.
+	// served counts the bytes that have been answered, by the spare too: it may only have taken its share of the
+	// workstation's port. The marks are two earlier readings, the older first.
 	served int64
 	marks  [2]mark
-	// spent is what the budget lacks, in bytes served.
-	spent int64
+	// spent is what the budget lacks, as of lookedAt.
+	spent    int64
+	lookedAt time.Time
 
 	// rest follows each race that changed nothing, and doubles for as long as requests stay late.
 	rest     time.Duration
@@ -63,11 +67,16 @@ func (r *Rivalry) rateSince(m mark, now time.Time) float64 {
 
 // Served takes a piece that its own gateway has answered.
 func (r *Rivalry) Served(bytes int64) {
-	r.served, r.spent = r.served+bytes, max(r.spent-bytes, 0)
+	r.served, r.spent = r.served+bytes, max(r.spent-bytes/bytesPerRaced, 0)
 }
 
-// Look runs at each review, with whether any piece is late. It reports whether a race is due.
-func (r *Rivalry) Look(late bool, now time.Time) (due bool) {
+// Changed says that another gateway has become the current one, for whatever reason.
+func (r *Rivalry) Changed() { r.rest, r.restEnds, r.wonAt = 0, time.Time{}, time.Time{} }
+
+// Look runs at each review, with whether any piece is late. It returns the bytes for which a race is due, or zero.
+func (r *Rivalry) Look(late bool, now time.Time) (bytes int64) {
+	earned := min(now.Sub(r.lookedAt), timing.Memory).Seconds() * racedRate
+	r.spent, r.lookedAt = max(r.spent-int64(earned), 0), now
 	switch newest, age := (mark{now, r.served}), now.Sub(r.marks[1].at); {
 	case age >= timing.Stall: // there was no work meanwhile
 		r.marks = [2]mark{newest, newest}
@@ -76,10 +85,13 @@ func (r *Rivalry) Look(late bool, now time.Time) (due bool) {
 	}
 	if !late {
 		r.rest, r.restEnds = 0, time.Time{}
-		return false
+		return 0
 	}
-	collapsed := r.rateSince(r.marks[0], now) < r.lastRate/collapseShare
-	return r.spent < racedBurst*bytesPerRaced && (!now.Before(r.restEnds) || collapsed)
+	rate := r.rateSince(r.marks[0], now)
+	if rests := now.Before(r.restEnds) && rate >= r.lastRate/collapseShare; rests || r.spent >= racedBurst {
+		return 0
+	}
+	return min(max(int64(rate*raceWorth.Seconds()), leastRaceBytes), mostRaceBytes)
 }
 
 // Begin starts a race of so many bytes.
@@ -89,7 +101,7 @@ func (r *Rivalry) Begin(bytes int64, now time.Time) {
 
 // SpareWon takes a piece that the spare answered at some time, and its own gateway not within RaceMargin of that.
 func (r *Rivalry) SpareWon(bytes int64, at time.Time) {
-	r.race.won += bytes
+	r.served, r.race.won = r.served+bytes, r.race.won+bytes
 	r.race.took = max(r.race.took, at.Sub(r.race.began), time.Microsecond)
 }
 
@@ -103,7 +115,7 @@ func (r *Rivalry) End(now time.Time) (leave bool) {
 		return false
 	}
 	if !won {
-		r.spent += race.entered * bytesPerRaced
+		r.spent += race.entered
 	}
 	r.rest = min(max(2*r.rest, leastRest), mostRest)
 	r.wonAt, r.restEnds = time.Time{}, now.Add(r.rest)
