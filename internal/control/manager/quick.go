@@ -34,50 +34,63 @@ func newQuickDropBudget() *rate.Limiter { return rate.NewLimiter(quickDropRate, 
 func (l *leader) quickDrops(ctx context.Context, c placement.Change) placement.Change {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	staying, partner := l.staying(c), l.peer(c.Partner)
+	staying, deputised := l.staying(c)
+	partner := l.peer(c.Partner)
 	if len(staying) == 0 {
 		c.Claims = nil
 		return c
 	}
 	ping := func(id cluster.NodeID) bool { return l.peer(id).Reach(ctx) }
-	race := pingRace{asker: c.From, staying: staying, ping: ping}
+	race := pingRace{asker: c.From, staying: staying, deputised: deputised, ping: ping}
 	if c.Cause == wire.MissedPing {
 		race.silent, race.silentFor = c.Partner, func() time.Duration { return partner.Evidence().Unanswered }
 	}
 	won := race.run()
 	c.Claims = slices.DeleteFunc(slices.Clone(c.Claims), func(claim wire.Claim) bool { return !won[claim.Unit] })
-	if len(c.Claims) == 0 || l.quickBudget.AllowN(time.Now(), min(len(c.Claims), quickDropBurst)) {
-		return c
-	}
-	// Beyond the budget, clients sit a hiccup out.
-	if left := wire.Hiccup - partner.Evidence().Unanswered; left > 0 && reaches(ctx, partner, left) {
+	wakes := func(within time.Duration) bool { return reaches(ctx, partner, within) }
+	if !affords(l.quickBudget, len(c.Claims), partner.Evidence().Unanswered, wakes) {
 		c.Claims = nil
 	}
 	return c
 }
 
+// affords reports whether to drop so many copies of a server that has been silent for some time.
+// Beyond the budget, clients sit a hiccup out: it waits, and says yes only if the server has not woken.
+func affords(budget *rate.Limiter, drops int, silent time.Duration, wakes func(within time.Duration) bool) bool {
+	return budget.AllowN(time.Now(), min(drops, quickDropBurst)) || silent >= wire.Hiccup || !wakes(wire.Hiccup-silent)
+}
+
 // staying returns the servers, other than the asker, that must be alive for each drop to leave two disks for the writes.
 // If no other copy is current, that is the deputy. A unit that would have neither is left out.
-func (l *leader) staying(c placement.Change) map[cluster.UnitID][]cluster.NodeID {
-	staying := map[cluster.UnitID][]cluster.NodeID{}
+//
+// The deputised units have three current copies, and a deputy could take the place of the one that stays, if that is silent too.
+func (l *leader) staying(c placement.Change) (staying map[cluster.UnitID][]cluster.NodeID, deputised map[cluster.UnitID]bool) {
+	staying, deputised = map[cluster.UnitID][]cluster.NodeID{}, map[cluster.UnitID]bool{}
 	l.View(func(s *placement.State) {
+		settings := s.Settings()
+		hasDeputies := s.Level() >= cluster.DeputyLevel && settings.DeputyLogSize() > 0
 		for _, claim := range c.Claims {
 			switch u := s.Unit(claim.Unit); {
 			case u == nil:
 			case u.CanSpareOne():
 				staying[u.ID] = slices.DeleteFunc(u.OtherCurrent(c.From), func(id cluster.NodeID) bool { return id == c.Partner })
+				if hasDeputies && c.Cause == wire.MissedPing {
+					deputised[u.ID] = true
+				}
 			case c.Cause == wire.MissedPing && s.NamesDeputy(u, &c, &claim):
 				staying[u.ID] = []cluster.NodeID{claim.Deputy}
 			}
 		}
 	})
-	return staying
+	return staying, deputised
 }
 
 // pingRace is one round of pings for a quick drop.
 type pingRace struct {
 	asker   cluster.NodeID
 	staying map[cluster.UnitID][]cluster.NodeID
+	// deputised units may go on though nobody who stays has answered. The asker must then have beaten them all by far.
+	deputised map[cluster.UnitID]bool
 	// silent is the partner that must lose, or zero if the request does not call it silent.
 	silent cluster.NodeID
 	// silentFor is how long it has left the leader's pings unanswered, earlier ones included.
@@ -96,9 +109,13 @@ func (r pingRace) run() (won map[cluster.UnitID]bool) {
 	defer end.Stop()
 	answered := map[cluster.NodeID]bool{}
 	var firstWon time.Duration
+	var askerWonByFar bool
 	for {
 		select {
 		case <-end.C:
+			if len(won) == 0 && askerWonByFar {
+				return r.deputised
+			}
 			return won
 		case id := <-answers:
 			answered[id] = true
@@ -106,6 +123,7 @@ func (r pingRace) run() (won map[cluster.UnitID]bool) {
 			if id == r.silent {
 				return nil
 			}
+			askerWonByFar = askerWonByFar || id == r.asker && loserTimes*took <= promptPing
 			wasFirst := len(won) == 0
 			if won = r.unitsAmong(answered); len(won) > 0 && wasFirst {
 				firstWon = took

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 )
 
 func TestThePingRace(t *testing.T) {
@@ -17,6 +18,7 @@ func TestThePingRace(t *testing.T) {
 		name      string
 		trips     [4]time.Duration
 		lags      bool
+		deputised bool
 		silentFor time.Duration
 		won       []cluster.UnitID
 		took      time.Duration
@@ -29,6 +31,9 @@ func TestThePingRace(t *testing.T) {
 		{name: "a deaf asker", trips: [4]time.Duration{never, never, ms, ms}, took: promptPing},
 		{name: "a second paused server", trips: [4]time.Duration{ms, never, never, ms}, won: []cluster.UnitID{2}, took: 3 * ms},
 		{name: "nobody stays", trips: [4]time.Duration{ms, never, never, never}, took: promptPing},
+		{name: "nobody stays, but a deputy could", trips: [4]time.Duration{ms, never, never, never}, deputised: true,
+			won: []cluster.UnitID{1}, took: promptPing},
+		{name: "the same in a busy cluster", trips: [4]time.Duration{4 * ms, never, never, never}, deputised: true, took: promptPing},
 		{name: "a partner that lags", trips: [4]time.Duration{ms, ms / 2, ms, ms}, lags: true, won: []cluster.UnitID{1, 2}, took: ms},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -36,6 +41,9 @@ func TestThePingRace(t *testing.T) {
 				race := pingRace{asker: 1, silent: 2, staying: map[cluster.UnitID][]cluster.NodeID{1: {3}, 2: {4}}}
 				if c.lags {
 					race.silent = 0
+				}
+				if c.deputised {
+					race.deputised = map[cluster.UnitID]bool{1: true}
 				}
 				race.silentFor = func() time.Duration { return c.silentFor }
 				race.ping = func(id cluster.NodeID) bool { time.Sleep(c.trips[id-1]); return true }
@@ -48,4 +56,31 @@ func TestThePingRace(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A fleet of 400 servers has 40 hiccups a second, and each catches 100 busy units.
+func TestHiccupsCostTheLogNoMoreThanItsBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds, every, units, silent = 30, 25 * time.Millisecond, 100, 10 * time.Millisecond
+		budget, dropped := newQuickDropBudget(), 0
+		for began := time.Now(); time.Since(began) < seconds*time.Second; time.Sleep(every) {
+			if affords(budget, units, silent, func(time.Duration) bool { return true }) {
+				dropped += units
+			}
+		}
+		if most := quickDropBurst + seconds*quickDropRate; dropped > most || dropped < most-2*units {
+			t.Errorf("%d copies were dropped, and not about %d", dropped, most)
+		}
+
+		var waited time.Duration
+		staysAway := func(within time.Duration) bool { waited = within; return false }
+		if granted := affords(budget, 2*quickDropBurst, silent, staysAway); !granted || silent+waited != wire.Hiccup {
+			t.Errorf("with no budget left, a real pause is waited for for %v, and its drop granted: %v", waited, granted)
+		}
+
+		time.Sleep(quickDropBurst * time.Second / quickDropRate)
+		if waited = 0; !affords(budget, 2*quickDropBurst, silent, staysAway) || waited > 0 {
+			t.Errorf("after a calm, a lost rack is waited for for %v", waited)
+		}
+	})
 }

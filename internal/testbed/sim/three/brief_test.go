@@ -9,7 +9,6 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -220,17 +219,20 @@ func TestHiccupsTroubleNoOperator(t *testing.T) {
 	})
 }
 
-// What stays is one disk, and that takes the probers' evidence.
+// The copy that stays drops one and then the other, and a deputy takes the writes with it.
 func TestTwoServersThatPauseTogetherCostLittle(t *testing.T) {
-	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
-		w, copies := startWriters(s), s.Unit().Copies
-		resume := faults["paused"](s, copies[1])
-		s.PauseFor(copies[2], time.Second)
-		resume()
-		stall := w.takeLongest()
-		w.end(time.Second)
-		s.Whole()
-		w.expectAcked()
-		known.Bug(s, known.Always, stall > 100*time.Millisecond, fmt.Sprint("the longest stall was ", stall))
-	})
+	t.Parallel()
+	for survivor, role := range roles {
+		t.Run("all but "+role, func(t *testing.T) {
+			sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+				w := startWriters(s)
+				paused := slices.Delete(s.Unit().Copies, survivor, survivor+1)
+				resume := faults["paused"](s, paused[0])
+				s.PauseFor(paused[1], time.Second)
+				resume()
+				w.endOnTwoDisks(100 * time.Millisecond)
+				expectNeverAlone(s)
+			})
+		})
+	}
 }
