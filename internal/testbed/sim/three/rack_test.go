@@ -2,6 +2,7 @@ package three
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -35,9 +36,8 @@ func TestALostRackPutsNoUnitOnOneCopy(t *testing.T) {
 	}
 }
 
-// Starved servers are dropped by mistake, primaries among them. That may cost resyncs, and where two pauses overlap a unit may count one
-// copy for a moment. But no write is acknowledged on one disk, and every copy counts again soon after the last pause.
-func TestWrongDropsPutNoWriteOnOneDisk(t *testing.T) {
+// Starved servers are dropped by mistake, primaries among them. That may cost resyncs, but must never leave one disk.
+func TestWrongDropsPutNoUnitOnOneDisk(t *testing.T) {
 	sim.TellOfThree(t, sim.Shapes[0], sim.Spread, func(s *sim.Story) {
 		w, servers := startWritersEvery(s, sim.Spread.UnitSize), s.Fleet().Servers
 		random := rand.New(rand.NewPCG(1, 1))
@@ -66,7 +66,38 @@ func TestWrongDropsPutNoWriteOnOneDisk(t *testing.T) {
 		}
 		s.Whole()
 		w.expectAcked()
+		expectNeverAlone(s)
 	})
+}
+
+// Two hiccups that overlap leave one current copy, and a deputy. That must be as good as two copies: the unit outlives any one server.
+func TestAUnitThatWrongDropsLeftOneCopyOutlivesAnyServer(t *testing.T) {
+	t.Parallel()
+	for survivor, role := range roles {
+		for _, lost := range []string{"the only copy", "the deputy", "the copy dropped first", "the copy dropped last"} {
+			t.Run(role+" stays, and "+lost+" is lost", func(t *testing.T) {
+				sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+					w := startWriters(s)
+					paused := slices.Delete(s.Unit().Copies, survivor, survivor+1)
+					wakeOne, wakeOther := faults["paused"](s, paused[0]), faults["paused"](s, paused[1])
+					time.Sleep(79 * time.Millisecond)
+					copies, deputy := s.Unit().Copies, s.Deputy()
+					victim := map[string]string{"the only copy": copies[0], "the deputy": deputy,
+						"the copy dropped last": copies[1], "the copy dropped first": copies[2]}[lost]
+					back := faults["unpowered"](s, victim)
+					wakeOne()
+					wakeOther()
+					time.Sleep(time.Second)
+					w.end(300 * time.Millisecond)
+					w.expectAcked()
+					s.ExpectNoWriteOnOneDisk()
+					expectNeverAlone(s)
+					back()
+					s.Whole()
+				})
+			})
+		}
+	}
 }
 
 // A rack's pause first leaves the units with every order of copies, and with sessions of every age.
