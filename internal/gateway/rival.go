@@ -28,8 +28,9 @@ type rivalry struct {
 	last     *link.Peer // the current gateway at the last review
 
 	// slow and spare are the gateways of the race that is on, or nil. twins counts its calls in flight.
-	slow, spare *candidate
-	twins       int
+	slow  *link.Peer
+	spare *candidate
+	twins int
 }
 
 // twin is a piece's second call, to the spare.
@@ -47,7 +48,7 @@ type twin struct {
 func (p *piece) cost() int64 { return max(p.size(), cluster.BlockSize) }
 
 func (r *rivalry) served(p *piece) {
-	if r != nil && p.to.peer == r.gateways.current().peer {
+	if r != nil {
 		r.policy.Served(p.cost())
 	}
 }
@@ -64,49 +65,61 @@ func (r *rivalry) review(now time.Time) {
 		r.last = current
 		r.policy.Changed()
 	}
-	room := r.policy.Look(r.someAreLate(now), now)
+	late := r.firstLate(now)
+	room := r.policy.Look(late != nil, now)
 	if room == 0 || r.slow != nil {
 		return
 	}
-	if r.spare = r.gateways.promptSpare(); r.spare != nil {
+	if r.spare = r.rivalOf(late.to.peer); r.spare != nil {
+		r.slow = late.to.peer
 		r.begin(room, now)
 	}
 }
 
 func (r *rivalry) end(now time.Time) {
-	if leave := r.policy.End(now); leave && r.gateways.current() == r.slow {
-		r.slow.failed = true
-		r.d.changeGateway(r.gateways, r.slow.name, r.spare)
-		r.left(r.slow.name)
+	current := r.gateways.current()
+	stillRivals := current.peer == r.slow || current == r.spare
+	if leave := r.policy.End(now); leave && stillRivals {
+		current.failed = current.failed || current.peer == r.slow
+		r.d.changeGateway(r.gateways, r.slow.Name(), r.spare)
+		r.left(r.slow.Name())
 	}
 	r.slow, r.spare = nil, nil
 }
 
-// mayRace reports whether a client's read or write is with the current gateway, and has met no other trouble.
-func (r *rivalry) mayRace(p *piece) bool {
-	return p.to.peer == r.gateways.current().peer && p.turn.Of.job != nil && p.size() > 0 && p.refusals == 0 && !p.probing
+// rivalOf may return nil. A gateway that has been left for another reason keeps its pieces while it answers, however slowly.
+func (r *rivalry) rivalOf(slow *link.Peer) *candidate {
+	if current := r.gateways.current(); current.peer != slow {
+		return current
+	}
+	return r.gateways.promptSpare()
 }
 
-// someAreLate counts the wait for a turn too. The scheduler keeps most of a narrow port's queue here.
-func (r *rivalry) someAreLate(now time.Time) bool {
+// mayRace reports whether a client's read or write is with a gateway, and has met no trouble other than lateness.
+func (r *rivalry) mayRace(p *piece) bool {
+	untroubled := p.refusals == 0 && !p.probing && r.gateways.preferred.choose(p) == nil
+	return p.to.peer != nil && p.turn.Of.job != nil && p.size() > 0 && untroubled
+}
+
+// firstLate counts the wait for a turn too. The scheduler keeps most of a narrow port's queue here.
+func (r *rivalry) firstLate(now time.Time) *piece {
 	for p := range r.d.pieces.all() {
 		if r.mayRace(p) && now.Sub(p.turn.Of.job.began) >= timing.Stall {
-			return true
+			return p
 		}
 	}
-	return false
+	return nil
 }
 
-// begin enters the newest pieces, late or not. They have most of the queue before them.
+// begin enters the slow gateway's newest pieces, late or not. They have most of the queue before them.
 func (r *rivalry) begin(room int64, now time.Time) {
 	var bytes int64
 	for p := r.d.pieces.last; p != nil && r.twins < hedge.RacePieces && bytes < room; p = p.before {
-		if r.mayRace(p) {
+		if p.to.peer == r.slow && r.mayRace(p) {
 			bytes += p.cost()
 			r.enter(p)
 		}
 	}
-	r.slow = r.gateways.current()
 	r.policy.Begin(bytes, now)
 }
 

@@ -8,8 +8,8 @@ import (
 )
 
 // A gateway whose port is narrow is never silent, and refuses nothing. So when a workstation's requests are late, it races
-// its gateway against the spare: a few pieces are sent through both. The spare wins if it moves data at least twice as
-// fast as the workstation has just been served. If the cause is a server, or the workstation's own port or appetite,
+// its gateway against the spare: a few pieces are sent through both. The spare wins if it moves data half as fast
+// again as the workstation has just been served. If the cause is a server, or the workstation's own port or appetite,
 // it cannot. journal/design/a-sick-gateway.md has the options.
 
 const (
@@ -20,7 +20,7 @@ const (
 	// RaceMargin is how far ahead the spare must be with a piece. Both gateways answer together when a server's stall ends.
 	RaceMargin = timing.Tick
 	// rateTimes is how many times as fast it must be.
-	rateTimes = 2
+	rateTimes = 1.5
 	// A gateway is left at the second win in a row, which must begin within winLasts. One may be for a hiccup.
 	winLasts = 5 * timing.Stall
 	// Races that are lost may cost one byte in bytesPerRaced, and racedRate a second more. racedBurst can be saved up.
@@ -65,7 +65,7 @@ func (r *Rivalry) rateSince(m mark, now time.Time) float64 {
 	return float64(r.served-m.served) / max(now.Sub(m.at), timing.Tick).Seconds()
 }
 
-// Served takes a piece that its own gateway has answered.
+// Served takes a piece that has been answered.
 func (r *Rivalry) Served(bytes int64) {
 	r.served, r.spent = r.served+bytes, max(r.spent-bytes/bytesPerRaced, 0)
 }
@@ -101,7 +101,7 @@ func (r *Rivalry) Begin(bytes int64, now time.Time) {
 
 // SpareWon takes a piece that the spare answered at some time, and its own gateway not within RaceMargin of that.
 func (r *Rivalry) SpareWon(bytes int64, at time.Time) {
-	r.served, r.race.won = r.served+bytes, r.race.won+bytes
+	r.race.won += bytes
 	r.race.took = max(r.race.took, at.Sub(r.race.began), time.Microsecond)
 }
 
