@@ -133,6 +133,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Finding out a process that was put back with its memory](signed-counts.md)
 - [Simulating the real nodes](simulation.md)
 - [Slow gateways](slow-gateways.md)
+- [`attach` races a slow gateway against its spare](a-sick-gateway.md)
 - [Slow is not cut](slow-is-not-cut.md)
 - [Slow servers](slow-servers.md)
 - [The path of a healthy small request](small-requests.md)

@@ -77,7 +77,7 @@ So nearly all the bytes are saved by that question. Two runs of three copies had
 
 So at this load a catch-up saves bytes, and no time. The longest wait was higher with it in four pairs of six. The waking primary's question may be the cause, but the runs are too few to say.
 
-We had blamed the hold-offs for the 1.8 s after a pause, and it outlasted them. By reading, the pause brings a `down` verdict, and no third copy is counted while that stands (`MarkedDown`, in `replica/standing.go`). That wait is the next to remove.
+We had blamed the hold-offs for the 1.8 s after a pause, and it outlasted them. By reading, the pause brings a `down` verdict, and no third copy was counted while that stood. [That rule has gone.](quick-drops.md#faults-together)
 
 **Cost.** A write to two copies took 887, 1,358 and 1,377 ns in the pure core, against 1,100, 860 and 1,167 before, with no allocation. That is at most 0.5 µs, beside about 130 µs of the servers' time. `bench io` on a busy machine could not show it:
 

@@ -103,9 +103,42 @@ Its lab was the same, on four shared cores. The figures are the median and the w
 | A short patience with no race | 371 | The fault's own work made sound servers late. |
 | The race without the median | | It halved a saturated cluster's throughput, with 1,148 drops in 12 s. |
 
+The two items about a second quick drop describe its first form, the *reserve*: the copy that was dropped first took the writes, which waited until it had caught up. Deputies have replaced it.
+
+## The tail of a pause
+
+A simulated server that paused 30 times for 100 ms usually cost 25 ms each time, and once 52.7. We had guessed at the patience. A trace showed that the drop had committed after 20 ms, and that the late requests were all reads.
+
+A gateway confirms a small read with both secondaries. When one was silent, it asked the primary to confirm instead, and that answer came with the drop. But a drop renames the primary's term, so the answer was discarded.
+The read then waited for hedges, which were refused twice, or for 45 ms until the paused server seemed mute, since its earlier pauses excused any shorter silence. Now such a read is sent again at once, as is any that waits for a copy which the record no longer counts.
+
+What remained was the patience after all. The writes of one sync are answered together, so one batch moved the median by half, and the patience is twelve times that. Samples within three times the estimate now move it an eighth as far.
+
+| 720 pauses | median, ms | 33 ms or more | worst |
+| --- | --- | --- | --- |
+| Before | 26 | 50 | 45, and 51 in another set |
+| Reads wait for no dropped copy | 24 | 7 | 37 |
+| And the steady median | 24 | 2 | 36 |
+
+`TestEvenlyFullPortsDoNotChurnThirdCopies` had 1 to 9 drops in 24 runs, of which half had the steady median, so that still follows an overload.
+
+That story takes 6 s of one core. With two threads it takes 10 s, since each step of virtual time wakes the other. The minutes that it takes in a full run are its wait for a core, at the lowest priority.
+
+## Faults together
+
+| simulated, ms | before | now | the change |
+| --- | --- | --- | --- |
+| Two of three servers pause together | 533 | 37 to 56, with no write on one disk | The leader's rule above, and deputies |
+| A disk hangs, and both partners hiccup in turn | As long as the disk hung | 447 to 487 | The hung server drops nobody |
+| A copy that paused for 700 ms counts again after | 1,800, in a lab | Under 100 | It no longer waits for the verdict `down` to be lifted |
+
+The second was found in a lab on a starved machine, as a stall of 5.3 s. A server was taken to ail only after 400 ms, and by then had dropped both partners and held the only copy.
+
+**Why a unit may count one copy for a moment.** A pause that begins during another server's hiccup must cost under 80 ms, and a hiccup may last 79. So the second drop must come before the two can be told apart.
+The alternative is one entry that counts the first copy again as it drops the second. If the primary is the one that pauses, a secondary would have to fill a copy before it leads, which is a second kind of relief.
+A deputy gives the same without that. `TestWrongDropsPutNoUnitOnOneDisk` requires one in each such entry, and `TestAUnitThatWrongDropsLeftOneCopyOutlivesAnyServer` then takes each server away.
+
 ## What is not met
 
-- **Two servers that pause together** leave one disk, so they need the probers' 280 ms. To drop both at once would put writes on one disk whenever two hiccups overlap. That needs a third server to take the writes meanwhile.
-- **Two hiccups that overlap can leave a unit one current copy for some tens of ms.** No write is acknowledged on one disk, but the log shows an approval. `TestWrongDropsPutNoUnitOnOneCopy` forbade that, and now forbids the writes.
 - **A hiccup still costs a copy,** for its length and a few ms more. `TestBriefDelaysCostNoCopy` asked for no drop at all, which no rule can give within a frame.
 - No large fleet has been timed. The budget is arithmetic, and a leader that a lost rack keeps busy may miss the 10 ms.
