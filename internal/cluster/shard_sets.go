@@ -3,7 +3,6 @@ package cluster
 import (
 	"fmt"
 	"slices"
-	"time"
 )
 
 // SetID is an archive's ID in the upper half, and the set's index in the lower.
@@ -55,8 +54,8 @@ type ShardSet struct {
 	// Data is the bytes of the data shards, and Stored those of all. They are estimates until there are Digests.
 	Data, Stored int64
 	Moves        []ShardMove `cbor:",omitempty"`
-	// Moved is the log's clock as a move last started or ended, or zero.
-	Moved time.Duration `cbor:",omitempty"`
+	// Moved is the epoch at which a move last started or ended, or zero. Its cooldown runs as a unit's does.
+	Moved Epoch `cbor:",omitempty"`
 }
 
 // ShardMove has a Target build a shard, in order to take its server's place.
@@ -127,12 +126,4 @@ func (s *ShardSet) Holders() []NodeID {
 		holders = append(holders, m.Server)
 	}
 	return holders
-}
-
-// Cooling returns how much of its cooldown is left at a reading of the log's clock.
-func (s *ShardSet) Cooling(now, cooldown time.Duration) time.Duration {
-	if s.Moved == 0 {
-		return 0
-	}
-	return max(0, s.Moved+cooldown-now)
 }

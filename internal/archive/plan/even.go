@@ -61,7 +61,7 @@ func (f *Fleet) muchEmptier(set *cluster.ShardSet, shard int) *server {
 func (p *planning) startEvening(set *cluster.ShardSet, shard int, target *server) (started bool) {
 	p.Uneven = true
 	source, at := p.server(set.Servers[shard]), cluster.ShardAt{Shard: shard, Server: target.ID}
-	due := (p.Rebalancing || p.spare(source) < 0) && !p.MovesPaused && set.Cooling(p.Clock, p.Settings.Cooldown) == 0
+	due := (p.Rebalancing || p.spare(source) < 0) && !p.MovesPaused && set.Moved <= p.Cooled
 	if !due || !p.budget.admit(Task{Set: set, Work: wire.Rebuild, Targets: []cluster.ShardAt{at}}, true) {
 		return false
 	}

@@ -34,7 +34,9 @@ type Server struct {
 type Fleet struct {
 	Settings cluster.Settings
 	// Clock is the log's.
-	Clock                    time.Duration
+	Clock time.Duration
+	// Cooled is the last epoch whose moves have served their cooldown.
+	Cooled                   cluster.Epoch
 	MovesPaused, Rebalancing bool
 	// Gateways counts those that can work on sets.
 	Gateways int

@@ -169,7 +169,7 @@ func (f *Fleet) rebuildElsewhere(in Input, set *cluster.ShardSet, shard int, h H
 		return nil, "", TooFewShards
 	case f.MovesPaused:
 		return nil, "", Paused
-	case cause.Automatic() && set.Cooling(f.Clock, f.Settings.Cooldown) > 0:
+	case cause.Automatic() && set.Moved > f.Cooled:
 		return nil, "", Cooldown
 	}
 	if target := f.target(set, shard, nil); target != nil {

@@ -111,11 +111,12 @@ func (all Archives) Reserve() {
 // fleetOf takes nil for failing unless this manager leads.
 func fleetOf(e Evidence, failing func(n *placement.Node, fails bool) time.Duration) *plan.Fleet {
 	s, switches := e.State, e.State.Switches()
-	f := &plan.Fleet{Settings: s.Settings(), Clock: s.Clock(placement.Stamp{}), MovesPaused: switches.MovesPaused, Rebalancing: switches.Rebalancing}
-	braked := func(*placement.Node) bool { return false }
+	stamp, braked := placement.Stamp{}, func(*placement.Node) bool { return false }
 	if failing != nil {
-		f.Clock, braked = e.Planner.Clock(e.Now), e.Planner.Braked()
+		stamp, braked = e.Planner.Stamp(e.Now), e.Planner.Braked()
 	}
+	f := &plan.Fleet{Settings: s.Settings(), Clock: s.Clock(stamp), Cooled: s.Cooled(stamp),
+		MovesPaused: switches.MovesPaused, Rebalancing: switches.Rebalancing}
 	moving := map[cluster.NodeID]int{}
 	for _, u := range s.Moves() {
 		if !u.Paused {

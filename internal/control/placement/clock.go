@@ -20,7 +20,7 @@ type clock struct {
 	Now     time.Duration
 	Term    uint64
 	Elapsed time.Duration
-	// LastMoved is the highest Unit.Moved.
+	// LastMoved is the highest Moved of a unit, or of a set of shards.
 	LastMoved cluster.Epoch
 	// Marks rise in both fields.
 	Marks []mark

@@ -144,6 +144,10 @@ func (t *txn) changeSet(c *plan.Change) {
 	if encoded {
 		set.Digests, set.Data, set.Stored, set.Dated = c.Digests, c.Data, c.Stored, t.epoch().epoch
 	}
+	if len(moves) > 0 {
+		set.Moved = t.epoch().epoch
+		t.p.Clock.LastMoved = set.Moved
+	}
 	set.Checked = set.Checked || checked
 	t.putSet(set, v.ID)
 	if len(moves) == 0 {
@@ -161,6 +165,20 @@ func (t *txn) changeSet(c *plan.Change) {
 	t.decide(d)
 }
 
+// Cooled returns the last epoch whose moves have served their cooldown at a stamp.
+func (s *State) Cooled(at Stamp) cluster.Epoch {
+	c, cooldown := &s.p.Clock, s.p.Settings.Cooldown
+	if c.left(c.LastMoved, at, cooldown) == 0 {
+		return c.LastMoved
+	}
+	for _, m := range slices.Backward(c.Marks) {
+		if c.left(m.Epoch, at, cooldown) == 0 {
+			return m.Epoch
+		}
+	}
+	return 0
+}
+
 // nowhere stands in a fact for the server of a shard that a restore did not find. No node has such a name.
 const nowhere = "(nowhere)"
 
@@ -170,7 +188,6 @@ func (t *txn) changeMoves(set *cluster.ShardSet, c *plan.Change) (done []fact.Fa
 	note := func(kind fact.Kind, m cluster.ShardMove) {
 		names := []string{cmp.Or(t.Name(was.Servers[m.Shard]), nowhere), t.Name(m.Server)}
 		done = append(done, fact.Fact{Kind: kind, Count: m.Shard, Names: names, Value: string(m.Cause)})
-		set.Moved = max(t.p.Clock.Now, 1)
 	}
 	set.Servers, set.Moves = slices.Clone(was.Servers), nil
 	for _, m := range was.Moves {
@@ -184,7 +201,7 @@ func (t *txn) changeMoves(set *cluster.ShardSet, c *plan.Change) (done []fact.Fa
 			set.Moves = append(set.Moves, m)
 		}
 	}
-	cooling := was.Cooling(t.p.Clock.Now, t.p.Settings.Cooldown) > 0
+	cooling := was.Moved > t.Cooled(t.cmd.Stamp)
 	for _, m := range c.Start {
 		if t.mayStart(set, m) && (!cooling || !m.Cause.Automatic()) {
 			note(fact.ShardMoveStarted, m)
