@@ -92,6 +92,14 @@ func TestDeputyGapModel(t *testing.T) {
 	})
 }
 
+// TestShedModel checks the proposed rules for dropping a unit's archived blocks. Two blocks take a minute.
+func TestShedModel(t *testing.T) {
+	search(t, "shed.pml", "BLOCKS=1", []string{"WHOLE"}, []string{
+		"NO_DIRECT", "NO_MERGING", "UNNAMED_REPLY", "UNNAMED_FILL", "UNNAMED_SHED", "NO_CLOSE", "NO_HIGHEST", "ABSENT_IS_FREE",
+		"TRIM_TO_HOLE", "SEE_SHED_TWICE", "SEE_FLATTENED",
+	})
+}
+
 // TestRangesModel checks the order of five overlapping requests on one primary.
 func TestRangesModel(t *testing.T) {
 	search(t, "ranges.pml", "REQUESTS=5", []string{"WHOLE"}, []string{"READS_FOLLOW", "NO_HOLD_BACK", "JOIN_WIDER", "SEE_PASS"})

@@ -12,6 +12,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [An only copy asks a quorum at each read, and has no lease](a-quorum-for-each-read.md)
 - [A rack at full size](a-rack-at-full-size.md)
 - [A tag names one cache](a-tag-names-one-cache.md)
+- [A window for an archive's upkeep](a-window-for-archives.md)
 - [Accepting a loss, and restoring the managers](accepted-losses.md)
 - [Groups in access lists](access-groups.md)
 - [Operators' calls: race the managers, and let the log ignore repeats](admin-api.md)
@@ -19,6 +20,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [What a copy costs, and allocating ahead](allocating-ahead.md)
 - [Deadlines allow for the longest queue](allowing-for-queues.md)
 - [How fast to approve degraded writes](approval-speed.md)
+- [Archives: shards that are named by their content](archives.md)
 - [`attach` on Windows and macOS](attach-on-windows-and-macos.md)
 - [Backups of volumes](backup.md)
 - [The baseline](baseline.md)
@@ -90,6 +92,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [The managers hear of each write before it is acknowledged](managers-as-witnesses.md)
 - [One server with every unit](many-units.md)
 - [The mechanisms at b302a5a5, with their timers](mechanisms-at-b302a5a5.md)
+- [Repairing and moving shards](moving-shards.md)
 - [Multipath by ALUA: a model and a plan](multipath.md)
 - [Loss is called loss](naming-loss.md)
 - [NBD back-pressure: two pools, and eviction only under need](nbd-back-pressure.md)
@@ -111,6 +114,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Reading ahead](read-ahead.md)
 - [Read errors](read-errors.md)
 - [What reading found that random faults had not](reading-for-faults.md)
+- [Reading round a shard](reading-round-a-shard.md)
 - [Reads beside stalled writes](reads-beside-stalled-writes.md)
 - [How fast a unit gets its second copy back](rebuild-pace.md)
 - [The managers keep each unit's highest receipt](receipts-at-the-managers.md)
@@ -127,6 +131,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A learner is sealed only once it keeps up](sealing-late.md)
 - [Sealing a detour](sealing.md)
 - [Separate machines: what the lab could not show](separate-machines.md)
+- [Shedding blocks to an archive: the model](shedding-to-an-archive.md)
 - [Shortages, full disks and missing disks](short-of-resources.md)
 - [A shorter manual, and the cases that left it](shorter-manual.md)
 - [Showing 48,000 links so that one cable stands out](showing-the-matrix.md)

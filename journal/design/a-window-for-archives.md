@@ -1,0 +1,25 @@
+# A window for an archive's upkeep
+
+## The problem
+
+Gateways encode, check and rebuild shards, since they have links to every server. The servers pace that work as they do a move, and I expected that to be enough.
+It is not. A move crosses two servers' ports, but here a whole row, 8 MiB in and 11 out, crosses **the gateway's** port at once, ahead of its clients' answers.
+A benchmark showed it first, as 739 ms at the editors' 99th percentile. Its cores were used up, so I confirmed it in the simulator.
+
+## The choice
+
+A fixed rate would be wrong for most ports. So a gateway's steps share one window of chunks for each direction.
+It grows while chunks cross in about the least time seen, and shrinks by a third when they queue, or when a server says that its clients wait.
+The server's own time is taken off. A chunk that is long in coming gives up its place, or one paused server would stop all work.
+
+The simulator had 1 Gbit/s ports, 96 MiB of data, and viewers on the same gateways (`TestEncodingAndRepairLeaveViewersOnTime`).
+
+| work | viewers' longest wait, without | with | it took, without | with |
+| --- | --- | --- | --- | --- |
+| Encoding | 415 ms | 16 to 30 ms | 4.8 s | 4.3 to 4.7 s |
+| Verifying | 30 ms | 10 to 16 ms | 1.3 s | 1.3 to 1.5 s |
+| Repair | 33 ms | 9 ms | 1.7 s | 1.4 s |
+
+## What is left
+
+The least that a window admits is one chunk of 1 MiB. On a port slower than about 25 MiB/s, that alone takes a frame.
