@@ -54,6 +54,8 @@ We had expected 1.28. But the copies had also brought the data into the cache, a
 | The gateway confirms large reads too, from the start | 1.06 (0.88) | 1.00 (0.92) | It changes the wire and the hedges, for little. |
 | No confirmation at all, as a bound | 1.05 (0.94) | 1.10 (0.83) | Unsafe |
 
+Large writes that wait up to 2 ms to share a round, from a depth of 4, gave 0.99 at 1 MiB and 1.05 at 256 KiB. They come too far apart.
+
 ## Sending with no copy
 
 Loopback copies for `MSG_ZEROCOPY`, so `vmsplice` stood in for it. That guesses when pages are free, and has none of the notices' cost, so these are bounds.

@@ -32,5 +32,6 @@ Most of that is Go's AES-GCM, at 270 µs a MiB, and two copies. `crypto/tls` acc
 ## What it costs
 
 A connection borrows up to 128 KiB while it sends, and as much while it has unread records. A plain socket's reader does the same. An idle one holds neither.
+With 100 greedy readers of 1 MiB, a gateway peaked at 116 MiB against 92, and served 1,265 a second against 934. QEMU and `nbdcopy` carried 299 MB through it unchanged.
 
 `causeway bench video` has three rows with TLS.
