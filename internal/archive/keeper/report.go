@@ -39,6 +39,16 @@ func (k *Keeper) Report() *wire.ShardReport {
 	return r
 }
 
+// Bytes returns what its shards take in the store.
+func (k *Keeper) Bytes() (bytes int64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for id := range k.shards {
+		bytes += k.store.Stored(id)
+	}
+	return bytes
+}
+
 // Any reports whether the server has a shard, or a record of one.
 func (k *Keeper) Any() bool {
 	k.mu.Lock()

@@ -41,7 +41,7 @@ func (s *Server) scrub() {
 				if time.Since(counted) >= s.settings().ScrubEvery/scrubRecounts {
 					chunks, counted = max(chunks, s.countChunks(units)), time.Now()
 				}
-				pass := max(chunks, 1, float64(s.store.Usage().Used/cluster.ChunkSize))
+				pass := max(chunks, 1, float64((s.store.Usage().Used-s.shards.Bytes())/cluster.ChunkSize))
 				owed += pass * float64(time.Since(reckoned)) / float64(s.settings().ScrubEvery)
 				reckoned = time.Now()
 			}

@@ -78,6 +78,23 @@ func TestTheScrubFindsRotThatNobodyReads(t *testing.T) {
 	})
 }
 
+func TestShardsDoNotHurryTheScrubOfUnits(t *testing.T) {
+	tell(t, tight, reel, func(f *film) {
+		f.Set("scrub-every", "10s")
+		scrubbed := func() float64 {
+			time.Sleep(10 * time.Second)
+			before := f.Total("causeway_server_scrubbed_bytes_total")
+			time.Sleep(time.Minute)
+			return float64(f.Total("causeway_server_scrubbed_bytes_total") - before)
+		}
+		alone := scrubbed()
+		f.archive()
+		if beside := scrubbed(); alone == 0 || beside > 1.1*alone {
+			f.Errorf("the units' scrub checked %.0f MiB a minute, and %.0f beside an archive", alone/mib, beside/mib)
+		}
+	})
+}
+
 func TestOneAbsentShardWaitsLongerThanTwo(t *testing.T) {
 	tellArchived(t, wide, func(f *film) {
 		const wait = 10 * time.Second
