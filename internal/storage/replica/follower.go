@@ -108,7 +108,7 @@ func (f *follower) confirm(upTo ReadNumber) {
 func (f *follower) close() {
 	if f.state != closed {
 		f.state, f.unacked, f.backlog = closed, fifo.Queue[unacked]{}, 0
-		f.stall.inLine = false
+		f.stall.inLine, f.stall.wasInLine = false, false
 		f.out.push(Closed{f.session})
 	}
 }

@@ -51,7 +51,7 @@ func New(cfg Config, rec *Record) *Replica {
 	r.primary = primary{env: e, log: &r.log, local: &r.local, trust: &r.trust}
 	r.clients = clients{env: e, local: &r.local, trust: &r.trust, primary: &r.primary}
 	r.failover = failover{env: e, log: &r.log, local: &r.local, trust: &r.trust, comparison: &r.compared,
-		receiver: &r.receiver, primary: &r.primary, relief: &r.relief}
+		receiver: &r.receiver, primary: &r.primary, clients: &r.clients, relief: &r.relief}
 	return r
 }
 

@@ -76,10 +76,13 @@ func (r *Replica) SaysOvertaken(session wire.Session, overtaken bool) {
 // InLine says whether a session's Open still waits its turn at this server. Its follower is not late meanwhile, and needs no ticks.
 func (r *Replica) InLine(session wire.Session, waits bool) {
 	if f := r.primary.in(session); f != nil {
-		f.stall.inLine = waits
+		f.stall.inLine, f.stall.wasInLine = waits, f.stall.wasInLine || waits
 		f.wantTick()
 	}
 }
+
+// opensIdly reports whether the follower owes only the answer to an Open that no client waited for.
+func (f *follower) opensIdly() bool { return f.state == opening && f.stall.wasInLine }
 
 // stallTimer tells a follower that has stopped from one that is only slow. That one is for its own server to find.
 type stallTimer struct {
@@ -88,8 +91,8 @@ type stallTimer struct {
 	waited, stuck time.Duration
 	// overtaken is its word that it waits for a write which its disk has left behind. An answer to a change ends that.
 	overtaken bool
-	// inLine is explained at Replica.InLine.
-	inLine bool
+	// inLine is explained at Replica.InLine. wasInLine lasts as long as the session.
+	inLine, wasInLine bool
 	// What the last tick saw.
 	acks      uint64
 	work      uint32

@@ -20,7 +20,7 @@ func (v *failover) standingOf(id cluster.NodeID) (standing.State, wire.Cause) {
 		return standing.Current, 0
 	}
 	f, peer := v.primary.follower(id), v.Host.Peer(id)
-	awaited := f != nil && f.owes(v.primary.lastRead)
+	awaited := f != nil && f.owes(v.primary.lastRead) && (!f.opensIdly() || v.clients.areWaiting())
 	if !v.isPrimary() {
 		awaited = !v.due(v.silentUntil)
 	}

@@ -19,8 +19,11 @@ func (r *Replica) Serving() bool { return r.primary.serving() }
 
 // Awaited reports whether a client is known to wait for the unit, here or at its silent primary.
 func (r *Replica) Awaited() bool {
-	c := &r.clients
-	return c.inFlight() || len(c.parked) > 0 || len(c.ranges.holds) > 0 || r.env.now.Before(r.failover.silentUntil)
+	return r.clients.areWaiting() || r.env.now.Before(r.failover.silentUntil)
+}
+
+func (c *clients) areWaiting() bool {
+	return c.inFlight() || len(c.parked) > 0 || len(c.ranges.holds) > 0
 }
 
 // Backlog returns how many of the copy's ops wait for a disk, here or on a follower.

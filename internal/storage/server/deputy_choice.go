@@ -28,8 +28,8 @@ type standIn struct {
 
 	mu sync.Mutex
 	// chosen would take this partner's place, as of chosenAt. It is nil if no server could.
-	chosen   *partner
-	chosenAt time.Time
+	chosen             *partner
+	chosenAt, probedAt time.Time
 	// fullAt is when this partner, as a deputy, last had no space.
 	fullAt atomic.Pointer[time.Time]
 }
@@ -43,12 +43,15 @@ func (p *partner) Deputy() cluster.NodeID {
 	defer si.mu.Unlock()
 	age, doubted := time.Since(si.chosenAt), si.chosen == nil || !si.chosen.hasSpaceToLog() || si.chosen.Overdue()
 	if age >= choiceLasts || doubted && age >= lookAgain {
-		si.chosen, si.chosenAt = si.s.chooseDeputy(p.id), time.Now()
+		si.chosen, si.chosenAt, si.probedAt = si.s.chooseDeputy(p.id), time.Now(), time.Time{}
 	}
 	if si.chosen == nil {
 		return 0
 	}
-	si.chosen.main.Probe()
+	if time.Since(si.probedAt) >= lookAgain { // all of a pair's units ask together
+		si.probedAt = time.Now()
+		si.chosen.main.Probe()
+	}
 	return si.chosen.id
 }
 

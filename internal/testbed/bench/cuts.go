@@ -174,7 +174,7 @@ func (c *CutsConfig) check() (chosen []row, err error) {
 	case c.Trials < 1 || c.Trials > 1000 || c.Labs < 1:
 		return nil, errors.New("give from 1 to 1000 trials, and at least 1 lab")
 	case c.First < 0 || !(c.IOPS >= 0) || c.IdleUnits < 0:
-		return nil, errors.New("the first trial's number, the load and the idle units cannot be negative")
+		return nil, errors.New("none of the first trial's number, the load and the idle units can be negative")
 	case c.Racks < 3 || c.Servers < c.Racks || c.Gateways < 3:
 		return nil, errors.New("the lab is too small for the faults: give at least 3 racks, a server for each, and 3 gateways")
 	case c.Units < 1 || c.VolumeSize/cluster.ChunkSize < c.Units:

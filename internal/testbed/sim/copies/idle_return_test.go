@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/testbed/simnet"
@@ -97,4 +98,22 @@ func TestNoClientWaitsForAServerThatIsStillStarting(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A server that has just started is busy with handshakes, and misses pings.
+func TestIdleUnitsThatAreOpeningDropNoCopyForAMissedPing(t *testing.T) {
+	shape := sim.Shape{Managers: 3, Racks: 3, Servers: 3, Gateways: 1}
+	sim.TellOn(t, shape, admin.NewVolume{Size: idleUnits * sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
+		time.Sleep(3 * verdictTime)
+		s.Must(s.Stop(s.B, true))
+		s.Must(s.Start(s.B))
+		for range 10 {
+			time.Sleep(10 * time.Millisecond)
+			s.PauseFor(s.B, 40*time.Millisecond)
+		}
+		s.Whole()
+		if drops := s.Decided("drop-copy"); drops > 0 {
+			s.Errorf("%d decisions dropped a copy", drops)
+		}
+	})
 }

@@ -11,6 +11,14 @@ import (
 // fourToARack has racks that are large enough to be given up as one. s1 is in the first, and s2 in the second.
 var fourToARack = sim.Shape{Managers: 3, Racks: 3, Servers: 12, Gateways: 3}
 
+// tellOfVerdicts has every failover wait for a verdict, as it does where no deputy can be named.
+func tellOfVerdicts(t *testing.T, script func(*sim.Story)) {
+	sim.TellOn(t, fourToARack, busyVolume, func(s *sim.Story) {
+		s.WithoutDeputies()
+		script(s)
+	})
+}
+
 func pauseAll(s *sim.Story, servers []string, on bool) {
 	for _, name := range servers {
 		s.Must(s.Pause(name, on))
@@ -39,7 +47,7 @@ func TestALostRackIsGivenUpAsOne(t *testing.T) {
 		"paused": func(s *sim.Story, rack []string) { pauseAll(s, rack, true) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			sim.TellOn(t, fourToARack, busyVolume, func(s *sim.Story) {
+			tellOfVerdicts(t, func(s *sim.Story) {
 				rack := s.SameRack("s1")
 				var before int
 				stall := underLoadAfter(s, func() { hiccups(s); before = s.Decided("mark-down") }, func() {
@@ -58,7 +66,7 @@ func TestALostRackIsGivenUpAsOne(t *testing.T) {
 }
 
 func TestAKilledRackStallsNoLongerThanOneServer(t *testing.T) {
-	sim.TellOn(t, fourToARack, busyVolume, func(s *sim.Story) {
+	tellOfVerdicts(t, func(s *sim.Story) {
 		stall := underLoad(s, func() {
 			for _, name := range s.SameRack("s1") {
 				s.Must(s.Kill(name))
@@ -84,7 +92,7 @@ func TestARackThatAnybodyReachesIsNotDead(t *testing.T) {
 		},
 	} {
 		t.Run("cut from "+name, func(t *testing.T) {
-			sim.TellOn(t, fourToARack, busyVolume, func(s *sim.Story) {
+			tellOfVerdicts(t, func(s *sim.Story) {
 				underLoad(s, func() {
 					s.CutBetween(true, s.SameRack("s1"), from(s))
 					time.Sleep(3 * time.Second)
@@ -98,7 +106,7 @@ func TestARackThatAnybodyReachesIsNotDead(t *testing.T) {
 }
 
 func TestARackWithOneLivingServerIsNotGivenUpAsOne(t *testing.T) {
-	sim.TellOn(t, fourToARack, busyVolume, func(s *sim.Story) {
+	tellOfVerdicts(t, func(s *sim.Story) {
 		dead := s.SameRack("s1")[1:]
 		stall := underLoad(s, func() {
 			s.Isolate(true, dead...)
@@ -111,7 +119,7 @@ func TestARackWithOneLivingServerIsNotGivenUpAsOne(t *testing.T) {
 }
 
 func TestARackThatDropsOutBrieflyEarnsPatience(t *testing.T) {
-	sim.TellOn(t, fourToARack, busyVolume, func(s *sim.Story) {
+	tellOfVerdicts(t, func(s *sim.Story) {
 		dropOut := func() {
 			rack := s.SameRack("s1")
 			pauseAll(s, rack, true)
@@ -127,5 +135,17 @@ func TestARackThatDropsOutBrieflyEarnsPatience(t *testing.T) {
 				s.Errorf("%d servers were given up the first time, and %d the second", first, all-first)
 			}
 		})
+	})
+}
+
+func TestALostRackStallsNoLongerWithDeputies(t *testing.T) {
+	sim.TellOn(t, fourToARack, busyVolume, func(s *sim.Story) {
+		stall := underLoadAfter(s, func() { hiccups(s) }, func() {
+			s.Isolate(true, s.SameRack("s1")...)
+			time.Sleep(2 * time.Second)
+		})
+		if s.Log("the longest request took", stall); stall > 100*time.Millisecond {
+			s.Errorf("the longest request took %v", stall)
+		}
 	})
 }
