@@ -92,7 +92,7 @@ var archiveWaits = map[plan.Wait]string{
 	plan.Braked:       "a whole rack or too many servers are failing at once: repair the shared cause, or run `causeway moves approve-rack RACK`",
 	plan.Cooldown:     "some of its sets have moved within the cooldown",
 	plan.Paused:       "moves are paused: run `causeway moves resume`",
-	plan.NoPlace:      "no other machine has room for a shard, with at most three in a rack: add a server, or replace the lost disk",
+	plan.NoPlace:      "no other machine has room for a shard, with at most three in a rack: free some space, add a server, or replace a lost disk",
 	plan.TooFewShards: "too few of its shards are in reach to build the others: bring their servers back",
 }
 
