@@ -153,7 +153,7 @@ func describeAbsentees(a admin.Absentees) string {
 	case len(a.Stranded) == 0:
 		line("units", "%d waiting, and each has a current copy on a running server", a.Waiting)
 	default:
-		line("units", "%d waiting; only absent servers have a current copy of %s of %s, which cannot be served until they return",
+		line("units", "%d waiting; only absent servers have a current copy of %s of %s, which cannot be served until they return, unless a running deputy has their writes",
 			a.Waiting, words.Count(len(a.Stranded), "unit"), some(a.StrandedVolumes))
 	}
 	for _, doubt := range a.Doubts {

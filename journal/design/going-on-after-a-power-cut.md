@@ -52,3 +52,15 @@ is skipped when every unit is served. Units served about a second after the seco
 A server that returns with writes that were under way at the cut stops those units until an operator runs `accept-loss`. No disk knows
 which of its last writes were acknowledged. Weighing only its agreed head would spare that, but would miss a partner that was put back by
 less than a write, so it stays a stop.
+
+## With deputies and archives
+
+These came later, so `TestRecoverWhileADeputyLogs` cuts the power while a deputy logs, and keeps each of the three servers, and each two, away. It found one fault.
+With the primary away, its units stayed unavailable after the command, and `status` advised accepting a loss, though the deputy and the other copy had every write.
+A relief waited for the primary to be heard, since the managers had all restarted. The loss of its disk now stands in for that, but only if the deputy has restarted too,
+for only then does the copy check itself against every receipt. The listing still counts such units as stranded, since it cannot know that the log will fit.
+
+An archive loses nothing when five of a set's servers are given up, and return.
+
+Polling a lab without pause showed `0 unavailable` for a tenth of a second after a gateway's removal, a second before any unit was served. A script that waited for
+that line went on too soon. The steps between the removal and the servers' next reports now count as waits.

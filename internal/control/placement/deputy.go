@@ -16,6 +16,7 @@ import (
 // A relief and a dismissal are both a Degrade, and so a compare-and-swap. A lost end of the log (gap.go) may hold either, so:
 //
 //   - A relief waits until the primary has been heard, which may have dismissed the deputy and written alone.
+//     An operator's word stands in for that after a power cut: see reliefWaitsForPrimary.
 //   - A dismissal waits until the dropped copy has been heard, or the deputy has said that it gave no relief.
 //
 // model/deputy.pml checks these rules.
@@ -29,11 +30,20 @@ func (s *State) MayGrant(u *Unit, c *Change, claim *wire.Claim) bool {
 		return s.MayDrop(u, c.From, c.Partner, c.Cause)
 	case u.relievedBy(c):
 		// A release waits only for the current copies to hear of its fence.
-		return !s.isUnheard(u.Primary) && claim.Fence >= s.Ownership(u.ID.Volume()).Required
+		return !s.reliefWaitsForPrimary(u) && claim.Fence >= s.Ownership(u.ID.Volume()).Required
 	case c.From == u.Primary && u.DeputyIs(c.Partner):
 		return !u.Lost && (!s.Node(u.Secondary).MayBeAhead || claim.Unrelieved >= s.GapEnd())
 	}
 	return false
+}
+
+// reliefWaitsForPrimary holds until the primary has been heard since a gap, or its disk has been given up and its deputy has restarted.
+// The risk is then that of giving up a partner (declared.go): the copy must reach every floor and receipt, and the disk is set aside.
+// The model has no such operator.
+func (s *State) reliefWaitsForPrimary(u *Unit) bool {
+	deputy := s.Node(u.Deputy.Server)
+	restarted := deputy != nil && deputy.Joined != u.Deputy.Joined
+	return s.isUnheard(u.Primary) && (!u.Deputy.PrimaryGivenUp || !restarted)
 }
 
 func (u *Unit) relievedBy(c *Change) bool {

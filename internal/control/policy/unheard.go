@@ -58,7 +58,11 @@ func (b *Planner) waitsForGateways(groups waitGroups, n *placement.Node) {
 		}
 	}
 	for _, u := range b.state.Held(n.ID) {
-		if u.Contested() && u.Current(n.ID) {
+		switch {
+		case !u.Contested() || !u.Current(n.ID):
+		case len(behind) == 0:
+			groups.add(u, Wait{Server: n.ID}, "After a restart, %s waits for the log to note that every gateway has heard of it: this ends by itself.", n.Name)
+		default:
 			b.addForGateways(groups, u, n, behind)
 		}
 	}
@@ -83,6 +87,8 @@ func (b *Planner) addForGateways(groups waitGroups, u *placement.Unit, n *placem
 				"Removing them loses nothing unless a server's disk was reverted to an earlier state, or a server was cloned while it ran.", words.Some(b.state.Names(silent), len(silent)))
 	} else if len(running) > 0 {
 		groups.addWhileHeard(u, n, b.state.Node(running[0]))
+	} else if len(awaited) > 0 {
+		groups.add(u, Wait{Server: n.ID}, "After a restart, %s has yet to hear that the gateways for which it waits were removed: this ends by itself.", n.Name)
 	}
 }
 

@@ -228,6 +228,63 @@ func TestRecoverLeavesStrandedUnitsToTheirServers(t *testing.T) {
 	}
 }
 
+func TestStatusSaysServedOnlyOnceAGatewaysRemovalHasTakenEffect(t *testing.T) {
+	sim.Tell(t, sixteenUnits, func(s *sim.Story) {
+		writeEachUnit(s, '1')
+		cutPower(s, func() {}, "g3")
+		a := awaitAbsentees(s, "g3")
+		for _, name := range s.Named("s") {
+			s.Net.Delay(name, 20*time.Millisecond)
+		}
+		done := make(chan error)
+		go func() { _, err := s.Admin().GoOnWithout(s.Context(), a); done <- err }()
+		served := false
+		for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(5 * time.Millisecond) {
+			n := s.Status().Units.Unavailable
+			if served && n > 0 {
+				s.Errorf("every unit was said to be served, and now %d are not", n)
+			}
+			served = n == 0
+		}
+		if s.Must(<-done); !served {
+			s.Error("units still wait")
+		}
+	})
+}
+
+// The power fails while a deputy logs a unit's writes. Whoever stays away, no write is missed, and no loss need be accepted.
+func TestRecoverWhileADeputyLogs(t *testing.T) {
+	for away, served := range map[string]bool{"primary": true, "stale": true, "deputy": true, "stale deputy": true, "primary stale": false, "primary deputy": false} {
+		t.Run(away, func(t *testing.T) {
+			sim.Tell(t, sixteenUnits, func(s *sim.Story) {
+				written := writeEachUnit(s, '1')
+				s.Must(s.Kill(s.B))
+				written[0] = '2'
+				s.WriteTo("v", map[int64]byte{0: '2'})
+				absent := []string{"g3"}
+				for _, role := range strings.Fields(away) {
+					absent = append(absent, map[string]string{"primary": s.A, "stale": s.B, "deputy": s.Deputy()}[role])
+				}
+				cutPower(s, func() {}, absent...)
+				for range 3 {
+					a, err := s.Admin().AwaitAbsentees(s.Context(), 10*time.Second, func(admin.Absentees) {})
+					s.Must(err)
+					if len(a.Names()) > 0 {
+						_, err = s.Admin().GoOnWithout(s.Context(), a)
+						s.Must(err)
+					}
+				}
+				s.ExpectIn("v", map[int64]byte{0: map[bool]byte{true: '2', false: sim.Failing}[served]})
+				for _, name := range absent {
+					s.Must(s.Start(name))
+				}
+				s.Await("every unit is served", func() bool { return s.Status().Units.Unavailable == 0 })
+				s.ExpectIn("v", written)
+			})
+		})
+	}
+}
+
 func TestRecoverAfterRunsTheCommandUnattended(t *testing.T) {
 	sim.Tell(t, sixteenUnits, func(s *sim.Story) {
 		s.Set("recover-after", "1m")

@@ -267,6 +267,34 @@ func TestNoReliefFollowsADismissalThatTheLogHasLost(t *testing.T) {
 	})
 }
 
+// Every server restarts too, and the primary's disk is given up. Only a gateway remembers the write that it took alone.
+func TestAReliefAtAnOperatorsWordMissesNoReceipt(t *testing.T) {
+	tellOfADeputy(t, func(s *sim.Story, c *nbdclient.Client, deputy string) {
+		for _, name := range s.Besides("s", s.A, s.B, deputy) { // they would show the lost epochs
+			s.Must(s.Stop(name, true))
+		}
+		time.Sleep(10 * time.Second)
+		rewind := s.CopyDisks(s.Named("m")...)
+		s.Isolate(true, deputy)
+		s.Write(c, '3')
+		s.Must(s.Stop(s.A, true))
+		s.Isolate(true, s.Named("g")...) // so would they
+		rewind()
+		s.Restart(deputy)
+		s.Isolate(false, s.B, deputy)
+		s.Isolate(true, s.Named("g")...)
+		time.Sleep(15 * time.Second)
+		s.GiveUpDisk(s.A)
+		time.Sleep(5 * time.Second)
+		s.Isolate(false, s.Named("g")...)
+		time.Sleep(5 * time.Second)
+		if u := s.Unit(); u.Copies[0] != s.B {
+			s.Errorf("no relief was granted: %+v", u)
+		}
+		s.ExpectUnavailable(s.Connect("w2", "g2"))
+	})
+}
+
 // The dropped copy relieves the primary and writes, and managers on old disks forget both. The deputy has restarted, and never heard of it.
 func TestNoDismissalFollowsAReliefThatTheLogHasLost(t *testing.T) {
 	tellOfADeputy(t, func(s *sim.Story, c *nbdclient.Client, deputy string) {
