@@ -163,7 +163,7 @@ func (c *clients) limitThrottle() {
 	}
 }
 
-// tellAwaited has the servers that hold up an only copy's writers check their links. One that has no current
+// tellAwaited has the servers that hold up an only copy's writers, or would, check their links. One that has no current
 // copy leads no unit, so nothing else would make it find that it is slow.
 func (c *clients) tellAwaited() {
 	p := c.primary
@@ -173,7 +173,7 @@ func (c *clients) tellAwaited() {
 	throttledLong := c.throttled.Len() > 0 && c.now.Sub(c.throttled.Peek().throttledAt) >= lateAfter
 	for _, f := range p.followers {
 		caughtUpAndLate := f.required && f.stall.awaitedFor >= lateAfter
-		if f.learner != nil && (caughtUpAndLate || throttledLong && f.farBehind()) {
+		if f.learner != nil && (caughtUpAndLate || throttledLong && f.farBehind() || f.learner.isKeptOut()) {
 			p.out.push(Awaited{f.id})
 		}
 	}

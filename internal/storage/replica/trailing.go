@@ -79,6 +79,11 @@ func (l *Learner) falters() bool {
 
 func (l *Learner) steadyFor() time.Duration { return l.clock - l.falteredAt }
 
+// isKeptOut reports whether a deputy stands in for the learner only because its answers are late.
+func (l *Learner) isKeptOut() bool {
+	return l.trails && l.p.rec.HasDeputy() && l.lastTook > l.p.patience().Lag
+}
+
 // noteAnswer takes how long a change was unanswered.
 func (l *Learner) noteAnswer(took time.Duration) {
 	if l.lastTook = took; l.p.rec.third(l.f.id) && took > l.p.patience().Prompt() {

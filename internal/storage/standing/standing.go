@@ -58,7 +58,8 @@ const (
 	// stuckTimes is how many times StallAfter a learner may owe answers while nobody waits for it. It may be behind a long queue.
 	stuckTimes = 10
 	// A learner may be later by a leewayShare of the time that it has trailed. So a slow one counts in the end, at a good moment.
-	leewayShare = 4
+	// With a deputy there is less haste, so a slow server has the time to find that out for itself.
+	leewayShare, deputisedLeewayShare = 4, 24
 )
 
 // Phase is how far a learner has come.
@@ -105,6 +106,8 @@ type Learner struct {
 
 	// Trailing: it has done so for Trailed, and a write would now wait for it for Lag. Once it is Required, one has.
 	Trailed, Lag time.Duration
+	// LastTook is how long its last answer took.
+	LastTook time.Duration
 	// Outrun means that it has missed some writes since it was filled.
 	Outrun bool
 	// Unproven means that some chunks have yet to land, or that it has not lived down a late answer.
@@ -143,6 +146,9 @@ func (l Learner) keepsUp(p Patience) bool {
 	if l.Third { // it is dropped as soon as it lags, so only its last answers matter
 		return !l.Silent && !l.Unproven && l.Lag <= p.Prompt()
 	}
-	leeway := min(max(p.Lag, l.Trailed/leewayShare), p.LongestLag())
-	return !p.Falters(l.Silence) && max(l.Lag, l.Silence) <= leeway
+	leeway := func(share time.Duration) time.Duration { return min(max(p.Lag, l.Trailed/share), p.LongestLag()) }
+	if l.HasDeputy && min(l.LastTook, p.LongestLag()) > leeway(deputisedLeewayShare) {
+		return false
+	}
+	return !p.Falters(l.Silence) && max(l.Lag, l.Silence) <= leeway(leewayShare)
 }
