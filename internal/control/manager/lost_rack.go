@@ -272,12 +272,13 @@ func (l *leader) awaitMiss(ctx context.Context, r *rackRound, p rackProber, pati
 	}
 }
 
-// recallRack returns the most that anybody has heard of any of the rack's servers. It is complete if the question has reached most
+// recallRack returns the most that a gateway has heard of any of the rack's servers. It is complete if the question has reached most
 // of them, and the asker has replied.
 func (l *leader) recallRack(r *rackRound) (heard wire.Heard, complete bool) {
 	var tickets []*ticket[recallOf, recollection]
 	for _, id := range r.servers {
-		tickets = append(tickets, newTicket[recallOf, recollection](r.ctx, recallOf{suspect: id, awaited: []cluster.NodeID{r.asker}}))
+		q := recallOf{suspect: id, withRack: true, awaited: []cluster.NodeID{r.asker}}
+		tickets = append(tickets, newTicket[recallOf, recollection](r.ctx, q))
 	}
 	most, enough := context.WithTimeout(r.ctx, recallLimit)
 	defer enough()

@@ -81,6 +81,8 @@ func (l *leader) queueExcuse(suspect cluster.NodeID, t *testimony, absent absent
 type recallOf struct {
 	suspect  cluster.NodeID
 	refusing bool
+	// withRack leaves its partners out. A rack's are most of the fleet, and some of them are probing it.
+	withRack bool
 	// awaited are the nodes without whose word the suspect's silence shows nothing.
 	awaited []cluster.NodeID
 }
@@ -175,8 +177,11 @@ func (l *leader) gatherRecalls(most context.Context, enough func(), waiting []*t
 	ctx, cancel := context.WithTimeout(l.ctx, recallLimit)
 	defer cancel()
 	var q wire.Recall
-	var awaited []cluster.NodeID
+	var awaited, partnersOf []cluster.NodeID
 	for _, t := range waiting {
+		if !t.request.withRack {
+			partnersOf = append(partnersOf, t.request.suspect)
+		}
 		awaited = append(awaited, t.request.awaited...)
 		q.Nodes = append(q.Nodes, t.request.suspect)
 		if t.request.refusing {
@@ -187,7 +192,7 @@ func (l *leader) gatherRecalls(most context.Context, enough func(), waiting []*t
 		wire.Recalled
 		from cluster.NodeID
 	}
-	began, owing, header := l.now(), l.bystanders(q, awaited), wire.Marshal(q)
+	began, owing, header := l.now(), l.bystanders(q, awaited, partnersOf), wire.Marshal(q)
 	asked, replies := len(owing), make(chan reply, len(owing))
 	for id, name := range owing {
 		peer := l.cfg.Link.Peer(name, link.Main)
@@ -229,12 +234,14 @@ func (l *leader) gatherRecalls(most context.Context, enough func(), waiting []*t
 
 // bystanders returns the nodes whose word may count for some suspects. Only gateways and partners have work for a server, but a
 // connection may be accepted from any node. A rack's servers can be cut off together and still answer each other.
-func (l *leader) bystanders(q wire.Recall, awaited []cluster.NodeID) map[cluster.NodeID]string {
+func (l *leader) bystanders(q wire.Recall, awaited, partnersOf []cluster.NodeID) map[cluster.NodeID]string {
 	names := map[cluster.NodeID]string{}
 	l.View(func(s *placement.State) {
 		racks, partners := map[string]bool{}, map[cluster.NodeID]bool{}
 		for _, id := range q.Nodes {
 			racks[s.Node(id).Rack] = true
+		}
+		for _, id := range partnersOf {
 			for _, partner := range s.Partners(id) {
 				partners[partner] = true
 			}
