@@ -52,6 +52,7 @@ const (
 	// From here on it is not known whether the unit is served.
 	noLeader
 	noDecisions
+	comparing
 	silentServers
 	smallPackets
 	silentGateways

@@ -109,7 +109,11 @@ func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 	}
 	for _, w := range waits {
 		for _, id := range w.Units {
-			e.units[id] = waiting
+			if w.Comparing && e.units[id] == served {
+				e.units[id] = comparing
+			} else if !w.Comparing || e.units[id] == stuck {
+				e.units[id] = waiting
+			}
 		}
 	}
 	b.findStranded(e)

@@ -24,9 +24,11 @@ type Wait struct {
 	// Gateway means that For is a silent gateway, and that the units go on once it and the others in the sentence are removed.
 	Gateway bool
 	// Manager names a silent manager. The units go on once it is back, or `managers release` has excused it.
-	Manager  string
-	Units    []cluster.UnitID
-	Sentence string
+	Manager string
+	// Comparing means that both copies are running and in touch. Idle units take turns to compare them, and one that a client comes to goes first.
+	Comparing bool
+	Units     []cluster.UnitID
+	Sentence  string
 }
 
 // waitGroups holds waits by their sentences.
@@ -93,9 +95,15 @@ func (b *Planner) addForDeputy(g waitGroups, u *placement.Unit, primary *placeme
 
 // addWhileHeard adds a wait that will end by itself, since what it waits for is reporting. No loss is worth accepting then.
 func (g waitGroups) addWhileHeard(u *placement.Unit, server, awaited *placement.Node) {
-	g.add(u, Wait{Server: server.ID, For: awaited.ID},
-		"After a restart, %s waits for %s, which is running and has yet to answer for every unit: this ends by itself.", server.Name, awaited.Name)
+	g.add(u, Wait{Server: server.ID, For: awaited.ID}, endsByItself, server.Name, awaited.Name)
 }
+
+// addWhileComparing is the same for a partner.
+func (g waitGroups) addWhileComparing(u *placement.Unit, server, partner *placement.Node) {
+	g.add(u, Wait{Server: server.ID, For: partner.ID, Comparing: true}, endsByItself, server.Name, partner.Name)
+}
+
+const endsByItself = "After a restart, %s waits for %s, which is running and has yet to answer for every unit: this ends by itself."
 
 // inTouch reports whether a server is there to compare its copies with a partner's.
 func (b *Planner) inTouch(n *placement.Node, partner cluster.NodeID) bool {
@@ -169,7 +177,7 @@ func (b *Planner) waits() []Wait {
 				b.addForDeputy(groups, u, n)
 			case u.Degraded, b.addForAbsent(groups, u, b.state.Node(b.awaited(u, n.ID, w))):
 			case b.inTouch(b.state.Node(b.awaited(u, n.ID, w)), n.ID):
-				groups.addWhileHeard(u, n, b.state.Node(b.awaited(u, n.ID, w)))
+				groups.addWhileComparing(u, n, b.state.Node(b.awaited(u, n.ID, w)))
 			default:
 				groups.add(u, Wait{Server: n.ID, For: w.For, Offer: n.ID},
 					"%s has restarted, and waits for %s to confirm that its disk is not old: bring %[2]s back, or accept %[1]s's copy.", n.Name, name(w.For))

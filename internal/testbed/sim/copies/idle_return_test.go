@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -115,5 +116,23 @@ func TestIdleUnitsThatAreOpeningDropNoCopyForAMissedPing(t *testing.T) {
 		if drops := s.Decided("drop-copy"); drops > 0 {
 			s.Errorf("%d decisions dropped a copy", drops)
 		}
+	})
+}
+
+func TestIdleUnitsThatTakeTurnsToCompareAreNoOutage(t *testing.T) {
+	withIdleUnits(t, func(s *sim.Story) {
+		time.Sleep(3 * verdictTime)
+		s.SlowDisks(50 * time.Millisecond)
+		s.Must(s.Stop(s.B, true))
+		s.Must(s.Start(s.B))
+		var status admin.Status
+		s.Await("units that wait only for their partner", func() bool {
+			status = s.Status()
+			return len(status.Waits) == 1 && strings.Contains(status.Waits[0].Reason, "waits for "+s.A)
+		})
+		if u := status.Units; u.Unavailable == 0 || u.Unknown != u.Unavailable {
+			s.Errorf("the units are %+v, and status says %q", u, status.Serving.Headline)
+		}
+		s.Whole()
 	})
 }
