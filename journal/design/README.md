@@ -12,6 +12,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [An only copy asks a quorum at each read, and has no lease](a-quorum-for-each-read.md)
 - [A rack at full size](a-rack-at-full-size.md)
 - [A rack is given up as one](a-rack-is-given-up-as-one.md)
+- [`attach` races a slow gateway against its spare](a-sick-gateway.md)
 - [A tag names one cache](a-tag-names-one-cache.md)
 - [A window for an archive's upkeep](a-window-for-archives.md)
 - [Accepting a loss, and restoring the managers](accepted-losses.md)
@@ -139,7 +140,6 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Finding out a process that was put back with its memory](signed-counts.md)
 - [Simulating the real nodes](simulation.md)
 - [Slow gateways](slow-gateways.md)
-- [`attach` races a slow gateway against its spare](a-sick-gateway.md)
 - [Slow is not cut](slow-is-not-cut.md)
 - [Slow servers](slow-servers.md)
 - [The path of a healthy small request](small-requests.md)
@@ -171,6 +171,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Stopping a node that was resumed from a snapshot](vm-generations.md)
 - [Waiting is not failing](waiting-is-not-failing.md)
 - [What a restore believes](what-a-restore-believes.md)
+- [What is left to gain in a server's store](what-is-left-in-a-server.md)
 - [Wrong answers that no node can know to be wrong](what-no-node-can-know.md)
 - [Where a cut's time goes](where-a-cuts-time-goes.md)
 - [Counting what each client gets](who-is-hurt.md)

@@ -21,6 +21,18 @@ Requests gain nothing from more than 2 GiB, so three quarters of the rest goes t
 The old cache was direct-mapped, with an allocation for each line. At 16 GiB that would have been 16 million objects to mark, so lines now come 64 at a time.
 It evicts by the clock, so a stream of video no longer pushes busy lines out. A read of the file brings four lines, and all are kept while there is room.
 
+## What it gains
+
+This is one run of `bench wide --sets archive --size 512MiB` on four cores of a busy machine. Each server has the checksums of 43 GiB, so the least `memory` stands for the old cache under a disk of 340 GiB.
+
+| `memory` | bytes from the disk for each byte: even, skewed | MiB/s for each core | a server's peak RAM, MiB |
+| --- | --- | --- | --- |
+| 64 MiB | 1.69, 1.36 | 33, 43 | 61 |
+| 512 MiB | 1.00, 0.98 | 37, 46 | 77 |
+| 2 GiB | 1.00, 0.98 | 46, 54 | 76 |
+
+The last two rows do the same work, so they show the noise. No cache of more than 64 MiB has been filled in a lab: that needs a million chunks for each GiB.
+
 ## Writes waited for the same pages
 
 We found this only by writing to that benchmark's volumes. A checksum is saved with a write of 4 bytes, and Linux first reads its page.
@@ -28,6 +40,7 @@ The 1,024 blocks of a held set did so one after another, and commits wait once t
 On a busy machine, random 4 KiB overwrites had a p99 of 36 to 65 ms with cold checksums, and 11 to 18 with warm ones.
 
 A commit now starts the read of each page that it will need, and does not wait. The reads are so spread as the writes are, and overlap the journal's sync.
+In three alternating runs on a 32-core EPYC, the p99 fell from 39, 32 and 19 ms to **13, 9 and 10**. The CPU for a write fell from 307, 304 and 253 µs to 275, 209 and 187.
 
 | not built | why |
 | --- | --- |

@@ -23,6 +23,20 @@ That is 900 to 1,100 µs a MiB, on top of a plain read's 1,700 to 1,900: **1.5 t
 | A range of 8 reads or more enters the cache at its eighth miss, not its second. | See below. |
 | A gather that is late asks the secondary only if the disk has had some read for long. | It asks for each run by a call. In a mere queue that would have made an overload ten times as dear. This was argued, and not tried. |
 
+## What it gains
+
+fio read 256 KiB to 4 MiB at any block, at depth 8, from three servers that had just started. These are µs of servers and gateway for a MiB, in three alternating runs of 1.5 s on 32 cores of an EPYC (Zen 3).
+The host took 6.5, 1.0 and 0.04 s of CPU from the runs, each of which lasted 40 s in all.
+
+| written between 64 snapshots | before | after | times a plain read, after | MiB/s before | after |
+| --- | --- | --- | --- | --- | --- |
+| No snapshot | 2,288, 2,505, 1,893 | 2,436, 2,377, 1,790 | | | |
+| Video | 2,954, 2,695, 2,145 | 1,988, 2,233, 1,756 | 0.82, 0.94, 0.98 | 690, 769, 1,364 | 1,052, 945, 1,403 |
+| Single blocks | 36,206, 27,091, 22,025 | 5,017, 5,161, 3,714 | **2.06, 2.17, 2.07** | 117, 102, 138 | 381, 355, 555 |
+
+The last row's p99 fell from 338–476 ms to 72–101. **The target was 1.5 times, and single blocks miss it.** On four cores, with checksums cached, one run gave 1.77.
+The plain volume was read first, and five of its six runs began with a wait of 0.7 s for the restarted servers. That may flatter the ratios a little.
+
 ## Wrong guesses
 
 These are µs of servers and gateways for a MiB, in single runs on a busy machine, where a plain read took 2,300 to 2,400.
