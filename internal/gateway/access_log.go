@@ -112,7 +112,7 @@ func (all *attachAccesses) busy() int {
 	defer all.mu.Unlock()
 	names := map[string]bool{}
 	for key, a := range all.open {
-		if time.Since(a.last) <= attachedFor {
+		if time.Since(a.last) <= AttachedFor {
 			names[key.name] = true
 		}
 	}

@@ -12,8 +12,8 @@ import (
 	"causeway/internal/frontend"
 )
 
-// attachedFor is how long after its last request, or its last heartbeat, a workstation counts.
-const attachedFor = 5 * beatEvery
+// AttachedFor is how long after its last request, or its last heartbeat, a workstation counts.
+const AttachedFor = 5 * beatEvery
 
 // attached is what a gateway knows of the workstations that run `causeway attach`.
 // They keep links to several gateways, so only their calls tell.
@@ -53,8 +53,8 @@ func newAttached() *attached {
 }
 
 func (a *attached) expire() {
-	maps.DeleteFunc(a.beating, func(_ attachment, last time.Time) bool { return time.Since(last) > attachedFor })
-	maps.DeleteFunc(a.housed, func(_ attachment, last time.Time) bool { return time.Since(last) > attachedFor })
+	maps.DeleteFunc(a.beating, func(_ attachment, last time.Time) bool { return time.Since(last) > AttachedFor })
+	maps.DeleteFunc(a.housed, func(_ attachment, last time.Time) bool { return time.Since(last) > AttachedFor })
 	maps.DeleteFunc(a.stuck, func(_ cluster.UnitID, last time.Time) bool { return time.Since(last) > stuckLasts })
 }
 

@@ -69,7 +69,7 @@ func (l *lastWords) find(who holder, q *wire.Attach) *lastWord {
 		l.words = map[holder][]*lastWord{}
 	}
 	w := &lastWord{LastWord: wire.LastWord{Volume: who.volume, Identity: who.identity, Process: q.Process, Place: q.Place}}
-	kept := slices.DeleteFunc(l.words[who], func(old *lastWord) bool { return w.Follows(old.LastWord) && time.Since(old.heard) > attachedFor })
+	kept := slices.DeleteFunc(l.words[who], func(old *lastWord) bool { return w.Follows(old.LastWord) && time.Since(old.heard) > AttachedFor })
 	l.words[who] = append(kept[max(len(kept)+1-maxWords, 0):], w)
 	return w
 }

@@ -79,6 +79,8 @@ type Attachment struct {
 	revoked  revocations
 	vetted   bool          // until then, a gateway's answer counts only for its revocations
 	epoch    cluster.Epoch // the highest that a gateway has answered from
+	// answeredAt is when each gateway last answered a call for which it counts this attach.
+	answeredAt map[string]time.Time
 }
 
 // Start returns once the leader has confirmed that this client may use
@@ -93,6 +95,7 @@ func Start(ctx context.Context, cfg Config) (*Attachment, error) {
 	}
 	cfg.Volume = volume
 	a := &Attachment{cfg: cfg, snapshot: snapshot, cluster: cfg.Cluster, process: cluster.NewNonce(), turn: semaphore.NewWeighted(1), sharedWriters: sharedWriters{open: map[sharedWriterKey]*sharedWriter{}}}
+	a.answeredAt = map[string]time.Time{}
 	cfg.Link.Learn(cfg.Gateways...)
 	var names []string
 	for _, g := range cfg.Gateways {
@@ -161,7 +164,25 @@ func (a *Attachment) Close() {
 	a.remote.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), 2*gateway.AskNextAfter)
 	defer cancel()
-	_, _ = a.ask(ctx, wire.Attach{Stopping: true}) // otherwise the volume counts as open for attachedFor
+	var telling sync.WaitGroup // otherwise the volume counts as open for gateway.AttachedFor, at each that has lately heard from it
+	for _, name := range a.leftLately() {
+		telling.Go(func() { _, _ = a.call(ctx, name, wire.Attach{Stopping: true}) })
+	}
+	_, _ = a.ask(ctx, wire.Attach{Stopping: true})
+	telling.Wait()
+}
+
+// leftLately returns the gateways, other than the current one, that may still count this attach.
+func (a *Attachment) leftLately() (names []string) {
+	current := a.remote.Linked()[0]
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for name, at := range a.answeredAt {
+		if name != current && time.Since(at) < gateway.AttachedFor {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // List implements frontend.Backend.

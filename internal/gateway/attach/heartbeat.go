@@ -122,6 +122,11 @@ func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (w
 	a.mu.Unlock()
 	q.Home, q.Opening, q.Place = a.home.is(gateway), a.opening.current(), a.cfg.Place
 	found, err := a.remote.Ask(ctx, gateway, q)
+	if err == nil && !q.OnlyRevoked {
+		a.mu.Lock()
+		a.answeredAt[gateway] = time.Now()
+		a.mu.Unlock()
+	}
 	a.learnRevoked(gateway, &found)
 	a.learn(&found)
 	if q.Register != nil {
