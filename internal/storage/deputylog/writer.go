@@ -107,13 +107,15 @@ func (w *writer) store(each *write) (err error) {
 		}
 		w.open = s
 	}
-	if _, err = s.file.WriteAt(each.data, each.offset); err == nil {
-		err = s.file.Sync()
+	if _, err = s.file.WriteAt(each.data, each.offset); err != nil {
+		return err
 	}
-	if err == nil && begins {
-		err = w.cfg.FS.SyncDir()
+	if !begins {
+		return s.file.Sync()
 	}
-	return err
+	listed := make(chan error, 1) // a failover waits for both
+	go func() { listed <- w.cfg.FS.SyncDir() }()
+	return errors.Join(s.file.Sync(), <-listed)
 }
 
 // settle notes what became of a write. A log that loses one entry gains no more.
