@@ -22,8 +22,21 @@ A dismissal and a relief are both a plain `Degrade`, so the leader's probers, it
 
 ## Measured
 
-The lab has nine servers, three gateways and three managers on four shared cores, in a tmpfs, with 500 requests of 4 KiB a second, 80% of them writes.
-Five servers that were paused in turn cost 30, 30, 31, 36 and 37 ms, with no write on one disk.
+The lab has nine servers, three gateways and three managers, on a machine of 32 cores that ran nothing else. Its load was light: 500 requests of 4 KiB a second, 80% of them writes.
+There were three runs of five trials, and 50 hiccups in each. No write went to one disk, and none failed.
+
+| longest wait in ms, two copies | median | worst | target |
+| --- | --- | --- | --- |
+| A server paused for 700 ms | 26 | 37 | 35, 50 |
+| A rack of three paused | 36 | 45 | 45, 70 |
+| Hiccups of 20 to 70 ms | 27 | 39 | |
+| A pause that begins during another server's hiccup | 30 | 48 | 42, 80 |
+
+A second script, which pauses five servers in turn, gave a median of 31 and at worst 42. On four cores that were 98% busy, a server cost 32 to 82 ms, and a rack 58 to 150.
+
+Saturated, the lab did 35,300 to 39,600 IOPS, against 31,200 to 35,300 just before deputies. It dropped no copy, so that shows only what they cost while none is named.
+
+**A hung disk or a narrow port is no quicker than before.** Its server answers pings, and one of two copies is not dropped for lag, since a disk that is only slow would then leave old data on one copy for good.
 
 ## Choices
 
@@ -49,6 +62,9 @@ Five servers that were paused in turn cost 30, 30, 31, 36 and 37 ms, with no wri
 - **A relief waited for ever for a fence** that the log had never sent to any server. It needs only those that a release waits for.
 - **A primary that crashed could not relieve its successor,** if the secondary had a write in flight that it lacked. Only primaries kept a tail, so the log began after that write. Both copies now keep one.
 - **The simulated fleets hung.** A lock was held across the sync that records a relief, and the simulator's clock does not move while a goroutine waits for a mutex.
+- **A primary with a hung disk began a refill,** which could not end, and left the dropped copy with no head to relieve from. It now begins none.
+- **A slow server was let back in.** It had been dropped before it could find itself slow, and an idle unit shows no lag. While a deputy stands in, a late answer now keeps the copy out for 24 times its length, and its server is told to check its link.
+- **The word that frees a secondary's tail was a barrier.** It waited behind other units' writes, so two equally slow disks dropped each other.
 - About forty stories needed a write that only one disk has, and the deputy saved it. They now turn deputies off, and so test what a full or failed deputy leaves.
 
 ## What the prototype had tried
@@ -64,3 +80,10 @@ Five servers that were paused in turn cost 30, 30, 31, 36 and 37 ms, with no wri
 - An only copy now needs its deputy, or the managers to dismiss it. With both gone, it used to serve on a quorum of gateways.
 - After a power cut, a unit waits for its deputy as for a partner. If that has lost its disk, the unit waits for the dropped copy too.
 - A restore without the dropped copy's server cannot rule a relief out, and asks an operator.
+- A rejoin takes longer where answers take over 40 ms, and the `down` verdict comes later.
+
+## Not built
+
+- **Relief by a copy that has forked.** A primary that was stopped notices, and holds the writes that it finds waiting. One whose network stood still does not. In the simulator it forked in one trial of six, and the unit then waited for its successor.
+  Its surplus writes are in its own tail, and the gateway repeats them, so the log should cover them.
+- **Relief by a copy that is being refilled.** It has forgotten its head. If the primary's disk is lost just then, `accept-loss` does not use the log either.

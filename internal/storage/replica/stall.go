@@ -81,8 +81,11 @@ func (r *Replica) InLine(session wire.Session, waits bool) {
 	}
 }
 
-// opensIdly reports whether the follower owes only the answer to an Open that no client waited for.
-func (f *follower) opensIdly() bool { return f.state == opening && f.stall.wasInLine }
+// opensIdly reports whether the follower owes only the answer to an Open that no client may have waited for.
+// With two copies that goes for any Open, or a starved fleet would ask for a deputy for each new unit.
+func (f *follower) opensIdly() bool {
+	return f.state == opening && (f.stall.wasInLine || !f.rec.hasSpare())
+}
 
 // stallTimer tells a follower that has stopped from one that is only slow. That one is for its own server to find.
 type stallTimer struct {

@@ -54,11 +54,12 @@ func TestAPauseDuringAHiccupOfTwoCopiesIsBrief(t *testing.T) {
 			t.Run(role+" hiccups, and "+second+" pauses", func(t *testing.T) {
 				sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 					w, first := startWriters(s), s.Unit().Copies[place]
-					s.Must(s.Pause(first, true))
+					pauseWithNothingUnsent(s, first)
 					time.Sleep(55 * time.Millisecond)
 					paused := map[string]string{"the only copy": s.Unit().Copies[0], "the deputy": s.Deputy()}[second]
 					s.Must(s.Pause(paused, true))
 					time.Sleep(15 * time.Millisecond)
+					s.Net.Reset("g1", first) // a simulated pause stops no timer, so the server would not know to hold the writes that wait
 					s.Must(s.Pause(first, false))
 					time.Sleep(time.Second)
 					s.Must(s.Pause(paused, false))
@@ -68,6 +69,14 @@ func TestAPauseDuringAHiccupOfTwoCopiesIsBrief(t *testing.T) {
 			})
 		}
 	}
+}
+
+// pauseWithNothingUnsent first lets a server pass on what it has ordered. A primary that has not can relieve nobody.
+func pauseWithNothingUnsent(s *sim.Story, server string) {
+	s.Must(s.Pause("g1", true))
+	time.Sleep(time.Millisecond)
+	s.Must(s.Pause(server, true))
+	s.Must(s.Pause("g1", false))
 }
 
 // tellOfADeputy has '1' at 0 on both copies, and '2' over that only on a and its deputy. b is cut off.
