@@ -243,6 +243,11 @@ func (r *Replica) Floor(floor cluster.Head) {
 // AwaitsGateways reports whether the copy may yet need the gateways' answers to be trusted.
 func (r *Replica) AwaitsGateways() bool { return !r.trust.trusted && r.trust.gateways == asking }
 
+// NeedsGateways reports whether it does need them: no partner has vouched for it, or none can.
+func (r *Replica) NeedsGateways() bool {
+	return r.AwaitsGateways() && (r.env.rec.Alone() || r.trust.level.found)
+}
+
 // GatewaysHeard ends a round of AskGateways.
 func (r *Replica) GatewaysHeard(now time.Time, round int) {
 	if t := &r.trust; t.gateways == asking && t.round == round {

@@ -78,9 +78,13 @@ func (s *Server) askGateways(doubted map[*unit]int) {
 		q.Units = append(q.Units, u.id)
 	}
 	var asking sync.WaitGroup
+	spread := s.ownReturnSpread()
 	for _, node := range s.member.View().Nodes() {
 		if node.Role == cluster.Gateway {
-			asking.Go(func() { s.askGateway(node.ID, &q) })
+			asking.Go(func() {
+				s.awaitTurnToAsk(spread)
+				s.askGateway(node.ID, &q)
+			})
 		}
 	}
 	asking.Go(func() { s.weighManagersReceipts(q.Units) }) // for the salts, which floors lack

@@ -1,10 +1,12 @@
 package server
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/control/member"
 	"causeway/internal/transport/timing"
@@ -25,6 +27,33 @@ type returnDelay struct {
 // A learner is given up after ten times StallAfter.
 func lossSpread(v *member.View) time.Duration {
 	return min(time.Duration(len(downServers(v))*len(v.Nodes()))*timing.PerNode, 8*time.Second, 8*v.Settings.StallAfter)
+}
+
+// ownReturnSpread is lossSpread if this server is one of those, and otherwise zero.
+func (s *Server) ownReturnSpread() time.Duration {
+	if v := s.member.View(); v.Node(s.id).Down {
+		return lossSpread(v)
+	}
+	return 0
+}
+
+// awaitTurnToAsk puts off a restarted server's question to one gateway, until some copy needs the answers. Most have a
+// partner to vouch for them. Each question takes a handshake, and a rack of a fleet would make 2,400 in one instant.
+func (s *Server) awaitTurnToAsk(spread time.Duration) {
+	ctx, cancel := context.WithTimeout(s.ctx, rand.N(spread+1))
+	defer cancel()
+	wait.Happens(ctx, s.gatewaysNeeded.done)
+}
+
+// latch is an event that happens once.
+type latch struct {
+	done chan struct{}
+	set  func()
+}
+
+func (l *latch) init() {
+	l.done = make(chan struct{})
+	l.set = sync.OnceFunc(func() { close(l.done) })
 }
 
 func downServers(v *member.View) (down []cluster.NodeID) {

@@ -67,6 +67,9 @@ func (u *unit) flush() {
 		u.perform(out)
 	}
 	u.s.activeUnits.note(u)
+	if u.replica.NeedsGateways() {
+		u.s.gatewaysNeeded.set()
+	}
 	if u.inLine && u.replica.Awaited() {
 		u.leaveLines()
 		u.flush()

@@ -2,14 +2,18 @@ package copies
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/testbed/simnet"
+	"causeway/internal/transport/link"
 )
 
 // returnUnderAVerdict has B given up, and answer again while the verdict stands.
@@ -135,4 +139,36 @@ func TestIdleUnitsThatTakeTurnsToCompareAreNoOutage(t *testing.T) {
 		}
 		s.Whole()
 	})
+}
+
+func TestARestartedServerCallsEveryGatewayAtOnceOnlyIfNoPartnerVouches(t *testing.T) {
+	const gateways, atOnce = 12, 5 * time.Millisecond
+	shape := sim.Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: gateways}
+	for name, alone := range map[string]bool{"vouched for": false, "an only copy": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.TellOn(t, shape, admin.NewVolume{Size: 200 * sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
+				if alone {
+					s.FailOver(s.A)
+				}
+				loseServer(s, s.B)
+				asked := make(chan time.Time, gateways)
+				for _, gateway := range s.Named("g") {
+					note := sync.OnceFunc(func() { asked <- time.Now() })
+					s.LinksOf(gateway).Handle(wire.KindSeen, func(call *link.Request) {
+						note()
+						call.Reply(wire.Busy, nil, buf.Buf{})
+					})
+				}
+				s.Must(s.Start(s.B))
+				s.Await("a question to each gateway", func() bool { return len(asked) == gateways })
+				first := <-asked
+				for len(asked) > 1 {
+					<-asked
+				}
+				if span := (<-asked).Sub(first); span < atOnce != alone {
+					s.Errorf("it asked them within %v", span)
+				}
+			})
+		})
+	}
 }
