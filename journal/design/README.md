@@ -12,6 +12,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [An only copy asks a quorum at each read, and has no lease](a-quorum-for-each-read.md)
 - [A rack at full size](a-rack-at-full-size.md)
 - [A rack is given up as one](a-rack-is-given-up-as-one.md)
+- [A rack's return](a-racks-return.md)
 - [`attach` races a slow gateway against its spare](a-sick-gateway.md)
 - [A tag names one cache](a-tag-names-one-cache.md)
 - [A window for an archive's upkeep](a-window-for-archives.md)

@@ -36,7 +36,7 @@ isolated for 4 s. The builds took turns. The new one, 1352f6d9, also has the gat
 | Stolen, s | 41; 1; 5 | 2; 2; 3 |
 
 The loss misses its 100 ms narrowly. **The return misses its 150 ms by far,** and is worse than the release's best run. With
-so few rejoins left it is not the units' work. It was not profiled.
+so few rejoins left, we took it not to be the units' work. [That was wrong](a-racks-return.md).
 
 **This change alone,** against its parent 7a85aa07, on 8 of those cores with nothing stolen: 40 servers in 4 racks, 6
 gateways, 32,000 idle units, and 500 requests a second.

@@ -79,3 +79,17 @@ But a gateway uses routes of volumes that it has never opened, and at the worst 
 3. A clone's pieces need the routes of all its ancestors.
 
 The routes give six sevenths of the saving in bytes, and change none of this. What is left to gain is a gateway's memory, and deltas of failovers that it does not need. Measure those at 10 PB before paying for the three points above.
+
+**Since measured, and still not built.** Three real managers served 400 servers and 120 gateways that were members and nothing more, in virtual time. Twenty volumes each got a new owner, 100 ms apart, in two rounds.
+
+| | as built | with no gateway told before the first write |
+| --- | --- | --- |
+| Watches for each new owner | 192; 217 | 92; 92 |
+| CPU for each beyond rest, in all 523 nodes, ms | 108; 74 | 82; 38 |
+| The claim's median time, with free CPU, ms | 4.6 | 4.5 |
+
+So telling every gateway costs about 30 ms of CPU, spread over 123 machines, once for each mount. It is a third of the cost, and the volume's own 72 copies are most of the rest.
+A rack that stays away sends each gateway 64,000 routes, which is 30 ms of decoding in a minute. In a [model of the fleet](a-racks-return.md) clients did not feel it.
+
+A subscription would have to cover every gateway that has an informed client. The leader sees handshakes, and reports list open volumes, but a stand-in is informed by forwarded requests with neither.
+So either a client is informed only once a report has been answered, up to a second late, or a stand-in can miss a new owner for that second. The first slows each opening, and the second widens a guard against reverted memory from 20 ms. Neither is worth 30 ms of CPU.
