@@ -51,7 +51,7 @@ func (l *Learner) standing() standing.State {
 	case l.trails:
 		seen.Phase, seen.Silent = standing.Trailing, seen.Third && f.peer.Overdue()
 		seen.Trailed, seen.Lag, seen.Outrun = l.trailed, l.lag(), !l.need.IsEmpty()
-		seen.Unproven, seen.LastTook = len(l.flying) > 0 || l.clock < l.laggedUntil, l.lastTook
+		seen.Unproven, seen.LastTook = len(l.flying) > 0 || l.clock < l.laggedUntil, l.tookByItself()
 	}
 	if !f.required && f.state == streaming {
 		seen.BulkSilent = f.peer.BulkSilent()

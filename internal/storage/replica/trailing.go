@@ -81,7 +81,16 @@ func (l *Learner) steadyFor() time.Duration { return l.clock - l.falteredAt }
 
 // isKeptOut reports whether a deputy stands in for the learner only because its answers are late.
 func (l *Learner) isKeptOut() bool {
-	return l.trails && l.p.rec.HasDeputy() && l.lastTook > l.p.patience().Lag
+	return l.trails && l.p.rec.HasDeputy() && l.tookByItself() > l.p.patience().Lag
+}
+
+// tookByItself is lastTook, or zero behind a long backlog. Writers then wait for the learner whether it counts or not,
+// and any link that they outrun is as late.
+func (l *Learner) tookByItself() time.Duration {
+	if l.f.backlog >= throttleAt/2 {
+		return 0
+	}
+	return l.lastTook
 }
 
 // noteAnswer takes how long a change was unanswered.

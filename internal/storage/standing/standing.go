@@ -106,7 +106,7 @@ type Learner struct {
 
 	// Trailing: it has done so for Trailed, and a write would now wait for it for Lag. Once it is Required, one has.
 	Trailed, Lag time.Duration
-	// LastTook is how long its last answer took.
+	// LastTook is how long its last answer took, unless a long backlog explains that.
 	LastTook time.Duration
 	// Outrun means that it has missed some writes since it was filled.
 	Outrun bool
