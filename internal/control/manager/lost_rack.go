@@ -181,7 +181,7 @@ func (l *leader) leaveEndedRack(r *rackRound) {
 // questionRack returns the verdicts, or nil. Suspects wait for it, so it soon leaves a doubtful case to their own rounds.
 func (l *leader) questionRack(r *rackRound, began time.Duration) []*placement.Reaction {
 	patience := max(wire.WitnessProbe, l.noise.rackPatience(l.now(), r.rack))
-	ctx, cancel := context.WithTimeout(r.ctx, patience+wire.WitnessWait)
+	ctx, cancel := context.WithTimeout(r.ctx, patience+minorityPatience)
 	defer cancel()
 	l.counts.probeRounds.Add(1)
 	var probers []cluster.NodeID
