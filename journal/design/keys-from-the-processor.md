@@ -29,6 +29,9 @@ These are µs of all nodes. One lab on four busy EPYC cores changed a switch eve
 | 256 KiB reads from disk | 693 | 642 | 1.07 (0.92) |
 | 1 MiB writes | 4,389 | 4,154 | 1.06 (0.88) |
 
+Two labs side by side on the same cores, of `6a1f77e4` and of `0c14932f`, which has the pass, gave less: 1.03 to 1.06 for 1 MiB reads, 1.05 and 1.08 at 256 KiB, and 0.97 and 0.98 for writes.
+Those builds differ in much else, and two labs differ by up to a tenth. Their profiles show the pass gone, at 12% of a reading server and 11% of a writing gateway, and no new cost of that size.
+
 ## What it gives up
 
 A hypervisor that replays the instruction, such as QEMU without KVM under `-seed`, would repeat keys after a revert. Whoever had recorded both histories could then read and forge those bodies.

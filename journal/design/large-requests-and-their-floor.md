@@ -98,3 +98,40 @@ So the path alone is worth at most 1.3, and 1.13 in the mix. We built none of it
 And all that is skipped is what keeps stalls short. A read that left them out until it was late would be a second state machine.
 
 Nor is there a hot spot to mend. The kernel is 50% of a gateway and 56% of a server. The cipher is 5% of each, and no other function takes 2%.
+
+## Where it ended
+
+`bb714b6b` and ca46262b took turns on 32 EPYC cores without AVX-512, in runs of 2 s of `bench video --size 256MiB --against`. The host stole 7, 35 and 12 s in the three runs of a minute.
+The mix is from each build's own `bench io`, in runs that lost over 140 s each, so it says little.
+
+| for each core | ratio in each run | aim |
+| --- | --- | --- |
+| 1 MiB reads from disk | **1.18, 1.31, 1.23** | 1.6 |
+| 256 KiB reads from disk | **1.45**, 1.51, 1.73 | 1.5 |
+| 1 MiB writes | **1.14, 1.13, 1.02** | 1.35 |
+| The skewed mix | **1.58, 1.65, 1.24** | 2.2 |
+| 1 MiB reads with TLS | 1.60, 1.57, 1.62 | |
+| 1 MiB writes with TLS | 1.15, 1.22, 1.20 | |
+
+TLS now costs all nodes together 1.05 to 1.28 times for reads, where it cost 1.39 to 1.73.
+One stream carried **1,896, 1,711 and 1,873 MiB/s**, against 1,929, 1,622 and 1,799, where the aim is 3 GB/s. Its limit is still [the one thread that writes the client's socket](one-stream.md#why-it-stays-near-23-gib-a-second).
+
+Stalls were timed in the runs that lost most, with the new keys and `readv` turned on and off. Of 12 pairs, over a cut link, a killed server and a killed or paused gateway, 9 were shorter with them.
+The other three were 3 to 4 ms longer. But stalls reached 284 ms with them and 1,798 without, so only a large loss would have shown.
+
+### Beside Vitastor 3.2.3
+
+These are µs of all nodes for each request, from fio on four cores of a busy EPYC, with three volumes of 128 MiB. They are medians of five rounds of 3 s, in random order.
+Vitastor had two copies, synced writes, CRC-32C, 256 KiB objects, AES-GCM by OpenSSL 3.6 and no zero-copy sends. Its NBD server was changed to take a TCP socket.
+
+| load | Vitastor | `6a1f77e4` | ratio, and its range | aim | ca46262b's ratio |
+| --- | --- | --- | --- | --- | --- |
+| 1 MiB reads | 2,014 | 1,659 | **1.26** (1.16–1.31) | 1.4 | 1.05 |
+| 256 KiB reads | 606 | 637 | **1.01** (0.76–1.07) | 1.2 | 0.70 |
+| 1 MiB writes | 4,769 | 3,911 | 1.26 (1.18–1.35) | 1.15 | 1.08 |
+| The skewed mix | 134 | 200 | **0.63** (0.56–0.71) | 1 | 0.44 |
+
+In the mix the managers take 12 to 20% of our CPU, and Vitastor has nothing like their rounds.
+
+Our first runs gave 0.48 for 4 KiB reads, and the next 0.62. fio never disconnects cleanly, so it had stayed the volume's owner. A returning owner that only reads seems to count as a viewer, and to make both rounds.
+The volumes are now released before each run.
