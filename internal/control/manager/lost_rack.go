@@ -151,6 +151,9 @@ func (l *leader) runRackRound(r *rackRound) {
 	probe(r.servers[1:leastRack])
 	go l.leaveEndedRack(r)
 	questioned := wait.Sleep(r.ctx, timing.Tick)
+	if questioned && l.fleetIsLate() {
+		questioned = wait.Sleep(r.ctx, l.lateWait(r.ctx, l.peer(r.servers[1])))
+	}
 	if questioned {
 		probe(slices.Concat(r.servers[:1], r.servers[leastRack:]))
 		r.verdicts = l.questionRack(r, began)
@@ -261,7 +264,7 @@ func (l *leader) awaitMiss(ctx context.Context, r *rackRound, p rackProber, pati
 			return a, false
 		case s := <-said:
 			a = a.with(s.Witnessed, s.probed)
-			if s.Reached || a.machine == wire.MachineAccepts && l.acquittals.many(l.now()) {
+			if s.Reached || a.machine == wire.MachineAccepts && l.fleetIsLate() {
 				r.end()
 				return a, false
 			}

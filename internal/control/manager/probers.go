@@ -71,9 +71,8 @@ func (l *leader) endRound(suspect cluster.NodeID) {
 }
 
 func (l *leader) runRound(r *round, asker cluster.NodeID) {
-	t := &testimony{probers: map[cluster.NodeID]account{}}
-	l.View(func(s *placement.State) { _, t.livePatience = wire.Patience(s.Settings().SuspectAfter) })
-	if l.acquittals.many(l.now()) && l.screen(r, t) {
+	t := &testimony{probers: map[cluster.NodeID]account{}, livePatience: l.livePatience()}
+	if l.fleetIsLate() && l.screen(r, t) {
 		l.acquittals.note(l.now(), r.suspect)
 		l.forgetRound(r)
 		close(r.done)

@@ -8,6 +8,8 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
 
@@ -40,19 +42,41 @@ func (a *acquittals) many(now time.Duration) bool {
 	return len(a.at) > manyAcquitted
 }
 
-// screen reports whether a suspect answers the leader soon. It waits only for one whose machine accepts a connection at once.
+// fleetIsLate reports whether suspects are to be screened.
+func (l *leader) fleetIsLate() bool { return l.acquittals.many(l.now()) || l.cfg.Link.Starved() }
+
+// lateWait returns how long the leader waits alone for a suspect, before probers are asked. That leaves them WitnessWait.
+// It is zero unless the suspect's machine accepts a connection at once, or as soon as a starved leader can tell.
+func (l *leader) lateWait(ctx context.Context, suspect *link.Peer) time.Duration {
+	within := timing.Tick
+	if l.cfg.Link.Starved() {
+		within = timing.MaxPatience
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	if !suspect.Listens(ctx) {
+		return 0
+	}
+	return max(l.livePatience(), l.noise.patience(l.now(), wire.MachineAccepts)) - wire.WitnessWait
+}
+
+func (l *leader) livePatience() (patience time.Duration) {
+	l.View(func(s *placement.State) { _, patience = wire.Patience(s.Settings().SuspectAfter) })
+	return patience
+}
+
+// screen reports whether a suspect answers the leader soon.
 func (l *leader) screen(r *round, t *testimony) bool {
-	patience := min(t.livePatience-wire.WitnessWait, wire.WitnessWait)
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	began, answered := l.now(), make(chan bool, 1)
 	go func() { answered <- r.peer.Reach(ctx) }()
-	briefly, stop := context.WithTimeout(ctx, timing.Tick)
-	defer stop()
-	if !r.peer.Listens(briefly) {
+	patience := l.lateWait(ctx, r.peer)
+	if patience == 0 {
 		return false
 	}
 	t.leader = wire.MachineAccepts
+	defer time.AfterFunc(began+patience-l.now(), cancel).Stop()
 	if !<-answered {
 		t.screened = patience
 		return false

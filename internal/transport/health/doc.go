@@ -38,6 +38,9 @@ type Host interface {
 	RepeatedLateness() time.Duration
 	// CrowdExcuse is that of its Crowd.
 	CrowdExcuse() time.Duration
+	// StarvedExcuse is the silence that a shortage of processors explains. It is zero unless this process
+	// is starved, and no kernel shows a fault.
+	StarvedExcuse() time.Duration
 
 	// CellChanged follows each change of the Link's Cell.
 	CellChanged(was, is cluster.Cell)

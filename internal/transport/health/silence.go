@@ -92,17 +92,17 @@ func (l *Link) Look() bool {
 		usual := max(peak{c.UsualTrip, c.ProvenAt}.read(c.PingedAt), min(c.UsualTrip, timing.Stall))
 		l.owedSince, delay = max(l.owedSince, c.HeardAt), max(delay, usual)
 	}
-	unanswered := l.now - l.owedSince
+	unanswered, starved := l.now-l.owedSince, l.host.StarvedExcuse()
 	l.evidence = Evidence{
 		Unanswered: unanswered,
 		Excuse:     ExcuseTimes*delay + l.Slack(c),
 		Slack:      l.Slack(c),
 		Late:       ExcuseTimes * l.host.RepeatedLateness(),
-		Crowd:      l.host.CrowdExcuse(),
-		Mute:       unanswered >= timing.DelayedAck && (c == nil || l.Mute()),
+		Crowd:      max(l.host.CrowdExcuse(), starved),
+		Mute:       unanswered >= max(timing.DelayedAck, starved) && (c == nil || l.Mute()),
 	}
 	l.silent = unanswered - l.Slack(c) - 2*l.host.Lateness()
-	if !l.stalled || l.silent < timing.Stall {
+	if !l.stalled || l.silent < timing.Stall || On("C") && l.evidence.InCrowd(unanswered) || unanswered < starved {
 		l.silent = 0
 	}
 	return true

@@ -93,6 +93,7 @@ func (p *player) Leeway() time.Duration           { return 0 }
 func (p *player) Lateness() time.Duration         { return p.pauses.Lateness(p.nodeNow) }
 func (p *player) RepeatedLateness() time.Duration { return p.pauses.RepeatedLateness(p.nodeNow) }
 func (p *player) CrowdExcuse() time.Duration      { return 0 }
+func (p *player) StarvedExcuse() time.Duration    { return 0 }
 func (p *player) CellChanged(_, is cluster.Cell)  { p.say("the cell is %s", cellNames[is]) }
 func (p *player) SawLoss()                        { p.say("packets are being lost") }
 func (p *player) SawQueue(trip time.Duration)     { p.queue = max(p.queue, trip) }

@@ -86,6 +86,8 @@ func (p *Peer) keepsFor() time.Duration {
 		return 0
 	case p.steering.allLossy() && p.hurried(): // the peer's answers are in TCP's back-off, which a new connection ends
 		return 0
+	case health.On("O") && lasted < starvedWait && p.node.Starved() && p.unacked(w) < timing.DelayedAck:
+		return timing.Retry
 	case lasted < timing.MaxKeep && (p.unacked(w) < timing.DelayedAck || p.health.MayBeQueued()):
 		return min(max(lasted/4, timing.DelayedAck/2), timing.MaxKeep-lasted)
 	case o.needed:
@@ -163,7 +165,7 @@ func (p *Peer) handshakeMayFinish() bool {
 	if h == nil {
 		return false
 	}
-	young := p.clock-h.began < timing.MaxKeep || p.node.Starved()
+	young := p.clock-h.began < timing.MaxKeep || p.node.Starved() || p.awaitsHandshake()
 	return young && h.acks.Read(h.sock, p.readAt) < lastRedial
 }
 
@@ -229,6 +231,7 @@ func (p *Peer) dial(to cluster.Address) {
 			}
 			if err == nil {
 				n.settle(h.paid, 0, c.greeting)
+				n.noteHandshake(p.clock - h.began)
 				p.adopt(o, c)
 			}
 		})
@@ -290,6 +293,9 @@ func (p *Peer) handshakeBudget() (b *budget, rate, burst float64) {
 	case p.stranger():
 		return &n.strangerHandshakes, strangerRate / n.strain(), idleBurst
 	case p.nonce == "":
+		if health.On("H") {
+			return &n.firstHandshakes, IdleRate / min(n.strain(), 8), idleBurst
+		}
 		return &n.firstHandshakes, IdleRate / n.strain(), idleBurst
 	}
 	rate, burst = RedialRate(n.size(), int(n.counts.troubled.Load()))

@@ -22,6 +22,7 @@ func (h healthHost) Wanted() bool                    { return h.p.wanted }
 func (h healthHost) Lateness() time.Duration         { return h.p.node.lateness() }
 func (h healthHost) RepeatedLateness() time.Duration { return h.p.node.repeatedLateness() }
 func (h healthHost) CrowdExcuse() time.Duration      { return h.p.node.crowdExcuse() }
+func (h healthHost) StarvedExcuse() time.Duration    { return h.p.starvedExcuse() }
 func (h healthHost) SawLoss()                        { h.p.node.rto.shorten() }
 
 func (h healthHost) SawQueue(trip time.Duration) {

@@ -36,7 +36,7 @@ func (p *Peer) pursue() time.Duration {
 	}
 	p.beginOutage()
 	wait := p.redial(to)
-	if p.Cell() == cluster.Cut {
+	if p.Cell() == cluster.Cut || p.awaitsHandshake() {
 		return wait
 	}
 	lasted := p.clock - p.outage.Began
