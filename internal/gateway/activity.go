@@ -8,6 +8,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
+	"causeway/internal/gateway/speed"
 	"causeway/internal/gateway/traffic"
 	"causeway/internal/transport/link"
 )
@@ -63,7 +64,8 @@ func (g *Gateway) watchTraffic(l *link.Node) {
 	p := g.pipeline
 	failed := errorLog{log: p.log}
 	sample := func() {
-		p.traffic.Sample(time.Now(), g.attaches())
+		served := p.traffic.Sample(time.Now(), g.attaches())
+		g.routes.speed.NoteBehind(traffic.MostWaited(&served, speed.OldQueue))
 		failed.afterSample(time.Now(), &p.traffic)
 		g.attached.accesses.closeIdle(attachIdleFor)
 	}

@@ -36,3 +36,18 @@ So the verdict shortens no first stall. It moves the workstations that never mee
 The remedy is a doubt from the front end, when a write's data is slow to arrive.
 
 **Not built:** that, and a test in CI of the rule for pauses. The simulation does not stop a paused node's timers, and on a starved machine the servers rightly refuse to bear witness.
+
+## A gateway that is short of processors
+
+A gateway that was stopped for 4.5 ms in every 5 kept a tenth of a core, in pauses too brief to count. Its plain clients fell 21 s behind in 20 s. It had no verdict, and `/healthz` went on inviting more.
+
+**It is now also slow if most of its requests wait over a second, and it loses a quarter of each watch to late wake-ups, while two servers never pause.** `/healthz` then fails as for the other two rules.
+
+| option | why not |
+| --- | --- |
+| Fail `/healthz` on the oldest request's age alone | On paper. One unit with no route, or slow disks, would fail every gateway at once, and a load balancer would then refuse all reconnections. |
+| Count wake-ups that are 2 ms late | Longer pauses leave fewer wake-ups to count, so no one number fits both 2 and 45 ms. |
+| Look at the pauses whenever clients are behind | A gateway with a narrow port would never get round to testing it. So the wake-up that begins the look must be late itself. |
+
+In that lab, most requests in the gateway were over a second old after 3 s. The rest of the backlog, up to 20 s, stays in the clients' sockets, where the gateway cannot time it.
+Plain clients that are connected still stay, and still fall behind. `attach` leaves by itself.

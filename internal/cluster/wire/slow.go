@@ -43,6 +43,8 @@ type Slowness struct {
 	Reads bool `cbor:",omitempty"`
 	// Pauses, if any, are a gateway's in the time that the Work took.
 	Pauses int `cbor:",omitempty"`
+	// Behind is set, from level 8, if those were brief, but most of its requests waited for a second.
+	Behind bool `cbor:",omitempty"`
 	Work
 	// Quicker lists the servers that did SlowTimes as much. It is empty if an earlier process made the finding.
 	Quicker []cluster.NodeID

@@ -70,6 +70,11 @@ func (r *round) explainSlowGateway(n *matrix.Node) Finding {
 	found := n.Report.Status.Slow
 	fault := n.Name + " keeps pausing"
 	evidence := fmt.Sprintf("It had %s in %v, while %s had none.", words.Count(found.Pauses, "pause"), found.Took, r.list(found.Quicker))
+	if found.Behind {
+		fault = n.Name + " has too little processor time for its clients"
+		evidence = fmt.Sprintf("Most of its requests waited over a second. It was kept from a processor %s in %v, while %s never paused.",
+			words.Count(found.Pauses, "time"), found.Took, r.list(found.Quicker))
+	}
 	if found.Link {
 		fault = n.Name + "'s network link is far slower than the servers'"
 		evidence = fmt.Sprintf("When full it carried %s a second. %s passed a trial at ten times what its clients got.",

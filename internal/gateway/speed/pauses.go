@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/control/member"
 	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
@@ -16,6 +16,9 @@ const (
 	leastPause = 50 * time.Millisecond
 	// A gateway stutters if it has so many pauses in each of so many watches in a row. As many watches without that clear it.
 	pausesInWatch, watches = 2, 2
+	// OldQueue is how long most requests wait in a gateway that is behind. Slow servers can do that too. So the gateway
+	// is to blame only if it also loses a quarter of each watch, in pauses as short as briefPause.
+	OldQueue, briefPause = time.Second, 2 * time.Millisecond
 )
 
 func (j *Judge) checkPauses(ctx context.Context) (found *wire.Slowness) {
@@ -40,15 +43,49 @@ func (j *Judge) awaitNoPauses(ctx context.Context) {
 func (j *Judge) watch(ctx context.Context) *wire.Slowness {
 	ctx, cancel := context.WithTimeout(ctx, wire.PauseWatch+timing.Retry)
 	defer cancel()
-	own := make(chan int, 1)
-	go func() { own <- member.CountPauses(ctx, leastPause) }()
+	own := make(chan wakeUps, 1)
+	go func() { own <- watchWakeUps(ctx) }()
 	calm := j.most(j.panel(cluster.Server), func(server *link.Peer) bool {
 		pauses, err := link.Ask[time.Duration, int](ctx, server, wire.KindPauses, timing.Stall)
 		return err == nil && pauses == 0
 	})
-	pauses := <-own
-	if pauses < pausesInWatch || calm == nil {
+	found := (<-own).finding(j.behind.Load())
+	if found == nil || calm == nil {
 		return nil
 	}
-	return &wire.Slowness{Pauses: pauses, Work: wire.Work{Took: wire.PauseWatch}, Quicker: calm}
+	found.Quicker, found.Behind = calm, found.Behind && j.member.View().Level >= 8
+	return found
+}
+
+// wakeUps is how late this process was woken in one watch.
+type wakeUps struct {
+	pauses, brief int
+	lost          time.Duration // in those of at least briefPause
+}
+
+func watchWakeUps(ctx context.Context) (w wakeUps) {
+	for began := time.Now(); ctx.Err() == nil && time.Since(began) < wire.PauseWatch; {
+		w.note(wait.Oversleep(ctx, 2*timing.Tick))
+	}
+	return w
+}
+
+func (w *wakeUps) note(late time.Duration) {
+	if late >= leastPause {
+		w.pauses++
+	}
+	if late >= briefPause {
+		w.brief, w.lost = w.brief+1, w.lost+late
+	}
+}
+
+func (w wakeUps) finding(behind bool) *wire.Slowness {
+	work := wire.Work{Took: wire.PauseWatch}
+	switch {
+	case behind && w.lost >= wire.PauseWatch/4 && w.brief >= pausesInWatch:
+		return &wire.Slowness{Pauses: w.brief, Behind: true, Work: work}
+	case w.pauses >= pausesInWatch:
+		return &wire.Slowness{Pauses: w.pauses, Work: work}
+	}
+	return nil
 }

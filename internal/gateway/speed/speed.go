@@ -1,6 +1,7 @@
-// Package speed lets a gateway find that it is slow: that its process keeps pausing, or that its port is narrow.
+// Package speed lets a gateway find that it is slow: that its process keeps pausing, or is so short of processors
+// that its clients fall behind, or that its port is narrow.
 //
-// Either counts only against servers that are shown not to share it, so overload and a lack of processors blame nobody.
+// Each counts only against servers that are shown not to share it, so overload and a lack of processors blame nobody.
 // A port must also be narrower than another gateway's, if there is one.
 // The gateway reports the finding, the leader gives the verdict, and workstations and load balancers then prefer
 // other gateways. Nothing is fenced, and no right answer rests on any of this.
@@ -36,6 +37,7 @@ type Judge struct {
 
 	finding atomic.Pointer[wire.Slowness]
 	late    atomic.Bool
+	behind  atomic.Bool
 	// trying is held during a trial for another gateway.
 	trying                   sync.Mutex
 	trialsBegun, trialsEnded atomic.Uint64
@@ -47,6 +49,9 @@ func (j *Judge) Finding() *wire.Slowness { return j.finding.Load() }
 // NoteLate says that a request has waited for timing.Queue, which casts doubt on the port.
 func (j *Judge) NoteLate() { j.late.Store(true) }
 
+// NoteBehind says whether most of the requests that were just served had waited for OldQueue.
+func (j *Judge) NoteBehind(behind bool) { j.behind.Store(behind) }
+
 // Run looks into doubts until ctx ends.
 func (j *Judge) Run(ctx context.Context, links *link.Node, m *member.Member, log *slog.Logger) {
 	j.link, j.member = links, m
@@ -54,8 +59,9 @@ func (j *Judge) Run(ctx context.Context, links *link.Node, m *member.Member, log
 	var pausesAt, portAt time.Time // the next checks
 	for ctx.Err() == nil {
 		var found *wire.Slowness
+		overslept := wait.Oversleep(ctx, timing.Round/2+rand.N(timing.Round))
 		switch {
-		case wait.Oversleep(ctx, timing.Round/2+rand.N(timing.Round)) >= leastPause/2 && time.Now().After(pausesAt):
+		case overslept >= briefPause && j.behind.Load(), overslept >= leastPause/2 && time.Now().After(pausesAt):
 			found = j.checkPauses(ctx)
 			pausesAt = time.Now().Add(timing.Memory) // where processors are short, the watches must not add to that
 		case j.late.Swap(false) && time.Now().After(portAt):
@@ -67,7 +73,7 @@ func (j *Judge) Run(ctx context.Context, links *link.Node, m *member.Member, log
 			continue
 		}
 		log.Error("this gateway is far slower than the servers, so its clients had better use another",
-			"link", found.Link, "pauses", found.Pauses, "bytes", found.Bytes, "took", found.Took)
+			"link", found.Link, "pauses", found.Pauses, "behind", found.Behind, "bytes", found.Bytes, "took", found.Took)
 		j.report(found)
 		if found.Link {
 			j.awaitWidePort(ctx, found.Work)

@@ -85,6 +85,11 @@ func Within(s *wire.Served, bound time.Duration) (count int64) {
 	return count
 }
 
+// MostWaited reports whether most requests succeeded, but only after a bucket's bound.
+func MostWaited(s *wire.Served, bound time.Duration) bool {
+	return 2*(Within(s, bound)+Errors(s)) < Requests(s)
+}
+
 // p99 errs upwards, by 28% at most.
 func p99(s *wire.Served) time.Duration {
 	slower := Requests(s) / 100
