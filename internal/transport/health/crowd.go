@@ -21,12 +21,7 @@ type rackDelay struct {
 	peak
 }
 
-func (d rackDelay) recent(now time.Duration) time.Duration {
-	if On("C") {
-		return d.decayed(now, max(crowdHalfLife, d.value))
-	}
-	return d.decayed(now, crowdHalfLife)
-}
+func (d rackDelay) recent(now time.Duration) time.Duration { return d.decayed(now, crowdHalfLife) }
 
 // With returns the record after one more silence.
 func (c Crowd) With(now time.Duration, rack string, silence time.Duration) Crowd {
@@ -35,7 +30,7 @@ func (c Crowd) With(now time.Duration, rack string, silence time.Duration) Crowd
 		least := c.least(now)
 		at = slices.IndexFunc(c[:], func(d rackDelay) bool { return d.recent(now) == least })
 	}
-	silence = min(silence, crowdMost())
+	silence = min(silence, timing.Retry)
 	if silence >= c[at].recent(now) {
 		c[at] = rackDelay{rack, peak{silence, now}}
 	}
@@ -48,12 +43,5 @@ func (c Crowd) least(now time.Duration) time.Duration {
 
 // Excuse returns the longest silence that it explains.
 func (c Crowd) Excuse(now time.Duration) time.Duration {
-	return min(ExcuseTimes*c.least(now), crowdMost())
-}
-
-func crowdMost() time.Duration {
-	if On("C") {
-		return timing.MaxKeep
-	}
-	return timing.Retry
+	return min(ExcuseTimes*c.least(now), timing.Retry)
 }

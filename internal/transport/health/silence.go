@@ -102,7 +102,7 @@ func (l *Link) Look() bool {
 		Mute:       unanswered >= max(timing.DelayedAck, starved) && (c == nil || l.Mute()),
 	}
 	l.silent = unanswered - l.Slack(c) - 2*l.host.Lateness()
-	if !l.stalled || l.silent < timing.Stall || On("C") && l.evidence.InCrowd(unanswered) || unanswered < starved {
+	if !l.stalled || l.silent < timing.Stall || unanswered < starved {
 		l.silent = 0
 	}
 	return true

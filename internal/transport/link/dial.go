@@ -86,8 +86,6 @@ func (p *Peer) keepsFor() time.Duration {
 		return 0
 	case p.steering.allLossy() && p.hurried(): // the peer's answers are in TCP's back-off, which a new connection ends
 		return 0
-	case health.On("O") && lasted < starvedWait && p.node.Starved() && p.unacked(w) < timing.DelayedAck:
-		return timing.Retry
 	case lasted < timing.MaxKeep && (p.unacked(w) < timing.DelayedAck || p.health.MayBeQueued()):
 		return min(max(lasted/4, timing.DelayedAck/2), timing.MaxKeep-lasted)
 	case o.needed:
@@ -165,7 +163,7 @@ func (p *Peer) handshakeMayFinish() bool {
 	if h == nil {
 		return false
 	}
-	young := p.clock-h.began < timing.MaxKeep || p.node.Starved() || p.awaitsHandshake()
+	young := p.clock-h.began < timing.MaxKeep || p.mayBeStarved()
 	return young && h.acks.Read(h.sock, p.readAt) < lastRedial
 }
 

@@ -36,10 +36,13 @@ func (p *Peer) pursue() time.Duration {
 	}
 	p.beginOutage()
 	wait := p.redial(to)
-	if p.Cell() == cluster.Cut || p.awaitsHandshake() {
+	if p.Cell() == cluster.Cut {
 		return wait
 	}
 	lasted := p.clock - p.outage.Began
+	if p.inSlowHandshake() && p.outwaits(lasted) {
+		return min(wait, timing.Retry)
+	}
 	finding, doubt := p.health.Judge(p.outage.progress(p.clock))
 	if doubt {
 		p.observed().send(frameDoubt, nil, buf.Buf{})
