@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
 )
 
 // No link is cut, and every process gets a moment's turn about twice a second. A fleet
@@ -102,5 +103,51 @@ func TestAStarvedNodeLeavesADetourThatIsCut(t *testing.T) {
 		f.cut("g2", "s1")
 		time.Sleep(time.Second)
 		tr.finish(250 * ms)
+	})
+}
+
+func TestAStarvedNodeTestsAndAccusesNoPeerThatIsOnlyLate(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		f.linkUp()
+		f.starve("g1")
+		late, cut := f.peer("g1", "s1"), f.peer("g1", "s2")
+		f.Host("s1").Pause()
+		f.cut("g1", "s2")
+		calls := drive(t, late, time.Hour, 512)
+		time.Sleep(time.Second)
+		if e := late.Evidence(); e.Overdue() || e.Suspect() || late.Silent() > 0 {
+			t.Errorf("a late peer is accused: %+v", e)
+		}
+		time.Sleep(9 * time.Second)
+		if !late.Evidence().Suspect() {
+			t.Error("a peer that has stopped for good is never suspected")
+		}
+		f.wantCell("g1", "s1", cluster.Up)
+		f.wantCell("g1", cut.Name(), cluster.Cut) // which its keepalives have shown
+		f.Host("s1").Resume()
+		calls.finish(11 * time.Second)
+	})
+}
+
+// The caller itself is never late, as a process that mostly sleeps is not.
+func TestAfterASlowHandshakeTheNextIsLeftToFinish(t *testing.T) {
+	simulate(t, 3, 1, func(t *testing.T, f *fleet) {
+		for i, pause := range []time.Duration{2 * time.Second, 12 * time.Second} {
+			gateway, p, reached := f.Host(f.gateways[i]), f.peer("s1", f.gateways[i]), make(chan bool, 1)
+			gateway.Pause()
+			go func() { reached <- p.Reach(t.Context()) }()
+			time.Sleep(pause)
+			if p.Cell() == cluster.Cut {
+				t.Errorf("after %v the link is called cut", pause)
+			}
+			gateway.Resume()
+			resumed := time.Now()
+			if !<-reached || time.Since(resumed) > 10*ms {
+				t.Errorf("the peer was reached %v after it resumed", time.Since(resumed))
+			}
+		}
+		if searches := f.nodes["s1"].Stats().Searches; searches > 0 {
+			t.Errorf("%d searches for peers that were only late", searches)
+		}
 	})
 }
