@@ -291,9 +291,6 @@ func (p *Peer) handshakeBudget() (b *budget, rate, burst float64) {
 	case p.stranger():
 		return &n.strangerHandshakes, strangerRate / n.strain(), idleBurst
 	case p.nonce == "":
-		if health.On("H") {
-			return &n.firstHandshakes, IdleRate / min(n.strain(), 8), idleBurst
-		}
 		return &n.firstHandshakes, IdleRate / n.strain(), idleBurst
 	}
 	rate, burst = RedialRate(n.size(), int(n.counts.troubled.Load()))

@@ -36,7 +36,7 @@ func (n *Node) noteHandshake(took time.Duration) {
 // inSlowHandshake reports whether one is under way while others have lately been slow.
 // If it were given up, the next would go to the back of the peer's queue.
 func (p *Peer) inSlowHandshake() bool {
-	return p.direct == nil && p.outage != nil && p.outage.handshake != nil && p.node.slowHandshakes.left(p.readAt) > 0 && health.On("K")
+	return p.direct == nil && p.outage != nil && p.outage.handshake != nil && p.node.slowHandshakes.left(p.readAt) > 0
 }
 
 // mayBeStarved reports whether processors seem to be short at either end.
@@ -51,7 +51,7 @@ func (p *Peer) outwaits(silence time.Duration) bool {
 func (p *Peer) starvedExcuse() time.Duration {
 	ended := p.outage != nil && p.outage.refused && p.nonce != ""
 	switch {
-	case ended || !p.outwaits(0) || !health.On("E"):
+	case ended || !p.outwaits(0):
 		return 0
 	case p.inSlowHandshake():
 		return starvedTimes * timing.MaxPatience
@@ -63,14 +63,11 @@ func (p *Peer) starvedExcuse() time.Duration {
 // this long has had its search, if it deserved one. An answer is acted on as it arrives.
 func (p *Peer) starvedGap() time.Duration {
 	silence := time.Duration(p.unanswered.Load())
-	if !p.wanted && health.On("L") {
+	if !p.wanted {
 		silence = p.quiet(p.observed())
 	}
 	if silence < 2*timing.DelayedAck || p.steering.search != nil || !p.mayBeStarved() {
 		return 0
-	}
-	if !health.On("L") {
-		return timing.MaxPatience
 	}
 	return min(max(timing.MaxPatience, silence), timing.Retry)
 }
