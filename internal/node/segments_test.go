@@ -36,12 +36,12 @@ func connectAClient(t *testing.T) (client, server net.Conn) {
 	return client, server
 }
 
-func TestAClientsSegmentsFitEthernetBothWays(t *testing.T) {
+func TestAClientsSegmentsHoldOneBlockBothWays(t *testing.T) {
 	client, server := connectAClient(t)
 	for _, end := range []net.Conn{client, server} {
 		withDescriptor(t, end, func(fd int) error {
 			size, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG)
-			if size > 1460 {
+			if size < 4096+100 || size > 4096+128 {
 				t.Errorf("segments have %d bytes", size)
 			}
 			return err

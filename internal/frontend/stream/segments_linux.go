@@ -8,9 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxSegment is what Ethernet carries without jumbo frames. A queue that is nearly full refuses a large segment each time
-// that it is sent again, while small ones pass, and TCP then backs off for a minute. See journal/design/client-segments.md.
-const maxSegment = 1460
+// maxSegment holds one block with its headers, so that a small request takes one packet where frames are large enough.
+// A queue that is nearly full refuses a much larger segment each time that it is sent again, while small ones
+// pass, and TCP then backs off for a minute. See journal/design/client-segments.md.
+const maxSegment = 4096 + 128
 
 // CapSegments bounds the segments of a TCP listener's later connections. The handshake tells the client, so it holds both ways.
 func CapSegments(l net.Listener) error {
