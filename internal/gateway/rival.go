@@ -53,12 +53,12 @@ func (r *rivalry) served(p *piece) {
 	}
 }
 
-// review ends a race whose pieces have all been answered, and begins the next. The dispatcher then places the pieces.
+// review ends a race whose pieces have all been answered or whose time is up, and begins the next. The dispatcher then places the pieces.
 func (r *rivalry) review(now time.Time) {
 	if r == nil || len(r.gateways.near) == 0 {
 		return
 	}
-	if r.slow != nil && r.twins == 0 {
+	if r.slow != nil && (r.twins == 0 || r.policy.TimeIsUp(now)) {
 		r.end(now)
 	}
 	if current := r.gateways.current().peer; current != r.last {
@@ -77,6 +77,9 @@ func (r *rivalry) review(now time.Time) {
 }
 
 func (r *rivalry) end(now time.Time) {
+	for p := range r.d.pieces.all() {
+		p.twin.end(p)
+	}
 	current := r.gateways.current()
 	stillRivals := current.peer == r.slow || current == r.spare
 	if leave := r.policy.End(now); leave && stillRivals {

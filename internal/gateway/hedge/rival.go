@@ -19,6 +19,8 @@ const (
 	RacePieces                    = 16
 	// RaceMargin is how far ahead the spare must be with a piece. Both gateways answer together when a server's stall ends.
 	RaceMargin = timing.Tick
+	// longestRace keeps a piece that waits for a server from spoiling its race, and putting off the next.
+	longestRace = 2 * timing.Stall
 	// rateTimes is how many times as fast it must be.
 	rateTimes = 1.5
 	// A gateway is left at the second win in a row, which must begin within winLasts. One may be for a hiccup.
@@ -105,7 +107,10 @@ func (r *Rivalry) SpareWon(bytes int64, at time.Time) {
 	r.race.took = max(r.race.took, at.Sub(r.race.began), time.Microsecond)
 }
 
-// End follows the race's last piece, and reports whether to leave the gateway for the spare.
+// TimeIsUp reports whether the race must end without its remaining pieces.
+func (r *Rivalry) TimeIsUp(now time.Time) bool { return now.Sub(r.race.began) >= longestRace }
+
+// End reports whether to leave the gateway for the spare.
 func (r *Rivalry) End(now time.Time) (leave bool) {
 	race := r.race
 	r.lastRate = r.rateSince(race.from, now)
