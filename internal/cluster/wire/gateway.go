@@ -11,6 +11,8 @@ import (
 type FailoverHint struct {
 	// Silent units' primaries do not answer the gateway.
 	Silent []cluster.UnitID
+	// Hedged is those of them with two current copies for which only reads wait, and a hedge may yet serve those. It is from level 8.
+	Hedged []cluster.UnitID `cbor:",omitempty"`
 	// Stalled units' primaries answer, but have served nothing for StallAfter.
 	Stalled []cluster.UnitID
 	// Late units can spare a copy, and have a write that has taken far longer than most. Their primaries are told too.

@@ -44,7 +44,7 @@ func (v *failover) awaitsThirdCopy() bool {
 
 // dropOverdue asks for a quick drop. The leader refuses those in an overload, so any other cause is given as well.
 func (v *failover) dropOverdue(watched []cluster.NodeID) {
-	if !v.rec.MayDropQuickly() || !v.trust.trusted {
+	if !v.rec.MayDropQuickly() || !v.trust.trusted || !v.rec.hasSpare() && v.onlyReadsWait() {
 		return
 	}
 	if v.primary.leading && v.primary.lag.late && v.rec.hasSpare() {
