@@ -150,14 +150,14 @@ func (l *archiveLab) holder(ctx context.Context) (lab.Node, error) {
 	return nodes[0], nil
 }
 
-// decodedReads sums the gateways' counts.
-func (l *archiveLab) decodedReads(ctx context.Context) (sum float64, _ error) {
+// archiveReads sums the gateways' counts of pieces.
+func (l *archiveLab) archiveReads(ctx context.Context) (all, decoded float64, _ error) {
 	for _, g := range l.Gateways {
-		count, err := Metric(ctx, g, "causeway_gateway_decoded_reads_total")
-		if err != nil {
-			return 0, err
+		sums := map[string]float64{}
+		if err := addMetrics(ctx, g.Health, sums); err != nil {
+			return 0, 0, fmt.Errorf("read the metrics of %s: %w", g.Name, err)
 		}
-		sum += count
+		all, decoded = all+sums["causeway_gateway_archive_reads_total"], decoded+sums["causeway_gateway_decoded_reads_total"]
 	}
-	return sum, nil
+	return all, decoded, nil
 }

@@ -85,7 +85,7 @@ func playThrough(victim func(lab.Node) string, strike, mend func(*lab.Lab, strin
 			c.Workload = load.Workload{Mix: []load.Class{{Op: load.Read, Weight: 1, Size: frameSize}}, Depth: 4, Rate: frameRate, Steady: true}
 			films = append(films, slices.Repeat([]load.Client{c}, filmsAGateway)...)
 		}
-		before, err := l.decodedReads(ctx)
+		allBefore, decodedBefore, err := l.archiveReads(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -100,14 +100,14 @@ func playThrough(victim func(lab.Node) string, strike, mend func(*lab.Lab, strin
 		if err := errors.Join(err, stopCooling(), mend(l.Lab, victim(holder)), run.Total().LastError, l.History.Err()); err != nil {
 			return nil, err
 		}
-		after, err := l.decodedReads(ctx)
+		all, decoded, err := l.archiveReads(ctx)
 		var late int64
 		for latency, n := range played.Latencies {
 			if latency > frameTime {
 				late += n
 			}
 		}
-		return []float64{milliseconds(played.LongestStall), float64(late), 100 * (after - before) / float64(run.Total().Bytes/mib)}, err
+		return []float64{milliseconds(played.LongestStall), float64(late), 100 * (decoded - decodedBefore) / max(all-allBefore, 1)}, err
 	}
 }
 
