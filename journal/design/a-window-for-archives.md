@@ -20,6 +20,15 @@ The simulator had 1 Gbit/s ports, 96 MiB of data, and viewers on the same gatewa
 | Verifying | 30 ms | 10 to 16 ms | 1.3 s | 1.3 to 1.5 s |
 | Repair | 33 ms | 9 ms | 1.7 s | 1.4 s |
 
+With real processes, 25 editors worked on another volume of the same disk (`causeway bench archive`, three runs at `cc5bf34a`, on 32 cores of an AMD EPYC).
+
+| work | MiB/s | editors' 99th percentile before, ms | during | their slowest, ms |
+| --- | --- | --- | --- | --- |
+| Encoding and comparing 1 GiB | 62, 107, 69 | 11, 13, 10 | 12, 13, 13 | 31, 35, 41 |
+| Rebuilding one shard, by its own bytes | 40, 50, 36 | 8.3, 8.9, 9.2 | 9.1, 13, 9.8 | 15, 23, 17 |
+
 ## What is left
+
+One set is encoded by one gateway. At these rates a full one takes about an hour, beside busy editors.
 
 The least that a window admits is one chunk of 1 MiB. On a port slower than about 25 MiB/s, that alone takes a frame.

@@ -57,6 +57,7 @@ With a rack killed, `qemu-img compare` found a 6+3 archive identical through NBD
 
 - A second restore of the managers lost archives that the first had found. It caught up on volumes, but not on their archives.
 - A set's cooldown first ran from its entry's stamp, and so would end early if that entry was slow to commit. It now uses the units' marks.
+- The units' scrub took its pace from all that a store held, and so ran 31% too fast beside an archive, whose shards have their own.
 
 ## Not done
 

@@ -24,7 +24,36 @@ Twelve seeds, each with three rounds of three faults at once and the loss of a l
 
 In a lab on shared cores, `fio` read 96 MiB/s through two kills and a pause. Its slowest read took 28.7 ms.
 
-On four shared cores, `causeway bench archive` gave waits of up to 2.3 s for a lost rack, and 452 ms with no fault at all. The lab had used the cores up, so that says nothing about the rule.
+**With larger frames it misses its target.** `causeway bench archive --runs 1 --duration 4s --size 1GiB` ran three times at `cc9d55cd`, on 32 cores of an AMD EPYC.
+Nine viewers read 4 MiB frames from one shared disk, 860 MiB/s in all, and about 860 frames a run. The host took 11.4, 0.1 and 0.7 s of CPU in the three.
+
+| fault | slowest frame, ms | frames over 42 ms | target, ms |
+| --- | --- | --- | --- |
+| None | 29, 30, 27 | 0, 0, 0 | 42 |
+| A server killed | 59, 48, 35 | 1, 1, 0 | 42 |
+| Paused | 48, 32, 45 | 1, 0, 1 | 42 |
+| Cut off | 114, 47, 49 | 20, 4, 2 | 42 |
+| A rack cut off | 81, 70, **627** | 42, 22, 88 | 100 |
+
+No read was wrong or failed. A healthy frame takes up to 30 ms there, which leaves too little for 10 ms of patience and a second trip to the disk.
+
+The 627 ms is **not explained**. That run also decoded ten times as many pieces as the other two, more than one for each MiB read.
+The benchmark did not count all pieces then, as it does now. My guess is that the rack held three shards of data, that decoding them queued, and that the gateways then cut reads smaller.
+
+On four shared cores the same rows gave up to 2.3 s, and 452 ms with no fault at all. The lab had used the cores up.
+
+## The cost of a healthy read
+
+These are three runs at `cc5bf34a` on the 32 cores, reading the archive and its snapshot from the disk in turns. The host took 21, 21 and 6 s of CPU.
+
+| | archive | two copies |
+| --- | --- | --- |
+| 1 MiB, MiB/s a core | 453, 503, 584 | 418, 501, 503 |
+| 1 MiB, MiB/s | 2,044, 1,957, 2,103 | 1,782, 1,986, 2,042 |
+| 4 KiB, IOPS a core | 6,961, 7,868, 7,447 | 6,699, 7,527, 6,964 |
+| 4 KiB, IOPS | 42,371, 56,172, 53,343 | 52,535, 62,524, 57,143 |
+
+So a read costs no more CPU than one of copies. But small reads reached 7 to 19% fewer a second, and I did not find out why.
 
 ## Mistakes
 
