@@ -45,6 +45,8 @@ type studio struct {
 	program   string
 	installed image
 	gateways  []lab.Node
+	// managers are those that workstations can reach, if any.
+	managers []lab.Node
 }
 
 func newStudio(t *testing.T, w way, installed image, program string) *studio {
@@ -70,6 +72,8 @@ func newStudio(t *testing.T, w way, installed image, program string) *studio {
 }
 
 func gatewayIP(index int) string { return fmt.Sprintf("10.0.2.%d", index+1) }
+
+func managerIP(index int) string { return fmt.Sprintf("10.0.0.%d", index+1) }
 
 func (s *studio) requireTLS() {
 	ca, err := pki.LoadCA(config.CAPath(s.lab.Dir()))
@@ -181,10 +185,15 @@ func (s *studio) workstation(number int) *workstation {
 	s.Helper()
 	name, address := fmt.Sprintf("edit%d", number), fmt.Sprintf("127.0.1.%d", number)
 	var forwards string
+	forward := func(ip string, port int, to string) {
+		forwards += fmt.Sprintf(",guestfwd=tcp:%s:%d-cmd:socat -lf /dev/null - TCP:%s,,bind=%s,,nodelay", ip, port, to, address)
+	}
 	for i, g := range s.gateways {
-		for port, to := range map[int]string{7400: g.Link, 10809: g.NBD} {
-			forwards += fmt.Sprintf(",guestfwd=tcp:%s:%d-cmd:socat -lf /dev/null - TCP:%s,,bind=%s,,nodelay", gatewayIP(i), port, to, address)
-		}
+		forward(gatewayIP(i), 7400, g.Link)
+		forward(gatewayIP(i), 10809, g.NBD)
+	}
+	for i, m := range s.managers {
+		forward(managerIP(i), 7401, m.Admin)
 	}
 	w := &workstation{newMachine(s.T, name, s.installed, forwards), name}
 	s.causeway("credential", "issue", "client", name)
