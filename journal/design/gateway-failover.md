@@ -35,15 +35,15 @@ VRRP is not built in, since it needs privileges, and a cut-off gateway cannot he
 ## Measured
 
 `guest/floating_test.go` runs the recipe from the documentation, with real keepalived in namespaces, under a guest's ext4, and then fsck.
-One run on a busy machine, with the recipe's time-outs, gave no error and these stalls:
+Two runs on a busy machine, with the recipe's time-outs, gave no error and these stalls:
 
 | the gateway is | at the fault | at its end |
 |---|---|---|
-| drained | 149 ms | 20 ms |
-| killed | 89 ms | 51 ms |
-| paused | 6.4 s | 2.3 s |
-| cut from every node | 1.9 s | 45 ms |
-| unplugged | 2.1 s | 98 ms |
+| drained | 149, 126 ms | 20, 18 ms |
+| killed | 89, 143 ms | 51, 25 ms |
+| paused | 6.4, 6.3 s | 2.3, 2.1 s |
+| cut from every node | 1.9, 2.3 s | 45, 18 ms |
+| unplugged | 2.1, 1.6 s | 98, 18 ms |
 
 In that test a check must run as root: in a namespace with one user, keepalived cannot drop its groups, and then counts every check as passed.
 

@@ -60,6 +60,9 @@ With the primary away, its units stayed unavailable after the command, and `stat
 A relief waited for the primary to be heard, since the managers had all restarted. The loss of its disk now stands in for that, but only if the deputy has restarted too,
 for only then does the copy check itself against every receipt. The listing still counts such units as stranded, since it cannot know that the log will fit.
 
+On a lab of six servers under 1,600 requests a second, with a deputy logging and its primary and a gateway away, the command took 11 s, 10 of them its wait. Every unit was then served,
+and no answer was wrong.
+
 An archive loses nothing when five of a set's servers are given up, and return.
 
 Polling a lab without pause showed `0 unavailable` for a tenth of a second after a gateway's removal, a second before any unit was served. A script that waited for
