@@ -84,6 +84,8 @@ type Peer interface {
 	// Overdue comes sooner, and is enough to drop one of three copies. The units that clients wait for
 	// are stepped while it lasts, and the others too when the server then answers.
 	Overdue() bool
+	// Wavers reports whether it has lately been far later than this more than once, as behind a full port.
+	Wavers() bool
 	// Gone comes later: it has been silent for about as long as a verdict takes.
 	Gone() bool
 	// Answers reports whether it has done so in the last second, and is not silent now.

@@ -267,7 +267,8 @@ func (v *failover) causesToRelieve(id cluster.NodeID) (quick, slow wire.Cause) {
 	if awaited {
 		v.out.push(Probe{id})
 	}
-	if awaited && v.Host.Peer(id).Overdue() && v.deputyFor(id) != 0 {
+	// A relief that fails has still cost this copy its session, and may cost the primary its deputy.
+	if primary := v.Host.Peer(id); awaited && primary.Overdue() && !primary.Wavers() && v.deputyFor(id) != 0 {
 		quick = wire.MissedPing
 	}
 	if cause := v.causeToDrop(id, nil); cause == wire.Unreachable || cause == wire.Stalled {

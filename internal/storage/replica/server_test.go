@@ -157,6 +157,7 @@ func (p peer) Suspect() bool {
 	return suspect
 }
 
+func (p peer) Wavers() bool               { return false }
 func (p peer) Overdue() bool              { return p.Silent() >= replica.TickEvery }
 func (p peer) Gone() bool                 { return p.Silent() >= p.to.w.settings.SuspectAfter }
 func (p peer) Answers() bool              { return p.Silent() < replica.TickEvery }

@@ -24,6 +24,8 @@ const (
 	lookAgain = time.Millisecond
 	// lagTimes is how many times this server's own longest recent delay a copy may lag.
 	lagTimes = 3
+	// leastWavering is the least excuse of a server that wavers. Its clients have then just waited for most of a frame, twice.
+	leastWavering = 75 * time.Millisecond
 )
 
 // spares is what a server keeps for all such units.
@@ -61,6 +63,11 @@ func (p *partner) Overdue() bool {
 		return false
 	}
 	return e.Mute || e.MissedPing() && e.Unanswered >= p.spares.pingPatience()
+}
+
+func (p *partner) Wavers() bool {
+	e := p.main.Evidence()
+	return e.Excuse >= leastWavering && e.Unanswered < e.Excuse && !e.Mute && !p.refuses.Load()
 }
 
 // watchPing runs when a server misses a ping. While that server is overdue, the units that wait for it look at
