@@ -84,6 +84,9 @@ func (p *primary) keepLogOpen(f *follower) {
 	}
 	open := p.open(f)
 	f.joined = p.rec.Deputy.Joined
+	if !f.deputy.unfit {
+		p.local.tail.keptFor = f.deputy.named
+	}
 	p.out.push(OpenLog{f.id, wire.OpenLog{Session: f.session, Epoch: open.Msg.Epoch, Record: open.Msg.Record, From: p.local.tailStart()}})
 }
 
@@ -106,6 +109,9 @@ func (r *Replica) LogOpened(now time.Time, session wire.Session, code wire.Code,
 	if code != wire.OK || !p.bringLevel(f, reply.End) {
 		f.close()
 		f.openAt = now.Add(reopenSoon)
+	}
+	if code == wire.OK {
+		p.local.tail.keptFor = 0
 	}
 	switch {
 	case code == wire.Fenced:

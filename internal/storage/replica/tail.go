@@ -42,6 +42,8 @@ type tail struct {
 	awaited []awaitedCopy
 	// overflowed is set while it lacks changes that are not known to be agreed, for want of memory.
 	overflowed bool
+	// keptFor is the epoch that named a deputy whose log begins where the tail does, and which has yet to be sent it.
+	keptFor cluster.Epoch
 	// idle is set from a Sweep until the next change.
 	idle bool
 }
@@ -96,6 +98,9 @@ func (t *tail) wanted() bool {
 
 // trim forgets the changes that every current or awaited copy has. It takes the newest.
 func (t *tail) trim(last *wire.Apply) {
+	if d := t.rec.Deputy; d != nil && d.Named == t.keptFor {
+		return
+	}
 	needed := int(last.Unagreed) + 1
 	if len(t.awaited) > 0 {
 		needed = max(needed, int(last.Head.Seq-t.awaited[0].from))
