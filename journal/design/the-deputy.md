@@ -32,7 +32,7 @@ There were three runs of five trials, and 50 hiccups in each. No write went to o
 | Hiccups of 20 to 70 ms | 27 | 39 | |
 | A pause that begins during another server's hiccup | 30 | 48 | 42, 80 |
 
-A second script, which pauses five servers in turn, gave a median of 31 and at worst 42. On four cores that were 98% busy, a server cost 32 to 82 ms, and a rack 58 to 150.
+A second script, which pauses five servers in turn, gave a median of 31 and at worst 42. **The targets are missed on busy cores.** With the whole lab on four that were 80 to 85% busy, at 3,000 requests a second, a server cost 45 to 100 ms, and a rack 73 to 244.
 
 Saturated, the lab did 35,300 to 39,600 IOPS, against 31,200 to 35,300 just before deputies. It dropped no copy, so that shows only what they cost while none is named.
 
@@ -65,6 +65,8 @@ Saturated, the lab did 35,300 to 39,600 IOPS, against 31,200 to 35,300 just befo
 - **A primary with a hung disk began a refill,** which could not end, and left the dropped copy with no head to relieve from. It now begins none.
 - **A slow server was let back in.** It had been dropped before it could find itself slow, and an idle unit shows no lag. While a deputy stands in, a late answer now keeps the copy out for 24 times its length, and its server is told to check its link.
 - **The word that frees a secondary's tail was a barrier.** It waited behind other units' writes, so two equally slow disks dropped each other.
+- **A copy that had just rejoined was dropped again, with no deputy.** On a missed ping it had left its session to take the log, and so lacked the writes in flight. On busy cores, 25 paused racks put 81 writes on one disk.
+  A primary now replays its tail to a lower secondary that has not restarted, and the same trials put none there.
 - About forty stories needed a write that only one disk has, and the deputy saved it. They now turn deputies off, and so test what a full or failed deputy leaves.
 
 ## What the prototype had tried

@@ -21,7 +21,7 @@ type comparison struct {
 func (c *comparison) compare(with cluster.NodeID, head cluster.Head, trusted bool) (equal bool, missed []tailChange) {
 	equal = c.trust.compare(with, head, trusted)
 	higher, spare := head.Compare(c.local.head) < 0, c.rec.hasSpare()
-	if higher && c.trust.trusted && c.rec.levelsCopies() {
+	if higher && c.trust.trusted && (c.rec.levelsCopies() || trusted && c.levelsPartner()) {
 		c.local.tail.mustEndAt(c.local.head)
 		missed = c.local.tail.after(head, trusted)
 		c.mustResign = c.mustResign || missed == nil && trusted && spare
@@ -32,5 +32,9 @@ func (c *comparison) compare(with cluster.NodeID, head cluster.Head, trusted boo
 	}
 	return equal, missed
 }
+
+// levelsPartner reports whether this is a primary that replays to one of two copies, if that has not restarted.
+// Such a copy may have left its session to take a deputy's log, just as the managers counted it again.
+func (e *env) levelsPartner() bool { return e.isPrimary() && e.Host.Level() >= cluster.DeputyLevel }
 
 func (c *comparison) forget() { c.mustLead, c.mustResign = false, false }

@@ -118,7 +118,7 @@ func (p *primary) open(f *follower) Open {
 	f.state, f.sent, f.vouched, f.openedIn = opening, 0, p.trust.trusted, p.rec.Epoch
 	f.session = wire.Session{Unit: p.rec.ID, Joined: p.Joined, Count: p.Host.NewSession()}
 	return Open{f.id, wire.Open{Session: f.session, Epoch: p.rec.Epoch, Record: p.rec.Signed, Head: p.local.head, Term: p.since,
-		Trusted: p.trust.trusted, HasTail: p.rec.levelsCopies() && p.local.tail.changes.Len() > 0}}
+		Trusted: p.trust.trusted, HasTail: (p.rec.levelsCopies() || p.levelsPartner()) && p.local.tail.changes.Len() > 0}}
 }
 
 // keepOpen opens a session with a secondary that has none. Nothing is ordered
