@@ -53,6 +53,8 @@ func TestCrashesWithSplitChunks(t *testing.T) { crashes(t, opSource{overwriting:
 
 func TestCrashesWithSplitLayers(t *testing.T) { crashes(t, opSource{layered: true, overwriting: true}) }
 
+func TestCrashesWithStreams(t *testing.T) { crashes(t, opSource{overwriting: true, streaming: true}) }
+
 func TestCrashesAcrossAChangeOfFormat(t *testing.T) {
 	crashesWhile(t, opSource{layered: true, blanking: true}, true)
 }
@@ -160,7 +162,7 @@ func (w *world) live(from crash, lossy bool) crash {
 			w.disk.FailWriteBack(syscall.EIO)
 			w.disk.DropCache()
 		}
-		if w.ops.IntN(100) == 0 || w.ops.overwriting && w.ops.IntN(10) == 0 {
+		if w.ops.IntN(100) == 0 || w.ops.overwriting && !w.ops.streaming && w.ops.IntN(10) == 0 {
 			time.Sleep(3 * spareTime)
 		}
 		slots <- struct{}{}

@@ -289,6 +289,9 @@ type opSource struct {
 	layered bool
 	// overwriting makes many split chunks.
 	overwriting bool
+	// streaming has most ops of each unit go on where its last write ended.
+	streaming  bool
+	streamEnds [modelUnits]int64
 	// blanking has half of all SetChunks bring a blank chunk.
 	blanking bool
 }
@@ -366,6 +369,9 @@ func (g *opSource) next(id cluster.UnitID) Op {
 	}
 	if g.overwriting {
 		g.overwrite(&op)
+	}
+	if g.streaming {
+		g.stream(&op)
 	}
 	return op
 }

@@ -51,6 +51,7 @@ type queue struct {
 	passing passing
 	ahead   readAhead
 	joins   joins
+	streams writeStreams
 	claims  map[chunkKey]claim
 }
 
@@ -143,7 +144,7 @@ func (s *Store) enqueueLocked(t *task) error {
 
 // admit finds space for a task, and chooses between its two ways to the disk.
 // A whole chunk is staged: written once, to a free slot. So is a large write
-// that covers only holes, in its chunk's own slot, and a large overwrite, in a second one.
+// that covers only holes, in its chunk's own slot, and a large or streamed overwrite, in a second one.
 // Anything else, and an overwrite where there is no space for a second copy, goes through the journal.
 func (s *Store) admit(t *task) error {
 	if t.Kind == join {
@@ -185,7 +186,7 @@ func (s *Store) admit(t *task) error {
 		if t.Blocks.And(c.blocks).Empty() && t.worthStaging() {
 			t.place, placed, t.staging = s.queue.holesFor(t, c)
 		}
-		if growth == 0 && t.worthStaging() {
+		if growth == 0 && (s.queue.inStream(t) || t.worthStaging()) {
 			placed = s.tryRedirect(t, c)
 		}
 	}
@@ -267,9 +268,9 @@ func (q *queue) take(batch []*task) (_ []*task, drained bool) {
 }
 
 // committed ends the batch that take returned. Its tasks have done all that they do to the block files.
-func (q *queue) committed() {
+func (q *queue) committed(syncTime time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.taken = nil
+	q.taken, q.streams.syncTime = nil, syncTime
 	q.passing.committed()
 }
