@@ -81,5 +81,5 @@ Staging pieces from 64 KiB would make that cheaper. But a lone write would then 
 
 ## What is left
 
-- Writes under 256 KiB still go through the journal. So do the pieces at each chunk's edges of a stream that is not aligned, and the join then copies them.
+- Writes under 256 KiB still go through the journal, [unless they are a deep stream](streams-of-overwrites.md). So do the pieces at each chunk's edges of a stream that is not aligned, and the join then copies them.
 - A join that copies reads through the page cache, one chunk at a time. One of several runs goes through the journal, so those blocks are written three times.

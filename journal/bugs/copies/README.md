@@ -13,6 +13,7 @@
 <!-- generated: titles -->
 - [A resync that had only begun cost a copy every snapshot](a-begun-resync-lost-every-snapshot.md)
 - [A parent's bad block failed in a clone that had overwritten it](a-clone-read-what-it-had-overwritten.md)
+- [Two of a deputy's rules took a queue for a fault](a-deputy-under-full-ports.md)
 - [A fenced gateway stopped all evening out](a-fenced-gateway-stopped-all-evening-out.md)
 - [A full server was named only after a timer](a-full-server-was-named-late.md)
 - [A gateway that was behind its client served the data that had been replaced](a-gateway-behind-its-client-served-old-data.md)
