@@ -125,12 +125,29 @@ func TestReadersStayAwayFromASlowCopyAndThenReturn(t *testing.T) {
 // The primary has given the data by the time that the write comes, so the read need not wait for that.
 func TestAReadIsNotOvertakenByAWriteThatItsSecondaryHoldsUp(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		s.WithoutDeputies()
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		time.Sleep(5 * time.Second)
 		s.Must(s.Pause(s.B, true))
 		time.AfterFunc(2*time.Millisecond, func() { sim.StartWrite(s, c, '2') })
 		s.Within(frame, "the read", func() { s.Expect(c, '1') })
+	})
+}
+
+// With a deputy the write is not held up, and may end first. The read may then show it.
+func TestAReadBesideAWriteThatDropsItsSecondaryEndsWithinAFrame(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		c, got := s.Connect("w1", "g1"), make([]byte, 4096)
+		s.Write(c, '1')
+		time.Sleep(5 * time.Second)
+		s.Must(s.Pause(s.B, true))
+		time.AfterFunc(2*time.Millisecond, func() { sim.StartWrite(s, c, '2') })
+		s.Within(frame, "the read", func() { s.Must(c.Read(got, 0)) })
+		dropped := s.Decided("drop-copy") > 0
+		if !slices.Equal(got, sim.BlockOf('1')) && (!dropped || !slices.Equal(got, sim.BlockOf('2'))) {
+			s.Errorf("read %q, and the secondary has been dropped: %v", got[0], dropped)
+		}
 	})
 }
 
