@@ -3,6 +3,7 @@ package manager
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -40,18 +41,38 @@ func (l *leader) quickDrops(ctx context.Context, c placement.Change) placement.C
 		c.Claims = nil
 		return c
 	}
-	ping := func(id cluster.NodeID) bool { return l.peer(id).Reach(ctx) }
+	var askerAnswered atomic.Bool
+	ping := func(id cluster.NodeID) bool {
+		answered := l.peer(id).Reach(ctx)
+		if answered && id == c.From {
+			askerAnswered.Store(true)
+		}
+		return answered
+	}
 	race := pingRace{asker: c.From, staying: staying, deputised: deputised, ping: ping}
 	if c.Cause == wire.MissedPing {
 		race.silent, race.silentFor = c.Partner, func() time.Duration { return partner.Evidence().Unanswered }
 	}
+	began := time.Now()
 	won := race.run()
+	if !askerAnswered.Load() && time.Since(began) >= promptPing {
+		l.lateAskers.note(c.From)
+	}
 	c.Claims = slices.DeleteFunc(slices.Clone(c.Claims), func(claim wire.Claim) bool { return !won[claim.Unit] })
 	wakes := func(within time.Duration) bool { return reaches(ctx, partner, within) }
-	if !affords(l.quickBudget, len(c.Claims), partner.Evidence().Unanswered, wakes) {
+	budget := l.quickBudget
+	if len(c.Claims) > 0 && l.lateAskers.showOverload(l.countNodes()) {
+		budget = rate.NewLimiter(0, 0)
+	}
+	if !affords(budget, len(c.Claims), partner.Evidence().Unanswered, wakes) {
 		c.Claims = nil
 	}
 	return c
+}
+
+func (l *leader) countNodes() (n int) {
+	l.View(func(s *placement.State) { n = len(s.Nodes()) })
+	return n
 }
 
 // affords reports whether to drop so many copies of a server that has been silent for some time.
