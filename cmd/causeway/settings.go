@@ -72,6 +72,9 @@ func (a *app) settingsSet() *cobra.Command {
 				values[name], understood = value, append(understood, name+"="+meaning)
 			}
 			done, err := c.Set(ctx, values)
+			if err == nil && values["copies"] == "3" {
+				a.notef("warning: three copies are not offered yet: read docs/known-issues.md#three-copies before you create a volume\n")
+			}
 			return a.committed(done, err, "Set %s.", strings.Join(understood, ", "))
 		})
 }

@@ -30,8 +30,11 @@ func accessFlags(cmd *cobra.Command, readers, writers *[]string) {
 	cmd.Flags().StringSliceVar(writers, "writers", nil, "certificate `names`, networks (CIDR) and @groups that may read and write")
 }
 
+// copiesFlag is hidden, and the default is two. A third copy serves through two faults at once, for half as much disk
+// again. Show the flag once it meets its targets for stalls: see journal/design/the-work-of-a-lost-rack.md.
 func copiesFlag(cmd *cobra.Command, copies *int) {
-	cmd.Flags().IntVar(copies, "copies", 0, "keep 2 or 3 copies, each in a rack of its own; three outlive two lost servers, for half as much disk again")
+	cmd.Flags().IntVar(copies, "copies", 0, "keep 2 or 3 copies, each in a rack of its own")
+	cmd.Flag("copies").Hidden = true
 }
 
 func (a *app) volumeCreate() *cobra.Command {

@@ -159,7 +159,7 @@ func (a *app) volumeSet() *cobra.Command {
 	var shared bool
 	var copies int
 	var cmd *cobra.Command
-	cmd = a.operate("set NAME (--shared[=false] | --copies N)", "Change whether a volume is shared, or its number of copies", cobra.ExactArgs(1),
+	cmd = a.operate("set NAME --shared[=false]", "Change whether a volume is shared", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			if cmd.Flags().Changed("copies") {
 				return a.setCopies(ctx, c, args[0], copies)

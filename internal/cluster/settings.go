@@ -210,7 +210,7 @@ func (s *Settings) copyRateMachine() field {
 }
 
 func (s *Settings) copies() field {
-	f := number("copies", &s.Copies, MinCopies, MaxCopies, "how many copies a new volume gets")
+	f := number("copies", &s.Copies, MinCopies, MaxCopies, "how many copies a new volume gets; three are not offered yet")
 	return zeroMeans(MinCopies, &s.Copies, f, strconv.Itoa)
 }
 
