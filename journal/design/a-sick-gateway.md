@@ -12,7 +12,7 @@ A piece counts for the spare if its own gateway has not answered 5 ms after the 
 
 Writes race too. A write has its number before it leaves `attach`, so the copy that a narrow port holds for seconds is refused or ignored when it arrives. The tests write each block again meanwhile, and read it back after the queue has drained.
 
-A race takes what the client moves in 31 ms, between 256 KiB and 1 MiB. While requests stay late, the rest after a lost race doubles from 20 ms to 1 s, unless the client's rate collapses. Lost races may cost a thirty-second of the bytes served, and 2 MiB a second more.
+A race ends after 40 ms, and takes what the client moves in 31 ms, between 256 KiB and 1 MiB. While requests stay late, the rest after a lost race doubles from 20 ms to 1 s, unless the client's rate collapses. Lost races may cost a thirty-second of the bytes served, and 2 MiB a second more.
 
 ## Options
 
@@ -42,8 +42,23 @@ One `attach` has three gateways and three copies, and its gateway's port narrows
 
 One queue for all connections holds the pings back too, so the old rule often worked there, and in one row it was quicker.
 
-Where the cause is elsewhere, 2% of the pieces were sent twice among servers that hiccup, 6% with disks that take 60 ms, and 11% when the workstation's own port was full.
+Where the cause is elsewhere, 2% of the pieces were sent twice among servers that hiccup, 12% with disks that take 60 ms, and 11% when the workstation's own port was full.
 Those are small pieces: the last was 5 MiB of 150.
+
+## Measured on real processes
+
+Eight labs had four AMD EPYC cores each, three copies, and the editing mix at half of its peak, 2,070 requests a second. Races had no time limit yet. These are the median and the worst of eight trials, in ms, and the target is 100 and 200.
+
+| the gateway | at the fault | |
+| --- | --- | --- |
+| Pauses | 32, 42 | 238 once, as it returned |
+| Pauses with a server | 92, 211 | Up to 239 as they returned |
+| Narrows to 4, 10 or 25 MiB/s | 108, **1,175** | Six trials took 53 to 167. Both long ones were at 4 MiB/s. |
+| Narrows with a server | **347, 1,123** | |
+
+Before, three trials of a narrow gateway on a busy machine took 122, 468 and 1,502.
+A trace of one long trial showed `attach` leaving at once, and going back to the narrow gateway when the next one hiccuped. Each race then waited 240 ms for one piece. The limit of 40 ms follows from that, and has not been timed in a lab.
+The next step is to keep away from a gateway that has just been left, while any other answers.
 
 ## Wrong guesses
 

@@ -15,6 +15,10 @@ So on machines that hiccup a real pause cost 100 to 300 ms, 9% of units were sho
 | The server's first answer starts the refill, and each later answer the next step of the rejoin. | `watchPing`, `hurryLearners` |
 | A copy counts again once its last answers took half of the lag for which it would be dropped. | `storage/standing` |
 | If the first copy was dropped in the last 320 ms and answers, a second is dropped as quickly. Nothing is acknowledged until one of the two has caught up, or the second has been silent for as long as probers wait. | Since replaced by [the deputy](the-deputy.md) |
+| If the copy that stays is silent too, the leader still grants the first drop of three after 10 ms, provided that the asker answered in a third of that. | `manager/quick.go` |
+| While three askers, and a twentieth of the nodes, have lost their own races in the last second, clients sit out the first 80 ms. | `manager/late_askers.go` |
+| One of two copies is not dropped quickly for reads that hedges serve. | `gateway/hint.go` |
+| A server whose disk has finished nothing for a tick asks for no quick drop. | `server/ask.go` |
 | A drop that is undone in 2 s makes no incident or alert, is forgotten first, and is listed only by `decisions --all`. | `placement/brief.go` |
 
 The hold-off, the memory of lags, the leader's brake and the gathering of rejoins are deleted. All these rules only choose when to ask for a compare-and-swap that is safe at any time.
@@ -138,7 +142,64 @@ The second was found in a lab on a starved machine, as a stall of 5.3 s. A serve
 The alternative is one entry that counts the first copy again as it drops the second. If the primary is the one that pauses, a secondary would have to fill a copy before it leads, which is a second kind of relief.
 A deputy gives the same without that. `TestWrongDropsPutNoUnitOnOneDisk` requires one in each such entry, and `TestAUnitThatWrongDropsLeftOneCopyOutlivesAnyServer` then takes each server away.
 
+**Large writes went to one disk.** The labs below showed 3 to 19 such writes in some rows of eight trials, which no simulation with small writes had. With three copies the tail still holds what the first dropped copy lacks, and the deputy's log began there.
+A write of 1 MiB then trimmed the tail before the deputy had answered, and the deputy was dismissed as unfit. The tail is now kept until it answers. `TestOverlappingHiccupsPutNoLargeWriteOnOneDisk` failed 3 runs of 4 before, and none of 40 after. The labs were not run again, so they may have had another cause too.
+
+**Luck in an overload.** These are the drops in `TestEvenlyFullPortsDoNotChurnThirdCopies`, which allows 11:
+
+| | runs | mean | most |
+| --- | --- | --- | --- |
+| The copy that stays must answer | 36 | 3.7 | 10 |
+| It may be silent too | 36 | 5.4 | 11, and 13 once in another set |
+| And late askers make the leader sit hiccups out | 54 | 1.9 | 7 |
+
+So a brake is back, though not the old one: it counts askers that do not answer, and a hiccup seldom makes one.
+
+**Reads of two copies.** A paused primary was dropped for reads that its secondary already served in 1 ms, and they then waited 7 ms for the deputy's log to begin. A hint now says if only hedged reads wait.
+
+## At half of peak load, and in a fleet
+
+These ran on an otherwise idle machine's 32 AMD EPYC cores, with three copies, before the last three changes above. Each has one build, so nothing took turns but the saturation.
+
+Eight labs of 6 servers and 3 gateways had four cores each, and the editing mix of `bench cuts` at 1,750 to 2,070 requests a second. The cells are the median and the worst of eight trials, in ms, until the fault ends.
+In the first five rows 4.5% of the time was stolen, and 0.5% in the others.
+
+| fault | measured | target |
+| --- | --- | --- |
+| None | 27, 40 | |
+| A server paused | 55, 136 | 35, 50 |
+| Hiccups, three a second | 114, 240 | 42, 80 |
+| A rack of two paused | 78, 154, and 343 as it returned | 45, 70 |
+| Two servers lost | 127, 164, with no error | 60, 100 |
+| A hung disk | 84, 485 | 60, 100 |
+| A narrow port | 134, 287 | 60, 100 |
+
+**Every row misses.** The earlier labs had only requests of 4 KiB, on cores with time to spare. Here the patience is 4 to 20 ms as a rule, and a pause's backlog must then be worked off on cores that are half full. The share of each was not measured.
+
+Saturated with requests of 4 KiB, a lab served 13,800 to 15,400 a second, against 10,800 to 11,600 for ca46262b beside it. Other changes made that gain.
+
+One lab of 400 servers and 120 gateways served 4,800 small requests a second. Each server outside the lost rack paused for 20 to 70 ms about once in ten seconds.
+
+```sh
+causeway bench cuts --copies 3 --racks 20 --servers 400 --gateways 120 --labs 1 --reuse --small --iops 4800 --units 84 --size 84MiB \
+  --trials 1 --first 0 --scratch /dev/shm --rows control,hiccups,rack-among-hiccups   # and --first 1, 2
+```
+
+| the rack is | no fault | hiccups alone | the rack lost among them | its return | decisions that dropped a copy |
+| --- | --- | --- | --- | --- | --- |
+| Killed | 13 | 52 | **1,977** | 791 | 2,335 |
+| Paused | 13 | 60 | **1,523** | 90 | 1,616 |
+| Isolated | 14 | 50 | **2,330** | 2,117 | 1,793 |
+
+No request failed, no write went to one disk, and no sound server was marked `down`. Up to 1% of the time was stolen.
+**So three copies are still not offered.** The change that would offer them is 6017a5a3, which the next commit reverts.
+
+A lab of 50 servers on four cores collapses in the same way, with its cores full for seconds, and no single function to blame. There a paused rack cost 1,600 to 2,100 ms with three copies, 710 with two, and 662 with two and no deputies.
+With no quick drop in the first 80 ms it cost 1,154, and 3,262 on its return. With no hints of late writes it cost 1,657. Each of those is one noisy run, and neither remedy was enough alone.
+
 ## What is not met
 
+- **The tables above.** The fleet should be timed again with the brake, and with two copies beside it.
+- **A hung disk beside a dropped third copy** still costs about 450 ms, since only silence lets a deputy take a copy's place.
 - **A hiccup still costs a copy,** for its length and a few ms more. `TestBriefDelaysCostNoCopy` asked for no drop at all, which no rule can give within a frame.
-- No large fleet has been timed. The budget is arithmetic, and a leader that a lost rack keeps busy may miss the 10 ms.
+- The budget has a test of its arithmetic, but no lab has been busy enough to use it up.
