@@ -36,6 +36,8 @@ linters:
               desc: servers and gateways use control, and never the reverse
             - pkg: causeway/internal/gateway
               desc: servers and gateways use control, and never the reverse
+            - pkg: causeway/internal/storage
+              desc: servers and gateways use control, and never the reverse
         protocols:
           files: ["**/internal/gateway/**"]
           deny:

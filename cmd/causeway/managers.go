@@ -11,13 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/manager"
 	"causeway/internal/node"
-	"causeway/internal/storage/disk"
 )
 
 func init() {

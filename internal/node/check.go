@@ -13,10 +13,10 @@ import (
 	"syscall"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/server"
 	"causeway/internal/transport/link"
 )

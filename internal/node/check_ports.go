@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/node/host"
-	"causeway/internal/storage/disk"
 )
 
 // CheckPorts refuses the addresses at which a server could not listen. Its running process may have any of them, and will give those up.

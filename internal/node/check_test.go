@@ -11,10 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
-	"causeway/internal/storage/disk"
 	"causeway/internal/transport/link"
 )
 

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster/config"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/store"
 )
 

@@ -8,10 +8,10 @@ import (
 	"os"
 
 	"causeway/internal/base/connlimit"
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster/config"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/manager"
-	"causeway/internal/storage/disk"
 )
 
 func (p *process) runManager(ctx context.Context) error {

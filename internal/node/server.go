@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/base/portcloser"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/server"
 )
 

@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"causeway/internal/base/buf"
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // Partial ends the name of a file that a Put has not finished. That name begins with the object's.

@@ -8,11 +8,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/member"
-	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/simnet"
 	"causeway/internal/transport/link"
 )

@@ -12,10 +12,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/control/manager"
-	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/known"
 )
 

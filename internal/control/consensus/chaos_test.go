@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 var seeds = flag.Int("seeds", 8, "how many seeds TestChaos runs")

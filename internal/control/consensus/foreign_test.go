@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func TestAFileThatIsNoLogIsKept(t *testing.T) {

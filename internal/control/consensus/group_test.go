@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/simnet"
 	"causeway/internal/transport/link"
 )

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func TestRestartKeepsEverything(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func TestAReleaseHidesNoManagerWithAnotherLog(t *testing.T) {

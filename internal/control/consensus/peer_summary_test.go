@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // The group grows to five while m3 is away. Two of the other four then forget that, and are the first to start beside m3.

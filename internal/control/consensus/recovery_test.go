@@ -8,7 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // forgetful lists the ways in which a disk can lose what it held. Each takes

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/base/wait"
-	"causeway/internal/storage/disk"
 )
 
 const shortageRetry = 100 * time.Millisecond

@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func mustOpen(t testing.TB, fs disk.FS) *store {

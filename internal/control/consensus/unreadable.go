@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // A read error may pass, as after a controller's reset. One that lasts for unreadableAfter is rot like any other.

@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // upgrading is a Machine whose commands are one byte: their format.

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/control/consensus"
 	"causeway/internal/control/placement"
-	"causeway/internal/storage/disk"
 )
 
 // A backup is this line, the state's snapshot, and the SHA-256 of both.

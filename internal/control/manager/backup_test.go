@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
-	"causeway/internal/storage/disk"
 )
 
 func TestRestoreFollowsTheDisks(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func TestTheBackupOfAnEmptyManagerIsNotRestored(t *testing.T) {

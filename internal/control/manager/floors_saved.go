@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
-	"causeway/internal/storage/disk"
 )
 
 // While the log takes nothing, a manager may be alone in knowing of a write, for any time. So it then keeps its floors in a file,

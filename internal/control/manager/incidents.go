@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/incident"
 	"causeway/internal/control/placement"
-	"causeway/internal/storage/disk"
 	"causeway/internal/transport/link"
 )
 

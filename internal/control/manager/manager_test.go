@@ -10,10 +10,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
-	"causeway/internal/storage/disk"
 	"causeway/internal/transport/link"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/storage/disk"
 )
 
 // A release is for when there is no leader, so the log may never learn of it, or not before the next power cut.

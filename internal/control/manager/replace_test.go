@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/known"
 )
 

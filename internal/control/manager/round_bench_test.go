@@ -21,13 +21,13 @@ import (
 	"github.com/prometheus/procfs"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/disk"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/consensus"
 	"causeway/internal/control/placement"
-	"causeway/internal/storage/disk"
 	"causeway/internal/transport/link"
 )
 

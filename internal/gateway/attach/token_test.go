@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func TestAReleasedWriterFileOpens(t *testing.T) {

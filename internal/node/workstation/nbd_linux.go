@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/base/procs"
 	"causeway/internal/base/unixsock"
 	"causeway/internal/cluster/config"
@@ -19,7 +20,6 @@ import (
 	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway/attach"
-	"causeway/internal/storage/disk"
 )
 
 var exited, sameProcess, processKey = nbd.Exited, nbd.SameProcess, nbd.ProcessKey

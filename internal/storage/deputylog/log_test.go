@@ -10,10 +10,10 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/deputylog"
-	"causeway/internal/storage/disk"
 )
 
 // process is a server's Files, running on a disk.

@@ -20,7 +20,7 @@ import (
 	"strings"
 	"syscall"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // Guard watches over one node's data directory. Its paths are absolute.

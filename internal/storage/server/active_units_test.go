@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 )

@@ -6,9 +6,9 @@ import (
 	"io/fs"
 	"slices"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/storage/disk"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func TestAStartAndAStopAreRecordedWithoutNewRoom(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/control/member"
-	"causeway/internal/storage/disk"
 )
 
 func TestACatalogKeepsWhatTellsTwoHistoriesApart(t *testing.T) {

@@ -3,10 +3,10 @@ package server
 import (
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/member"
-	"causeway/internal/storage/disk"
 )
 
 func TestAnEntrustedDescriptionOutlastsRestarts(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // The catalog's file is a header and a run of records. The first record is a whole catalog, and each other an edit.

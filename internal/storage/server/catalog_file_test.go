@@ -9,10 +9,10 @@ import (
 	"syscall"
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/member"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 )

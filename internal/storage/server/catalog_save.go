@@ -6,10 +6,10 @@ import (
 	"io/fs"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/storage/disk"
 )
 
 // catalogPause is the least time between two saves, unless an operator's command waits for the second.

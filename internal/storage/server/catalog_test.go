@@ -5,9 +5,9 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/control/member"
-	"causeway/internal/storage/disk"
 )
 
 func TestCatalogHasTheLastChangeAfterAnOrderlyStop(t *testing.T) {

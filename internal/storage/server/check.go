@@ -1,8 +1,8 @@
 package server
 
 import (
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/storage/disk"
 )
 
 // CheckDirectory refuses another server's directory, as a start would. It only reads, so a server may be running on it.

@@ -10,10 +10,10 @@ import (
 	"syscall"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/control/member"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 )

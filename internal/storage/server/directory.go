@@ -6,10 +6,10 @@ import (
 	"io/fs"
 	"slices"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/base/words"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/deputylog"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/store"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // The errors end just before, at or after the moment at which a start gives up.

@@ -3,8 +3,8 @@ package server
 import (
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 )

@@ -3,9 +3,9 @@ package server
 import (
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/storage/disk"
 )
 
 // A late read says little: it may have met a bad sector, or waited behind many others. So it only has the server time

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/replica"
 	"causeway/internal/transport/link"
 )

@@ -1,6 +1,6 @@
 package store
 
-import "causeway/internal/storage/disk"
+import "causeway/internal/base/disk"
 
 // The journal grows in the background, so that no commit waits for filler to be written. It is the free
 // file that grows: a file system holds up all writes to a file while one of them extends it.

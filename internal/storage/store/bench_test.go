@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 var benchSize = flag.Int64("bench-mib", 1024, "MiB of data that the benchmarks work on")

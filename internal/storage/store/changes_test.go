@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // reopening checks the running store, the journal and the index file in turn, and returns the store as opened anew.

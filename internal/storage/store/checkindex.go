@@ -6,8 +6,8 @@ import (
 	"io"
 	"slices"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/base/wait"
-	"causeway/internal/storage/disk"
 )
 
 // CheckIndex reads the manifest and the index from the disk itself. Only a start needs them, and by then

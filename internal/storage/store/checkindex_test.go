@@ -5,7 +5,7 @@ import (
 	"io"
 	"testing"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // A frame that is larger than the buffer is asked for at once, at a length that the disk would refuse.

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 const slowCheckpoint = 900 * time.Millisecond

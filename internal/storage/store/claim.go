@@ -4,8 +4,8 @@ import (
 	"errors"
 	"maps"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // Space that is merely free may be gone a moment later, if another program fills the disk. An op that was accepted

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // nearlyFull has two chunks of one block each, and space for one more chunk.

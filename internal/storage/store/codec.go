@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"causeway/internal/base/crc"
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
-	"causeway/internal/storage/disk"
 )
 
 var (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func TestADiskWithNoFreeByteMergesATrim(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 var seeds = flag.Uint64("seeds", 12, "how many seeds TestCrashes runs")

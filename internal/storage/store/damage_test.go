@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // usedDisk returns a disk as a kill leaves it, with some ops in the index and later ones in the journal.

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func filesIn(t *testing.T, dir string) map[string][]byte {

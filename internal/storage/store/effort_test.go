@@ -4,8 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // The neighbour's write comes last, and is large. So by bytes alone, it would wait for the whole rollback.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
-	"causeway/internal/storage/disk"
 )
 
 func TestFencedWritersNumbersOutlastARestartFromLevel7(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/disk"
 	"causeway/internal/base/procs"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // fetched reads as a server does, and reports whether that went past the cache.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // Small and large reads each have a queue of their own to the disk, so neither waits

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // arriving is a file whose blocks are on their way into the cache. It counts the threads that wait for them.

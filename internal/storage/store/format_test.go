@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster/writers"
-	"causeway/internal/storage/disk"
 )
 
 // storedOps is what commit 541eb71 did in each of two lives, to make the directories in testdata.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func TestAReadTellsWhatABlockWithABadChecksumHolds(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/disk"
 	"causeway/internal/base/procs"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // Under many snapshots, a range's blocks may lie in as many slots. A gather gives all its reads to the disk at once,

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // gathered returns the tags of some blocks of unit 1.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 func must(t testing.TB, err error) {

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/base/wait"
-	"causeway/internal/storage/disk"
 )
 
 // A checkpoint that waits for space soon stops every op, and so also those that would free some. Two rules keep that from happening.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // beforeWrites is a disk that shows each write to a data file, through the cache, before it is made.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
-	"causeway/internal/storage/disk"
 )
 
 // A resync's catch-up point stores a whole writer table in one batch, which the journal's own space may not hold.

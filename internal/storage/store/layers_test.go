@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // imageChunks are adjacent, and on both sides of a region's edge.

@@ -7,7 +7,7 @@ import (
 	"io"
 	"math"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 func TestMissingBlocksLastUntilTheyAreReplaced(t *testing.T) {

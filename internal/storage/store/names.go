@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // isIndex goes by the whole name, since old indexes are deleted, and the directory may have other people's files.

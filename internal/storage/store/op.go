@@ -6,10 +6,10 @@ import (
 	"log/slog"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/disk"
 	"causeway/internal/base/procs"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
-	"causeway/internal/storage/disk"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // Open locks a directory and recovers the store in it, or makes one if there is

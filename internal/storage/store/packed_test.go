@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func TestSetChunkTakesItsBlocksEndToEnd(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"reflect"
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 func TestNomineesSurviveTheJournalAndTheIndex(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 func TestAProofLastsExactlyAsLongAsItsBlocksAreUnwritten(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func TestAWritePassesAnotherUnitsBacklog(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // source says where a read may look.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // streamRig has three units, on a disk whose reads take a millisecond. It may read two chunks ahead.

@@ -1,6 +1,6 @@
 package store
 
-import "causeway/internal/storage/disk"
+import "causeway/internal/base/disk"
 
 // keptBlocks returns, for each slot that a replay changes, the blocks that keep their space once the index has taken all of it.
 // What the others contain is never read. A first slot keeps the space of blocks that are at home in the second, since a join on a full disk needs it.

@@ -5,8 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // The power loss may undo the punches, and keep the records of the writes that took their space.

@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // openNewest opens a store, in a bubble, and has it take the newest format.

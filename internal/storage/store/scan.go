@@ -3,7 +3,7 @@ package store
 import (
 	"bytes"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // scan calls f with each finished batch from a position on, and leaves next after the last.

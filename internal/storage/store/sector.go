@@ -1,6 +1,6 @@
 package store
 
-import "causeway/internal/storage/disk"
+import "causeway/internal/base/disk"
 
 // A batch of records is cut into sectors that each carry a checksum, because a
 // power loss leaves each sector either old or new. A batch with an old sector

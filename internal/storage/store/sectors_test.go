@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // killedAfter returns what a kill leaves of a store that has taken these ops, one in each batch, and where the last batch lies.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // lateSharer fails its first look, and shares only extents that no look reaches unless it makes a lap.

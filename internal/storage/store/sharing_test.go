@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func TestOverwritesOfSharedBlocksNeverFillTheDisk(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
-	"causeway/internal/storage/disk"
 )
 
 // overwrites returns enough writes for the journal to take several turns, over all the data files.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 func isSplit(s *Store, chunk int64) bool { return s.index.lookup(1, chunk).split != nil }

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // lateWrite is a disk on which one direct write to a data file sets out a second late.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/base/wait"
-	"causeway/internal/storage/disk"
 )
 
 // A write that must allocate takes a thread, and keeps its file locked against reads until it is durable.

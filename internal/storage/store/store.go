@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 
 	"causeway/internal/base/crew"
+	"causeway/internal/base/disk"
 	"causeway/internal/base/procs"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
-	"causeway/internal/storage/disk"
 )
 
 // Store is safe for concurrent use. What it reports is durable: it includes

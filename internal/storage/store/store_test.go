@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 func TestRealDiskKeepsDataAndItsLock(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // stream turns most ops into writes that go round the two chunks that overwrite keeps full, in pieces of up to 160 KiB.

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 func TestTheCacheGivesTheLastLineOrNone(t *testing.T) {

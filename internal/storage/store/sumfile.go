@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"causeway/internal/base/buf"
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // When Linux fails to write a page back, it takes the page for clean, and says so only at the next sync.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // To write a few checksums, Linux first reads their page, so the write fails if the page has a bad sector.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"testing"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
-	"causeway/internal/storage/disk"
 )
 
 // Commit 54d7575 made these directories from storedOps. In "mid-turn" it was killed with batches to replay in both journal files.

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 )
 
 // reopened returns a store whose files hold these ops, with nothing left to replay.

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"slices"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/store"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 	"causeway/internal/testbed/chaos"
 	"causeway/internal/testbed/lab"
 )

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/manager"
@@ -20,7 +21,6 @@ import (
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway"
 	"causeway/internal/gateway/attach"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/server"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/simnet"

@@ -1,8 +1,8 @@
 package sim
 
 import (
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // AddGateway starts a gateway that the cluster has never had.

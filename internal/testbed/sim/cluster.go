@@ -16,12 +16,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
 	"causeway/internal/gateway"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/server"
 	"causeway/internal/testbed/bays"
 	"causeway/internal/testbed/simnet"

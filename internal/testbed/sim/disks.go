@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/control/placement"
-	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/chaos"
 )
 

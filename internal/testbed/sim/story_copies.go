@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/server"
 	"causeway/internal/testbed/chaos"
 	"causeway/internal/testbed/nbdclient"

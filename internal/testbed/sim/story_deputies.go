@@ -4,8 +4,8 @@ import (
 	"strings"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 )
 
 // WithoutDeputies has a unit that loses one of two copies write alone, as it does once a deputy is full or has failed.

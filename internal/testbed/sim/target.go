@@ -7,8 +7,8 @@ import (
 	"slices"
 	"syscall"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/chaos"
 	"causeway/internal/testbed/simnet"
 )

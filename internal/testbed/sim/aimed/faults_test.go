@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 	"causeway/internal/testbed/sim"
 )
 

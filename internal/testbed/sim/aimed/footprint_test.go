@@ -53,8 +53,7 @@ type scale map[uintptr]bool
 // ownedByServer leaves out the disk, the links, and whatever else leads to other nodes.
 func ownedByServer(t reflect.Type) bool {
 	path := strings.TrimPrefix(t.PkgPath(), "causeway/internal/")
-	storage := strings.HasPrefix(path, "storage/") && path != "storage/disk"
-	return storage || path == "" || path == "base/fifo" || strings.HasPrefix(path, "cluster")
+	return strings.HasPrefix(path, "storage/") || path == "" || path == "base/fifo" || strings.HasPrefix(path, "cluster")
 }
 
 // beyond returns the bytes that a value refers to.

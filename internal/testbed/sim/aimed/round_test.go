@@ -3,9 +3,9 @@ package aimed
 import (
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/control/placement"
-	"causeway/internal/storage/disk"
 )
 
 // plan is what one round does.

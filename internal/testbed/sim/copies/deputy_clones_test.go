@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
-	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/transport/link"

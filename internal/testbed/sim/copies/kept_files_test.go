@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )

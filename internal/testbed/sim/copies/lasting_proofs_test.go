@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
-	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )

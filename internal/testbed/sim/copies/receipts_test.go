@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
-	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/chaos"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/control/admin"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/server"
 	"causeway/internal/testbed/sim"
 )

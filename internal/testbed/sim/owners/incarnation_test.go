@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/control/admin"
-	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/sim"
 )

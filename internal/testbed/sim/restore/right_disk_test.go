@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/storage/disk"
+	"causeway/internal/base/disk"
 	"causeway/internal/testbed/sim"
 )
 

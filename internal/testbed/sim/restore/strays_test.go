@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/manager"
-	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/sim"
 )
 

@@ -12,11 +12,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
-	"causeway/internal/storage/disk"
 	"causeway/internal/storage/store"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
