@@ -28,10 +28,22 @@ Simulated: 24 servers in 4 racks and 4 gateways, with no deputies. Each cell has
 | One server isolated, 1,500 | 37, 51, 62, 65, 67 | 38, 43, 51, 62, 62 |
 | Rounds of probers for the rack of six | 6 | 2 |
 
-The classifier is untouched, so `bench verdicts` cannot differ. A rack that is cut from the gateways, from the gateways and managers, from the servers and managers, or from all but one gateway, gets no verdict (`sim/links/lost_rack_test.go`).
+The classifier is untouched. A rack that is cut from the gateways, from the gateways and managers, from the servers and managers, or from all but one gateway, gets no verdict (`sim/links/lost_rack_test.go`).
 
 **At full size the first version was slower with no hiccup.** [In that run](a-racks-return.md#at-full-size) an isolated rack cost 103 to 110 ms, against 80 and 81 before. A paused one cost 58 to 103, and a killed one 80 to 124.
 Its recall went to the rack's partners too, who are 340 of 380 servers, where one server's goes to 40. It now asks the gateways and the accuser alone.
+
+**A lab with a hiccup.** 24 servers in 4 racks and 6 gateways served 1,500 requests a second. One machine dropped out for 150 ms, and 2 s after the calm another rack was isolated, three times. The limit was a median of 270 ms.
+
+| cores | build | longest stalls, ms |
+| --- | --- | --- |
+| 32, quiet | b3d101b7 | **34, 38, 43** |
+| 8, with 22 s stolen from all 32 | b3d101b7 | 264, 66, 220 |
+| 4 of a busy machine | 0c14932f, before this rule | 832, 898, 778 |
+| | With this rule, and no deputies | 159, 160, 205; in a like lab 448 |
+| | With this rule and deputies | **740, 435, 424**; and up to 2,016 while other work took those cores |
+
+On four cores the loss fills them, and a third of the frames in its first 300 ms are probes for detours to the dead servers.
 
 ## What was tried, or left out
 

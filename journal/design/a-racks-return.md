@@ -40,6 +40,10 @@ All nodes shared 32 AMD EPYC cores, and the builds took turns. Neither has deput
 | Its return | | **1,377; 857; 2,765** |
 | Stolen in the whole run, s | 43; 2; 106 | 10; 2; 42 |
 
+**The last two rules, the narrower recall and deputies have no sound figure at this size.** Three runs of b3d101b7 lost 1,245 to 2,145 s to the host, which is a quarter to two fifths of the cores.
+Two finished no row in 160 s. In the other, 266 units lacked a copy before the fault, and the isolation cost 3,653 ms and its return 2,724.
+In the model, with deputies, one lab gave these losses and returns: killed 234 and 833 ms, isolated 556 and 309, paused 46 and 35, killed again 104 and 57. So deputies may have made a lost rack dearer. Measure that first.
+
 ## The prices
 
 - A restarted rack's idle units stay uncompared for up to 8 s. If the other copy's server is lost in that time, they wait for it. `status` counts them as unknown, and not as an outage.
