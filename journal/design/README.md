@@ -37,7 +37,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Checkpoints without bursts](checkpoint-pace.md)
 - [Checksums of a store that is far larger than memory](checksum-cache.md)
 - [The classifier](classifier.md)
-- [Clients' segments fit Ethernet](client-segments.md)
+- [Clients' segments are capped](client-segments.md)
 - [Clones and rollback](clones-and-rollback.md)
 - [Confirming reads](confirming-reads.md)
 - [Copies take what clients leave](copies-below-clients.md)
@@ -83,6 +83,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Large buffers, and a write's mark](large-buffers.md)
 - [Large requests, and their floor](large-requests-and-their-floor.md)
 - [Writes that arrive twice, or late](late-writes.md)
+- [A peer that is only late gets a wait](lateness-gets-a-wait.md)
 - [Fixing bugs without stopping the cluster](level-7.md)
 - [Level 8, and what became of level 6](level-8.md)
 - [Upgrades that stop nobody: a level in the log](levels.md)

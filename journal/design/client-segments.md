@@ -1,4 +1,4 @@
-# Clients' segments fit Ethernet
+# Clients' segments are capped
 
 **Problem.** In the fleet's run some clients waited 93 s, while no gateway counted a slow request. One gateway shows the same, with 75 clients at depth 64 behind a port
 of 250 Mbit/s, which is 5% below their load. It has a queue of 256 KiB, and packets of up to 60,000 bytes. The likely cause: the nearly full queue refuses
@@ -36,3 +36,20 @@ Commit 93b883db spared listeners on loopback, and was reverted. It took a gatewa
 But every lab listens on loopback, so its figures would have shown a gain that no workstation gets. And a narrow queue on loopback hung clients again: 57 s once sent, against 2.8 s.
 
 `causeway_gateway_clients_backed_off` and `causeway_gateway_client_backoff` now show such waits. They are read from the sockets at each scrape, and see only the gateway's direction.
+
+## A cap of one block
+
+On [separate machines](three-questions-for-many-machines.md), whose tunnels take CPU for each packet, the cap of 1,460 cost an overloaded cluster a fifth of its small requests. Each took three packets.
+
+**The cap is now 4,224 bytes,** which holds one block with its NBD or iSCSI header and a TLS record. The narrow port above ran twice for 60 s, with the three labs side by side on four busy cores, which served only 65 to 80% of the load.
+
+| cap | most time-outs in a row | longest time-out, s | resent packets a second | hung connections |
+| --- | --- | --- | --- | --- |
+| 1,460 | 1, 2 | 0.4, 0.9 | 1,487, 2,099 | 0 |
+| **4,224** | 1, 1 | 0.4, 0.4 | 926, 1,091 | 0 |
+| 8,960 | 3, 4 | 1.0, 1.0 | 774, 838 | 0 |
+
+On loopback, a gateway's CPU for one of QEMU's 4 KiB writes went from 75, 65 and 74 µs to 55, 52 and 48, in alternating runs on a busy machine. Its reads stayed at 32 to 35.
+
+That fifth was not measured again, since it takes separate machines. Large requests still take more packets than with no cap, where frames are larger than this.
+We also thought of large segments until a connection backs off. But `TCP_MAXSEG` does nothing on an open connection.

@@ -35,9 +35,19 @@ Of what was left, 3,100 messages were reports and their answers, and 1,200 were 
 
 With 1,600 servers on 400 machines, the same build served after 101 s and had every link up after 145. At rest it took 8.6 cores, 28 GiB and 14,000 messages a second, of which 10,300 were reports.
 
-## Options, and wrong guesses
+`causeway bench verdicts` plays 10,000 patterns to a model of the monitor, which now has keepalives too. Each column is one run, and their random draws differ.
 
-The classifier's score is from `causeway bench verdicts`, whose model of the monitor now has keepalives too.
+| | visits | keepalives |
+| --- | --- | --- |
+| Patterns with a mistake | 6 | **10** |
+| Healthy gateways fenced, or servers evacuated | 0 | 0 |
+| Verdicts left after the heal | 0 | 1 |
+| Clear faults under I/O: named within 3 s; the slowest, s | 100%; 3.0 | 100%; 2.9 |
+| Clear faults on idle links | **96.2%**; 8.1 | **93.5%**; 4.4 |
+
+We did not play enough patterns to tell whether 10 differs from 6. Those that we looked at were flapping blocks, lone idle links beside a storm, and one needless verdict on a link.
+
+## Options, and wrong guesses
 
 | option | result |
 | --- | --- |
