@@ -190,3 +190,8 @@ In the traces writes waited about as long as reads, so the longest stall would s
   15 to 40 ms there, and they run one after another. The longest request was at the return. With refills spread over 3 s it took 3,848 ms, and three healthy copies were dropped. With 8 s it took 839 ms and none was,
   for 13.9 s on one copy instead of about 10. Those are single runs. The 839 began before any refill, among 3,500 handshakes, and both runs predate the fleet's shared limit on replacing connections.
 - **Creating a volume was not timed at 400 × 120.** The pace of watches allows one each 0.09 s there. At 100 simulated nodes, twenty in a row take under 25 ms each.
+
+## Pauses that quick drops hid
+
+Once two copies could be dropped quickly too, `TestGrowingStarvationIsNoDeath` failed in 13 runs of 176. A build that printed each round showed why: if quick drops served all of a paused server's clients, nobody asked for probers.
+So the leader never timed that pause, and took the next, longer one for a death. It now also times the silence of a server that it has dropped quickly, by the ping that is already under way. The test then passed 122 runs of 122.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
@@ -67,7 +68,29 @@ func (l *leader) quickDrops(ctx context.Context, c placement.Change) placement.C
 	if !affords(budget, len(c.Claims), partner.Evidence().Unanswered, wakes) {
 		c.Claims = nil
 	}
+	if len(c.Claims) > 0 && c.Cause == wire.MissedPing {
+		go l.timePause(c.Partner)
+	}
 	return c
+}
+
+// timePause learns how long a server stays silent after a quick drop. If that has served all its clients, no round of
+// probers will time it, and the next, longer pause would pass for a death. The race's ping is still under way.
+func (l *leader) timePause(id cluster.NodeID) {
+	if _, running := l.timedPauses.LoadOrStore(id, nil); running {
+		return
+	}
+	defer l.timedPauses.Delete(id)
+	ctx, cancel := context.WithTimeout(l.ctx, processHiccups.most)
+	defer cancel()
+	peer := l.peer(id)
+	answered, began, process := peer.NextAnswer(), l.now(), peer.Process()
+	if !peer.Owes() || !wait.Sleep(ctx, 2*timing.DelayedAck+timing.Tick) || wait.Happened(answered) || peer.Evidence().Mute {
+		return
+	}
+	if wait.Happens(ctx, answered) && process == peer.Process() {
+		l.noise.note(l.now(), id, wire.MachineAccepts, l.now()-began, true)
+	}
 }
 
 func (l *leader) countNodes() (n int) {
