@@ -102,6 +102,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [NBD back-pressure: two pools, and eviction only under need](nbd-back-pressure.md)
 - [Block status, one extent at a time](one-extent-at-a-time.md)
 - [A restore follows one history](one-history-for-a-restore.md)
+- [One process for each machine: measured, and not built](one-process-for-each-machine.md)
 - [One stream](one-stream.md)
 - [Refusing or undoing an operator's mistakes](operator-mistakes.md)
 - [A greedy client or a narrow port should hurt nobody else](overload.md)

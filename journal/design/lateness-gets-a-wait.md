@@ -21,7 +21,7 @@ Quick drops are untouched: a missed ping still drops a copy.
 
 ## Results
 
-Each row is one run of `fleet-never-serves-after-power-cut`, which looks every 5 s, on three cores of a busy machine. Their speed varied, so the table also gives the cores that the load took before the cut.
+Each figure is one run of `fleet-never-serves-after-power-cut`, which looks every 5 s, on three cores of a busy machine. Their speed varied, so the table also gives the cores that the load took before the cut.
 
 | build | cores before | service is whole after, s |
 | --- | --- | --- |
@@ -31,7 +31,7 @@ Each row is one run of `fleet-never-serves-after-power-cut`, which looks every 5
 | And the second rule | 3.0 | 66 |
 | And the third | 1.3; 3.0 | 46; 51 |
 | And the fourth | 1.0; 1.0 | 46; 41 |
-| **And the accept loop** | 2.3 | **25** |
+| **And the accept loop** | 2.3; 2.6 | **25; 36** |
 
 The builds with the second and third rules also had the ideas that were dropped. The accept loop was not run without the other rules.
 
