@@ -45,6 +45,7 @@ With 1,600 servers on 400 machines, the same build served after 101 s and had ev
 | Clear faults under I/O: named within 3 s; the slowest, s | 100%; 3.0 | 100%; 2.9 |
 | Clear faults on idle links | **96.2%**; 8.1 | **93.5%**; 4.4 |
 
+The mistakes' seeds changed with this model, and only 7001437 is among both sets. They are now 7000570, 7000920, 7001437, 7002119, 7002617, 7003194, 7006387, 7007552, 7007653 and 7008537.
 We did not play enough patterns to tell whether 10 differs from 6. Those that we looked at were flapping blocks, lone idle links beside a storm, and one needless verdict on a link.
 
 ## Options, and wrong guesses
