@@ -17,7 +17,7 @@ So on machines that hiccup a real pause cost 100 to 300 ms, 9% of units were sho
 | If the first copy was dropped in the last 320 ms and answers, a second is dropped as quickly. Nothing is acknowledged until one of the two has caught up, or the second has been silent for as long as probers wait. | Since replaced by [the deputy](the-deputy.md) |
 | If the copy that stays is silent too, the leader still grants the first drop of three after 10 ms, provided that the asker answered in a third of that. | `manager/quick.go` |
 | While three askers, and a twentieth of the nodes, have lost their own races in the last second, clients sit out the first 80 ms. | `manager/late_askers.go` |
-| One of two copies is not dropped quickly for reads that hedges serve. | `gateway/hint.go` |
+| One of two copies is not dropped quickly for reads that the managers can confirm. | `gateway/hint.go`, `replica/failover.go` |
 | A server whose disk has finished nothing for a tick asks for no quick drop. | `server/ask.go` |
 | A drop that is undone in 2 s makes no incident or alert, is forgotten first, and is listed only by `decisions --all`. | `placement/brief.go` |
 
@@ -155,7 +155,7 @@ A write of 1 MiB then trimmed the tail before the deputy had answered, and the d
 
 So a brake is back, though not the old one: it counts askers that do not answer, and a hiccup seldom makes one.
 
-**Reads of two copies.** A paused primary was dropped for reads that its secondary already served in 1 ms, and they then waited 7 ms for the deputy's log to begin. A hint now says if only hedged reads wait.
+**Reads of two copies.** A paused primary was dropped for reads that its secondary already served in 1 ms, and they then waited 7 ms for the deputy's log to begin. A hint now says if only hedged reads wait. Nor does a primary drop its secondary for reads alone, which the managers confirm after 12 to 15 ms.
 
 ## At half of peak load, and in a fleet
 
