@@ -56,15 +56,16 @@ func (q *queueRecord) seldomLoses(nodeNow time.Duration) bool {
 
 // deliversLate reports whether a long round trip on c is of packets that waited, and not of ones that were lost.
 // Only then may it lengthen every node's deadlines. One ping that got through shows little, and whoever fills a queue
-// sends many packets. So a connection with few counts only if it has never lost any, and is late twice running or very late.
+// sends many packets. So a connection with few counts only if it is late twice running, or very late.
 func (l *Link) deliversLate(c *Conn, waited time.Duration) bool {
 	q, total := &l.queue, resendsOf(c)
 	if l.nodeNow < q.oftenLosesUntil && l.nodeNow >= q.seldomLosesUntil {
 		return false
 	}
 	whileLate := total.since(c.queue.atBriskPong)
-	lateAgain := c.queue.lastWait >= timing.Queue || waited >= suddenQueue
-	return total.again == 0 && lateAgain || whileLate.sent >= fairSample/2 && whileLate.seldom()
+	clean := total.again == 0 || whileLate.sent >= fairSample/2 && whileLate.seldom()
+	lateAgain := c.queue.lastWait >= timing.MaxPatience || waited >= 2*suddenQueue
+	return clean && (whileLate.sent >= fairSample || lateAgain)
 }
 
 // mayBeHealedCut reports whether a long round trip may only span a cut, in which TCP resends just one packet at each time-out.
