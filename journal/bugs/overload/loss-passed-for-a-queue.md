@@ -49,4 +49,5 @@ Asking four packets of every connection broke the transcript `queues`: a link th
 The price of the second is that a link which carries only pings tells of a short queue one trip later. `TestALuckyRunOnALossyLinkEarnsNoAllowance` and `TestOneLatePingOnANewConnectionEarnsNoAllowance` play them.
 
 In the five of those that we printed, only the pong had been lost, six to nine times running, and the sender had resent nothing. A real TCP would have, after 200 ms without an acknowledgement.
-The simulated one does not, so its counters there are exactly those of a queue. The next step is to make it resend.
+The simulated one does not, so its counters there are exactly those of a queue. So one late pong now needs eight clean packets, and fewer count only after a ping of 250 ms, or at 6 s.
+The test then passed 346 runs of 346, which cannot show that the rest has gone: we expect under one in 1,000. Making the simulated TCP resend would end it.
