@@ -189,6 +189,7 @@ func TestACatchUpFollowsARollback(t *testing.T) {
 		a.Must(a.tryRollBack(snapshot))
 		a.edit("v", change{0, 4096, 'd'})
 		a.leave("v")
+		a.edit("v", change{16384, 4096, 'e'}) // the write that had it dropped may yet arrive, once the cut heals
 		a.expectCatchUp()
 	})
 }
@@ -252,6 +253,7 @@ func TestNoCopyIsCaughtUpAtTheLastLevel(t *testing.T) {
 		}
 		a.Upgrade()
 		a.leave("v")
+		a.edit("v", change{16384, 4096, 'e'}) // the write that had it dropped may yet arrive, once the cut heals
 		a.expectCatchUp()
 	})
 }
