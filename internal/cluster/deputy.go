@@ -20,6 +20,9 @@ type Deputy struct {
 	Joined Epoch
 	// Named is the epoch of that entry.
 	Named Epoch
+	// PrimaryFloor is the head that the primary had on its disk as it asked for that entry. It is a floor for that copy alone, since the
+	// dropped one may never get the writes that were in flight. Until the log has the primary's next change, nothing else shows an old disk.
+	PrimaryFloor Head
 	// GivenUp is set once an operator has declared this server's disk lost. A restarted primary then does not wait for it.
 	GivenUp bool `cbor:",omitempty" json:",omitempty"`
 	// PrimaryGivenUp is the same for the primary's disk. The log then counts even if this server has restarted.

@@ -50,6 +50,7 @@ Saturated, the lab did 35,300 to 39,600 IOPS, against 31,200 to 35,300 just befo
 - **A log outlasts a rollback.** The design ended it there. A rollback is made of ordinary changes, which a slow secondary would get in the same order. Ending the log would put writes on one disk for no fault, and go round the rule for gaps.
 - **Idle units get deputies too.** Otherwise a unit that was dropped while idle would write to one disk later. Each costs one session and three small entries.
 - **The floor is not raised at the drop.** The asker's head may have writes that the dropped copy never gets, and a relief would then look like an old disk.
+  It binds the asker alone. At first it was not kept at all. A primary that returned on an old disk before its deputy had logged anything, with the managers and gateways restarted too, then overwrote the dropped copy.
 - **One file records the last relief.** A mark in the log itself could vanish with its file, while an earlier file of the same log stayed for another unit's sake.
 - **One file for each log** was not built: a hiccup would create and sync a file for each busy unit.
 

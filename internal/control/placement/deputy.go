@@ -73,8 +73,8 @@ func (t *txn) degrade(u *Unit, c *Change, claim *wire.Claim) {
 			u.Drop(c.Partner)
 		}
 		u.Deputy = nil
-		if names { // the claim's head may have writes that the dropped copy will never get, so it is no floor
-			u.Deputy = &cluster.Deputy{Server: claim.Deputy, Joined: t.Node(claim.Deputy).Joined, Named: t.p.Epoch}
+		if names { // the claim's head may have writes that the dropped copy will never get, so it is no floor for that one
+			u.Deputy = &cluster.Deputy{Server: claim.Deputy, Joined: t.Node(claim.Deputy).Joined, Named: t.p.Epoch, PrimaryFloor: claim.Head}
 		} else if u.Degraded {
 			u.Floor = cluster.MaxHead(u.Floor, claim.Head)
 		}

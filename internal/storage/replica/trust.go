@@ -17,7 +17,7 @@ import (
 //
 //   - The head of a trusted copy, or else of every other current copy. The highest has
 //     all that the others have, so it is whole unless every disk is old.
-//   - The end of its deputy's log, if it has a deputy.
+//   - The end of its deputy's log, and its own head as it asked for that deputy, if it has one.
 //   - The floor in the record, and any that a manager has yet to put there. See Report and Floor.
 //   - Every receipt that it has been shown. A primary gives a receipt with each answer,
 //     and gateways keep the highest. An only copy also stores its receipts with two
@@ -156,10 +156,14 @@ func (t *trust) judgeAlone() {
 
 // needed returns the head that all the evidence says a current copy has reached.
 func (t *trust) needed() cluster.Head {
+	needed := t.rec.Floor
 	if t.rec.Raises(t.shown) {
-		return t.shown
+		needed = t.shown
 	}
-	return t.rec.Floor
+	if d := t.rec.Deputy; d != nil && t.isPrimary() && t.rec.Raises(d.PrimaryFloor) {
+		needed = cluster.MaxHead(needed, d.PrimaryFloor)
+	}
+	return needed
 }
 
 // weigh takes a receipt as evidence, and reports whether it shows that a primary lacks writes.
