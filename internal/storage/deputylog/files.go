@@ -67,10 +67,23 @@ func Open(cfg Config) (*Files, error) {
 	if err != nil {
 		return nil, err
 	}
+	var unreadable bool
 	for _, name := range names {
 		if number, is := segmentNumber(name); is {
 			f.nextNumber = number + 1
-			err = errors.Join(err, f.load(&segment{number: number}))
+			data, readErr := disk.ReadFile(cfg.FS, name)
+			if readErr != nil {
+				cfg.Log.Warn("cannot read a deputy's log, and goes on without it", "file", name, "error", readErr)
+				data, unreadable = nil, true
+			}
+			err = errors.Join(err, f.load(&segment{number: number}, data))
+		}
+	}
+	// A log that may lack acknowledged changes would pass for a whole one, and a relief from it would serve old data.
+	for name, l := range f.found {
+		if unreadable || l.failed {
+			l.drop()
+			delete(f.found, name)
 		}
 	}
 	cfg.Resized(f.bytes)
@@ -78,22 +91,22 @@ func Open(cfg Config) (*Files, error) {
 }
 
 // load adds a file's entries to the logs that they continue. So a log ends before its first damaged entry.
-func (f *Files) load(s *segment) error {
-	name := segmentName(s.number)
-	data, err := disk.ReadFile(f.cfg.FS, name)
-	if err != nil {
-		f.cfg.Log.Warn("cannot read a deputy's log, and goes on without it", "file", name, "error", err)
-		data = nil
-	}
+// It has failed if a later entry shows that the damaged one had been durable, and so was not just torn.
+func (f *Files) load(s *segment, data []byte) error {
 	s.size, s.users = int64(len(data)), 1
 	f.bytes += s.size
 	for offset := 0; ; {
 		e, version, sound := parseEntry(data[offset:])
 		if !sound {
-			break
+			size, known := sizeOfDamaged(data[offset:])
+			if !known {
+				break
+			}
+			offset += size
+			continue
 		}
 		if version != FormatVersion {
-			return errVersion(name, int(version))
+			return errVersion(segmentName(s.number), int(version))
 		}
 		size := headerSize + len(e.change)
 		l := f.found[e.Name]
@@ -104,6 +117,8 @@ func (f *Files) load(s *segment) error {
 		if l != nil && (len(l.places) == 0 || e.mark.Head.Seq == l.end.Head.Seq+1) {
 			l.add(place{s, uint32(offset), uint32(size)}, e.mark)
 			l.durable, l.durableEnd = len(l.places), l.end
+		} else if l != nil && e.lastAgreed() > l.end.Head.Seq {
+			l.failed = true
 		}
 		offset += size
 	}

@@ -78,6 +78,24 @@ func parseEntry(b []byte) (e entry, version uint32, sound bool) {
 	return e, le.Uint32(b[4:]), true
 }
 
+// sizeOfDamaged returns the length of an entry that is not sound, if its header still looks like one.
+func sizeOfDamaged(b []byte) (size int, known bool) {
+	if len(b) < headerSize || le.Uint32(b[4:]) != FormatVersion {
+		return 0, false
+	}
+	size = headerSize + int(le.Uint32(b[8:]))
+	return size, size <= len(b)
+}
+
+// lastAgreed returns the number of the last change that the primary knew to be durable everywhere, as it ordered this one.
+func (e *entry) lastAgreed() uint64 {
+	var c wire.LoggedChange
+	if _, code := c.Cut(e.change); code != wire.OK {
+		return 0
+	}
+	return c.Head.Seq - min(c.Head.Seq, uint64(c.Unagreed)+1)
+}
+
 // reliefs is the content of reliefsFile.
 type reliefs struct {
 	Version int

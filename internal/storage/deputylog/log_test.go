@@ -191,8 +191,9 @@ func TestADamagedChangeIsNeverGiven(t *testing.T) {
 			t.Errorf("the read gave %v", err)
 		}
 		next := start(t, p.disk.Crash(), 1<<30)
-		if got := next.readAll(next.Claim(l.Name()), first); len(names) < 2 || got <= first || got >= first+30 {
-			t.Errorf("after a restart, the log in %v ends at %d", names, got)
+		changes, end, err := next.Claim(l.Name()).Read(cluster.Head{Seq: first}, 1<<30)
+		if len(names) < 2 || len(changes) > 0 || end != (wire.Receipt{}) || err != nil { // a shorter log would pass for a whole one
+			t.Errorf("after a restart, the log in %v gives %d bytes, and ends at %v (%v)", names, len(changes), end, err)
 		}
 	})
 }
