@@ -96,6 +96,8 @@ type Peer interface {
 	Back() bool
 	// BehindQueue reports whether its answers may merely be in the network's queue.
 	BehindQueue() bool
+	// BulkLosesHeavily reports whether loss, and not a queue, holds up the connection that fills learners.
+	BulkLosesHeavily() bool
 	// Progress returns two counts that change while its disk works: acks as it stores
 	// this server's changes, and work as it says that it has stored anyone's.
 	Progress() (acks uint64, work uint32)

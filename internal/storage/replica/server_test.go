@@ -166,6 +166,7 @@ func (p peer) Back() bool                 { return p.from.suspected[p.to.id] && 
 func (p peer) BulkSilent() time.Duration  { return p.Silent() }
 func (p peer) Backlog() int               { return 0 }
 func (p peer) Arrivals() uint64           { return 0 }
+func (p peer) BulkLosesHeavily() bool     { return false }
 func (p peer) BehindQueue() bool          { return false }
 func (p peer) Progress() (uint64, uint32) { return uint64(p.to.synced), 0 }
 func (p peer) SaysSlow() bool             { return p.to.slow }

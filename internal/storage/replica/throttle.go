@@ -34,11 +34,14 @@ func (e *env) longestHeld() time.Duration { return e.Host.Settings().Deadline / 
 // The writers of an only copy are slowed to what they have in flight for each such span, which can still outrun a narrow link.
 // So a learner that has gone provenAfter without faltering may hold them for longestHeldIfProven, which is well short of
 // timing.LongestWait. One that cannot take even that gains nothing, and is replaced as stalled.
+// A link that loses many packets can go that long by luck, and earns nothing by it.
 const provenAfter, longestHeldIfProven = 30 * time.Second, 25 * time.Second
 
 // holdLimit is the longest that a write now waits for a learner, caught up or not.
 func (p *primary) holdLimit() time.Duration {
-	proven := func(f *follower) bool { return f.learner != nil && f.learner.steadyFor() >= provenAfter }
+	proven := func(f *follower) bool {
+		return f.learner != nil && f.learner.steadyFor() >= provenAfter && !f.peer.BulkLosesHeavily()
+	}
 	if p.alone && slices.ContainsFunc(p.followers, proven) {
 		return max(p.longestHeld(), longestHeldIfProven)
 	}

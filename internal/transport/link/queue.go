@@ -18,6 +18,13 @@ func (p *Peer) BehindQueue() (yes bool) {
 	return yes
 }
 
+// LosesHeavily reports whether loss, and not a queue, is why the direct link is late. It takes the lock.
+func (p *Peer) LosesHeavily() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.health.LosesHeavily()
+}
+
 // noteDetourTrip takes the echo that won a detour, or a pong on it. The kernel shows a queue only on a direct link.
 // One at a relay's port shows in nothing but the round trips of the detours that cross it.
 func (s *steering) noteDetourTrip(c *conn, trip time.Duration) {

@@ -1,6 +1,6 @@
 # A stale copy behind a lossy link holds up its unit
 
-**Open.**
+**Since fixed:** see the end.
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -21,3 +21,9 @@ Slowed writers also wait for the lossy link, and so do all writers once the copy
 **Test.** `TestAStaleCopyBehindALossyLinkHoldsUpNoWriter` was then expected to fail. Losses are random, and it showed the bug in 21 runs of 24. It always requires that the copy rejoins once the link is mended. A later fix made it pass.
 
 **Cost.** No fix, so no cost.
+
+## A lossy learner passed for a narrow one
+
+That test later failed in 9 runs of 168, with writes of 11 to 23 s. Those that we printed came after a minute or more. A learner that has not faltered for 30 s may hold writers for 25 s, not 5, so that a narrow link can finish.
+A link that loses 45% of its packets went that long by luck. It now earns nothing while its connection resends a quarter of its packets. In 186 runs the longest write then took 5.1 s.
+An earlier loop of 107 runs had shown nothing over 7.5 s. We did not find what had made the luck more frequent since.
