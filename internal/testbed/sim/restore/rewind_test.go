@@ -33,6 +33,7 @@ func TestRewoundLogIsFoundOutHoweverLate(t *testing.T) {
 	for name, restarts := range map[string]bool{"by a running server": false, "by one that joins": true} {
 		t.Run(name, func(t *testing.T) {
 			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+				s.WithoutDeputies() // or a deputy may know of the lost epoch too, and have the log found out at once
 				c := s.Connect("w1", "g1")
 				s.Write(c, '1')
 				rewind := s.CopyDisks(s.Named("m")...)
