@@ -10,6 +10,11 @@
  *   RESTARTS  How often a copy or the deputy restarts. The deputy may do so on an old or empty disk, unless there is a GAP.
  *   GAP       The managers' log once loses its end, and then skips some epochs. A server that has a record from the lost
  *             end is never heard again, and takes no later record. No copy is counted in that end: unit.pml has those.
+ *   OPERATOR  With GAP, an operator gives up the disk of a primary that has a deputy. That primary does nothing more. A restarted
+ *             deputy then gives relief, and the log grants it though the primary is unheard. What keeps that safe is a floor,
+ *             or a gateway's receipt, which has every acknowledged change.
+ *   MEND      A change may repeat one that a forked copy has, and a refill sends its primary's history at any moment.
+ *             The dropped copy may mend itself from the deputy's log. internal/storage/replica/mend.go has those rules.
  *
  * Checked:
  *   - Every copy that the log counts has every acknowledged change, and is a history that some primary made. After a gap
@@ -17,7 +22,7 @@
  *   - A primary that may answer a read, or a write that is repeated, has every acknowledged change.
  *   - A change is on two disks when it is first acknowledged, unless the record approves one.
  *
- * Left out: time, moves, fences, snapshots, copies on old disks, clones of machines, and an operator's word.
+ * Left out: time, moves, fences, snapshots, copies on old disks, clones of machines, and an operator's other words.
  */
 #ifndef COPIES
 #define COPIES 2
@@ -68,6 +73,12 @@ byte lostFrom, lostTo;     /* the epochs after the first, up to the second, are 
 byte unheard;              /* the copies' servers that have not shown their epochs since */
 byte dRelieved;            /* on the deputy's disk: the last named epoch for which it has shut a primary out */
 byte unrelieved;           /* the primaries that the deputy has told, since the gap, that it gave no relief */
+byte givenUp;              /* the epoch in which the disk of the record's primary was, or zero */
+bit checks[COPIES];        /* a copy that relieves must first reach the floors and receipts */
+byte silent;               /* the servers that were given up, and then relieved */
+byte base[COPIES];         /* in a mixture's memory: its last history, or MIXTURE if it knows none */
+byte sent[COPIES];         /* and the changes that may have reached its blocks since */
+byte repeats[CHANGES];     /* the earlier changes that are the same client's write */
 byte s, t, i, x, y;        /* scratch, zero between steps */
 
 #define LEADS(p) (rec[p].primary == p)
@@ -90,6 +101,12 @@ inline takeNews(p) {
 	:: news.epoch > rec[p].epoch && MAY_TAKE(p, news) ->
 		SET(rec[p], news);
 		x = (LEADS(p) -> rec[p].current : 0); keepSessions(p, x);
+#ifdef MEND
+		if
+		:: rec[p].absent != p || rec[p].named == rec[p].epoch -> base[p] = (has[p] == MIXTURE -> MIXTURE : 0); sent[p] = 0
+		:: else
+		fi;
+#endif
 		required[p] = 0; asked[p] = 0; relieves[p] = 0; unrelieved = unrelieved & ~BIT(p);
 #ifndef NO_CLOSE
 		follows[p] = (LEADS(p) -> NONE : follows[p])
@@ -141,9 +158,13 @@ inline pair() {
 #ifndef NOT_REQUIRED
 					required[s] = required[s] | BIT(t)
 #endif
-				:: !IN(t, required[s]) -> has[t] = MIXTURE; follows[t] = s  /* a refill begins */
+				:: !IN(t, required[s]) ->                        /* a refill begins, or sends more */
+#ifdef MEND
+					base[t] = (has[t] == MIXTURE -> base[t] : has[t]); sent[t] = sent[t] | has[s];
+#endif
+					has[t] = MIXTURE; follows[t] = s
 				:: has[t] == MIXTURE && follows[t] == s ->       /* and is sealed */
-					has[t] = has[s]; begin(s, t); required[s] = required[s] | BIT(t)
+					base[t] = 0; sent[t] = 0; has[t] = has[s]; begin(s, t); required[s] = required[s] | BIT(t)
 				:: skip
 				fi
 			:: else
@@ -213,7 +234,7 @@ inline read() {
 #ifdef TRUSTS_RESTARTED
 #define GIVES(r) true
 #else
-#define GIVES(r) (r.named > dJoined)
+#define GIVES(r) (r.named > dJoined || givenUp && r.epoch >= givenUp)
 #endif
 #ifdef REOPENS
 #define TAKES(r) true
@@ -235,8 +256,42 @@ inline read() {
 #ifdef RELIEVES_UNHEARD
 #define MAY_RELIEVE true
 #else
-#define MAY_RELIEVE !IN(log.primary, unheard)
+#define MAY_RELIEVE (!IN(log.primary, unheard) || givenUp && log.named <= dJoined)
 #endif
+/* The deputy may restart after it has given its log, so a copy checks itself whenever the primary has been given up. */
+#if defined(SKIPS_FLOOR) || !defined(OPERATOR)
+#define MUST_CHECK(r) false
+#elif defined(TRUSTS_LIVING_DEPUTY)
+#define MUST_CHECK(r) (r.named <= dJoined)
+#else
+#define MUST_CHECK(r) (r.named <= dJoined || givenUp && r.epoch >= givenUp)
+#endif
+
+/* The copy's blocks are those of the log x, but for what the log does not cover. */
+inline mend() {
+	if
+	:: has[s] != MIXTURE -> base[s] = has[s]
+	:: else
+	fi;
+	y = 0;
+	for (i : 0 .. CHANGES - 1) { y = y | (IN(i, x) -> repeats[i] : 0) }
+	y = base[s] & ~x & ~y;
+	if
+#if defined(IGNORES_SURPLUS)
+	:: WITHIN(sent[s], x) ->
+#elif defined(IGNORES_REFILL)
+	:: y == 0 ->
+#else
+	:: y == 0 && WITHIN(sent[s], x) ->
+#endif
+#ifdef SEE_MEND
+		assert(WITHIN(base[s], x));
+#endif
+		sent[s] = sent[s] & ~x;  /* a refill sends changes in any order */
+		has[s] = x | y | sent[s] & ~LOWEST(sent[s]); base[s] = 0; sent[s] = 0
+	:: else -> has[s] = MIXTURE; sent[s] = sent[s] | x
+	fi
+}
 
 inline gap() {
 	if
@@ -249,6 +304,9 @@ inline gap() {
 #else
 	:: lostTo && LEADS(s) && rec[s].named && dNamed == rec[s].named && dRelieved < rec[s].named -> unrelieved = unrelieved | BIT(s)
 #endif
+#ifdef OPERATOR
+	:: lostTo && log.named && log.primary == s && !givenUp && NEXT <= EPOCHS -> log.epoch = NEXT; givenUp = log.epoch
+#endif
 	:: skip
 	fi
 }
@@ -259,7 +317,14 @@ inline alone() {
 #ifdef GAP
 	:: gap()
 #endif
-	:: IN_STEP(s) && changes < CHANGES -> has[s] = has[s] | BIT(changes); made[changes] = has[s]; changes++
+	:: IN_STEP(s) && changes < CHANGES -> has[s] = has[s] | BIT(changes); made[changes] = has[s];
+#ifdef MEND
+		if
+		:: repeats[changes] = (BIT(changes) - 1) & ~has[s]
+		:: skip
+		fi;
+#endif
+		changes++
 	:: IN_STEP(s) -> acknowledge()
 	:: IN_STEP(s) -> read()
 	:: LEADS(s) && rec[s].named && !IN(DEPUTY, open[s]) && rec[s].epoch >= dLeast && TAKES(rec[s]) && OPENS(rec[s]) ->
@@ -305,9 +370,15 @@ inline alone() {
 #else
 		:: true ->
 #endif
-			has[s] = has[s] | x; relieves[s] = 1
+			has[s] = has[s] | x; relieves[s] = 1; checks[s] = MUST_CHECK(rec[s])
 		fi
-	:: MAY_ASK(s) && relieves[s] && MAY_RELIEVE ->
+#ifdef MEND
+	:: rec[s].named && rec[s].absent == s && dNamed == rec[s].named && dLog && base[s] != MIXTURE && !relieves[s] &&
+	   (has[s] == MIXTURE || !WITHIN(has[s], dLog) && !WITHIN(dLog, has[s])) ->
+		x = dLog; follows[s] = NONE; mend()
+#endif
+	:: MAY_ASK(s) && relieves[s] && MAY_RELIEVE && (!checks[s] || WITHIN(acked, has[s])) ->
+		silent = (givenUp -> BIT(log.primary) : 0) | silent; givenUp = 0;
 #ifdef SEE_RELIEF
 		assert(dNamed != log.named || (acked & dLog) == 0);
 #endif
@@ -318,7 +389,10 @@ inline alone() {
 		fi
 	/* The log takes no request from an earlier process, and the new one begins with the log's record. */
 	:: restarts < RESTARTS && !saved.epoch ->
-		restarts++; adopt(s, log); keepSessions(s, 0); follows[s] = NONE; required[s] = 0; asked[s] = 0; relieves[s] = 0
+		restarts++; adopt(s, log); keepSessions(s, 0); follows[s] = NONE; required[s] = 0; asked[s] = 0; relieves[s] = 0;
+#ifdef MEND
+		base[s] = (has[s] == MIXTURE -> MIXTURE : 0); sent[s] = 0
+#endif
 	:: restarts < RESTARTS ->
 		restarts++; dJoined = NEXT - 1; dSession = 0; dLeast = 0;
 		if
@@ -329,6 +403,8 @@ inline alone() {
 		fi
 	fi
 }
+
+#define GONE(p) (IN(p, silent) || givenUp && log.primary == p)
 
 active proctype unit() {
 	d_step {
@@ -346,11 +422,15 @@ active proctype unit() {
 #endif
 		fi;
 		if
-		:: alone()
-		:: t = (s + 1) % COPIES; pair()
+		:: GONE(s)
+		:: else ->
+			if
+			:: alone()
+			:: t = (s + 1) % COPIES; if :: GONE(t) :: else -> pair() fi
 #if COPIES == 3
-		:: t = (s + 2) % COPIES; pair()
+			:: t = (s + 2) % COPIES; if :: GONE(t) :: else -> pair() fi
 #endif
+			fi
 		fi;
 		d_step { check() }
 	}

@@ -52,6 +52,9 @@ func (a *app) backupList() *cobra.Command {
 	return a.backupCommand("list [VOLUME] --from PLACE", "List the backups of a volume, or of all", "from", cobra.MaximumNArgs(1),
 		func(ctx context.Context, r *backupRun) error {
 			all, err := r.gather(ctx, func(_ *backup.Archive, found []backup.Backup) ([]backup.Backup, error) { return found, nil })
+			if directory, isDirectory := r.place.(*place.Directory); isDirectory && err == nil && len(all) == 0 {
+				err = directory.CheckParent()
+			}
 			if err != nil {
 				return err
 			}

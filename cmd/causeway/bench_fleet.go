@@ -60,6 +60,7 @@ func benchFleetCommand(a *app) *cobra.Command {
 	flags.StringSliceVar(&config.Parts, "parts", fleet.Parts(), "the parts to run, in order; all take about an hour")
 	flags.IntVar(&config.Lab.Racks, "racks", 20, "racks in the large lab")
 	flags.IntVar(&config.Lab.Servers, "servers", 400, "servers in the large lab")
+	flags.BoolVar(&config.Lab.OneProcess, "one-process", false, "run each machine's servers in one process")
 	flags.IntVar(&config.Lab.Disks, "disks", 1, "how many of them share each machine")
 	flags.IntVar(&config.Lab.Gateways, "gateways", 120, "gateways in the large lab")
 	flags.IntVar(&config.Clients, "clients", 9000, "clients that connect at once")

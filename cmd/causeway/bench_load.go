@@ -3,6 +3,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,6 +38,7 @@ func benchLoadCommand(a *app) *cobra.Command {
 		Long: "Creates and fills volumes of its own, drives NBD clients on them, reads every block back, checks the history and\n" +
 			"deletes the volumes. It touches no other volume, and fails only if an answer was wrong or could not be had at the end:\n" +
 			"errors during the load are counted, so you may cause faults meanwhile. An interrupt skips to the read-back.\n" +
+			"Clients stay connected through the steps, and each step begins with no backlog. SIGUSR1 skips to the next step.\n" +
 			"With --rate, latency counts from when a request was due, and the waits before and after sending are also given apart.\n" +
 			"To load from several hosts, give each its own --prefix and the same --begin. Their JSON timelines then add up.",
 		Example: "  causeway bench load --gateways 10.0.2.1:10809,10.0.2.2:10809 --credential edit1.pem --shared 2 --mix hostile\n" +
@@ -48,7 +52,10 @@ func benchLoadCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			c.Admin = client
+			nextStep := make(chan os.Signal, 1)
+			signal.Notify(nextStep, syscall.SIGUSR1)
+			defer signal.Stop(nextStep)
+			c.Admin, c.NextStep = client, nextStep
 			result, err := bench.Load(cmd.Context(), c)
 			if len(result.Steps) == 0 {
 				return err
@@ -85,6 +92,7 @@ func benchLoadCommand(a *app) *cobra.Command {
 	flags.StringSliceVar(&f.durations, "duration", []string{"30s"}, "the `length` of every step, or of each")
 	flags.StringVar(&f.begin, "begin", "", "start the load no sooner than this `time`, such as 2030-01-31T09:00:00Z")
 	flags.StringVar(&f.check, "check", "full", "full (linearizability; memory grows with the run) or light (torn, misplaced, invented and stale blocks)")
+	flags.BoolVar(&c.ByVolume, "by-volume", false, "with --json, also give each volume's longest stall in each second")
 	flags.Uint64Var(&c.Seed, "seed", 1, "the seed of the requests")
 	return cmd
 }

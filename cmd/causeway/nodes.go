@@ -214,7 +214,11 @@ func (a *app) nodeDiskLost() *cobra.Command {
 			if len(nodes) > 1 {
 				loss, disks = fmt.Sprintf("%s has the servers %s: %s", group.machine, namesOf(nodes), loss), "disks of "+namesOf(nodes)+" are"
 			}
-			if err := a.confirm(ctx, yes, loss, riskLines(all)...); err != nil {
+			archives, err := archivesAtRisk(ctx, c, nodes)
+			if err != nil {
+				return err
+			}
+			if err := a.confirm(ctx, yes, loss, append(riskLines(all), archives...)...); err != nil {
 				return err
 			}
 			done, err := forEachNode(nodes, "declared lost", func(n admin.Node) (admin.Done, error) { return c.DiskLost(ctx, n.Name, risks[n.Name]) })

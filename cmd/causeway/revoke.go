@@ -211,7 +211,7 @@ func memberNames(ctx context.Context, c *admin.Client) ([]string, error) {
 		names = append(names, m.Name)
 	}
 	for _, n := range nodes {
-		names = append(names, n.Name)
+		names = append(names, cluster.ProcessOf(n.Name))
 	}
-	return names, err
+	return slices.Compact(names), err
 }

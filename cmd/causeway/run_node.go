@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 
 	"github.com/spf13/cobra"
@@ -31,18 +32,8 @@ func runNodeCommand(a *app, role cluster.Role) *cobra.Command {
 				return err
 			}
 			if check {
-				if err := node.CheckDisk(settings); err != nil {
+				if err := a.checkNode(cmd.Context(), settings); err != nil {
 					return err
-				}
-				if role == cluster.Server {
-					if err := node.CheckRack(cmd.Context(), settings); errors.Is(err, node.ErrNoManager) {
-						a.notef("note: %v, so the rack will be compared with the cluster's only when the server joins\n", err)
-					} else if err != nil {
-						return err
-					}
-					if err := node.CheckPorts(cmd.Context(), settings); err != nil {
-						return err
-					}
 				}
 				self := settings.Self
 				return a.emit(map[string]string{"name": self.Name, "role": string(role), "address": self.Addr, "rack": self.Rack, "dir": settings.Dir},
@@ -57,4 +48,25 @@ func runNodeCommand(a *app, role cluster.Role) *cobra.Command {
 	cmd.Flags().StringVar(&path, "settings", "/etc/causeway/"+string(role)+".toml", "this node's settings `file`")
 	cmd.Flags().BoolVar(&check, "check", false, "check the settings, the credential, that the data disk is mounted and fit, and a server's directory and ports, and its rack, name and revocation if a manager answers; start nothing")
 	return cmd
+}
+
+func (a *app) checkNode(ctx context.Context, settings *config.Node) error {
+	if settings.Self.Role != cluster.Server {
+		return node.CheckDisk(settings)
+	}
+	managersAnswer := true
+	for _, server := range settings.Servers() {
+		err := node.CheckDisk(server)
+		if err == nil {
+			err = node.CheckRack(ctx, server)
+		}
+		if !errors.Is(err, node.ErrNoManager) && err != nil {
+			return err
+		}
+		managersAnswer = managersAnswer && err == nil
+	}
+	if !managersAnswer {
+		a.notef("note: %v, so the rack will be compared with the cluster's only when the server joins\n", node.ErrNoManager)
+	}
+	return node.CheckPorts(ctx, settings)
 }

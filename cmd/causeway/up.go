@@ -30,6 +30,7 @@ func upCommand(a *app) *cobra.Command {
 	cmd.Flags().IntVar(&o.Managers, "managers", 3, "how many managers")
 	cmd.Flags().IntVar(&o.Racks, "racks", 3, "how many racks the servers are dealt to")
 	cmd.Flags().IntVar(&o.Servers, "servers", 6, "how many storage servers in all")
+	cmd.Flags().BoolVar(&o.OneProcess, "one-process", false, "run each machine's servers in one process")
 	cmd.Flags().IntVar(&o.Disks, "disks", 1, "how many of the servers share each machine")
 	cmd.Flags().IntVar(&o.Gateways, "gateways", 3, "how many gateways")
 	cmd.Flags().BoolVar(&o.Detach, "detach", false, "return once the cluster serves, and leave it running")

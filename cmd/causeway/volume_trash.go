@@ -37,6 +37,9 @@ func (a *app) volumeDelete() *cobra.Command {
 			if v.Snapshots > 0 {
 				loss += ", along with its " + words.Count(v.Snapshots, "snapshot")
 			}
+			if v.Archive != nil {
+				loss += ", and its archive goes with it"
+			}
 			if o.Force {
 				loss += ", and any client that has it open gets I/O errors"
 			}

@@ -76,6 +76,9 @@ type BadObject struct {
 
 func (e *BadObject) Unwrap() error { return e.Cause }
 
+// IsDamage reports whether another try would find the same fault.
+func (e *BadObject) IsDamage() bool { return isDamage(e) }
+
 func (e *BadObject) Error() string {
 	switch {
 	case errors.Is(e.Cause, fs.ErrNotExist):

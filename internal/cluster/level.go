@@ -56,6 +56,8 @@ func (r Release) CheckLevel(node string, l Level) error {
 	switch {
 	case r.Supports(l):
 		return nil
+	case l < BaysLevel && ProcessOf(node) != node:
+		return fmt.Errorf("%s is on a listed disk, which needs level %d, and the cluster is at level %d: run `causeway upgrade finish` first", node, BaysLevel, l)
 	case r.Newest < l:
 		return fmt.Errorf("%s runs %v, and the cluster is at level %d: install the release that the others run", node, r, l)
 	}

@@ -161,9 +161,12 @@ func (a *admission) send(t *turn) {
 	p.turn, p.began = *t, a.born.Add(t.Since)
 	p.deadline = p.began.Add(j.timeout)
 	p.done = p.reusable.endTurn
-	if p.io.Op.Writes() {
+	switch {
+	case p.io.Op.Writes():
 		j.e.writer.numbers.submit(p)
-	} else {
+	case p.insight.writer != nil:
+		p.insight.writer.submitRead(p)
+	default:
 		j.e.dispatcher.submit(p)
 	}
 }

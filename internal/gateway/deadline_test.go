@@ -59,7 +59,9 @@ func TestWhenAPieceFails(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ds, began := newDispatcher(nowhere{}).deadlines, time.Now()
-			p := &piece{terms: terms{}.lasting(began, deadline), flow: new(flow), to: hop{peer: new(link.Peer), kind: wire.KindIO}}
+			links := link.New(link.Config{})
+			defer links.Close()
+			p := &piece{terms: terms{}.lasting(began, deadline), flow: new(flow), to: hop{peer: links.Peer("s1", link.Main), kind: wire.KindIO}}
 			p.lane = p.to.peer
 			var age time.Duration
 			for ; !ds.overdue(p, time.Now()); age = time.Since(began) {

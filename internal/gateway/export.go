@@ -175,6 +175,7 @@ func (e *export) Submit(req *frontend.Request) {
 	j := newJob()
 	j.e, j.req, j.began, j.timeout = e, req, e.dispatcher.admission.time(), e.timeout()
 	j.left.Store(1)
+	j.trace = e.dispatcher.phases.Begin(j.writes(), j.bytes())
 	if j.writes() {
 		e.writes.Add(1)
 		e.writer.writes.Add(1)

@@ -17,7 +17,7 @@ func turnOf(stallAfter time.Duration) time.Duration { return 2 * stallAfter }
 func (g *Gateway) handleForward(call *link.Request, source source) {
 	p := sparePiece()
 	p.request, p.body, p.began = call, call.Body, time.Now()
-	p.source, p.passedOn = source, true
+	p.source, p.passedOn = source, call.Onward()
 	p.done = func(code wire.Code, header []byte, body buf.Buf) {
 		if code == wire.TimedOut { // the sender keeps its own deadline, and this gateway may only be stopping
 			code = wire.NoRoute
@@ -48,6 +48,7 @@ func (g *Gateway) handleForward(call *link.Request, source source) {
 			p.timed.Arrived -= p.round.askTook // or its sender would take that for a queue in the network
 			header = append(p.timed.Append(space[:0]), header...)
 		}
+		p.trace.End()
 		call.Reply(code, header, body)
 	}
 	origin, code := wire.ParseForward(call.Header, &p.io)
@@ -72,6 +73,7 @@ func (g *Gateway) handleForward(call *link.Request, source source) {
 	p.opened, p.again = origin.Opened, origin.Again
 	p.io.Epoch, p.deadline = 0, p.began.Add(turnOf(g.member.View().Settings.StallAfter))
 	g.pipeline.counts.forwarded.Add(1)
+	p.trace = g.dispatcher.phases.Begin(p.io.Op.Writes(), p.io.Length)
 	g.dispatcher.submit(p)
 }
 

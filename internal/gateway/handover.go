@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,6 +49,8 @@ type handover struct {
 	// When it last tried a gateway, and when it must next ping the spares.
 	triedAt, pingAt time.Time
 	rescuesFrom     time.Time // see rescuePause
+	// shunned has the gateways that were left for being late, and until when. A narrow one answers pings as promptly as any.
+	shunned map[string]time.Time
 }
 
 // candidate is a gateway that a handover has a link to, or wants one.
@@ -130,7 +133,7 @@ func (h *handover) nearest(unit cluster.UnitID) (_ *candidate, untried bool) {
 func (h *handover) current() *candidate { return h.near[0] }
 
 func (h *handover) promptSpare() *candidate {
-	return h.spare(func(c *candidate) bool { return fresh(c) && !overdue(c.peer) })
+	return h.spare(func(c *candidate) bool { return h.fresh(c) && !overdue(c.peer) })
 }
 
 func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {
@@ -195,28 +198,32 @@ func (h *handover) tend(now time.Time) {
 	if len(h.near) == 0 && !h.tryNext() {
 		return
 	}
-	if i := slices.IndexFunc(h.awaited, h.answers); i >= 0 && h.spare(fresh) == nil {
+	if i := slices.IndexFunc(h.awaited, h.answers); i >= 0 && h.spare(h.fresh) == nil {
 		h.bringNear(h.awaited[i])
 	}
 	current := h.near[0]
-	lost, spare := suspect(current.peer), h.spare(fresh)
+	lost, spare := suspect(current.peer), h.spare(h.fresh)
 	if lost && spare == nil {
-		spare = h.spare(func(*candidate) bool { return true })
+		mayBeHiccup := current.peer.Evidence().Unanswered < wire.Hiccup
+		spare = h.spare(func(c *candidate) bool { return !mayBeHiccup || !h.shuns(c) })
 	}
 	moves := spare != nil && (lost || current.failed)
 	if h.left != nil {
 		h.tellLeft(current, lost, moves)
+	}
+	if moves && lost {
+		h.shun(current.name, timing.Retry)
 	}
 	if moves {
 		current.failed = true
 		current.peer.Probe() // or its silence would be forgotten
 		h.use(spare)
 	}
-	spare = h.spare(fresh)
+	spare = h.spare(h.fresh)
 	switch {
 	case spare != nil:
 		h.near, h.next = append(h.near[:1], spare), slices.Index(h.gateways, spare.name)+1
-	case slices.ContainsFunc(h.near[1:], func(c *candidate) bool { return !c.failed && !suspect(c.peer) }): // its answer is on the way
+	case slices.ContainsFunc(h.near[1:], func(c *candidate) bool { return h.fresh(c) && !suspect(c.peer) }): // its answer is on the way
 	case now.Sub(h.triedAt) >= AskNextAfter/2 && h.pace.AllowN(now, 1):
 		h.triedAt = now
 		h.tryNext()
@@ -257,7 +264,19 @@ func (h *handover) answers(c *candidate) bool {
 	return !suspect(c.peer) && h.link.Answered(c.name) < lostAfter
 }
 
-func fresh(c *candidate) bool { return !c.failed }
+func (h *handover) fresh(c *candidate) bool { return !c.failed && !h.shuns(c) }
+
+func (h *handover) shuns(c *candidate) bool { return time.Now().Before(h.shunned[c.name]) }
+
+// shun keeps a hiccup of the next gateway from sending the pieces back.
+func (h *handover) shun(name string, lasts time.Duration) {
+	now := time.Now()
+	maps.DeleteFunc(h.shunned, func(_ string, until time.Time) bool { return until.Before(now) })
+	if h.shunned == nil {
+		h.shunned = map[string]time.Time{}
+	}
+	h.shunned[name] = now.Add(max(lasts, h.shunned[name].Sub(now)))
+}
 
 // use makes a gateway the current one.
 func (h *handover) use(c *candidate) {

@@ -223,11 +223,7 @@ func (h *hedger) send(p *piece, unit *route, to *cluster.Node, against cluster.N
 		return
 	}
 	header := wire.AppendHead(io.Append(room[:0]), unit.agreed)
-	if p.passedOn {
-		call.id = call.peer.Pass(wire.KindHedge, header, buf.Buf{}, done)
-	} else {
-		call.id = call.peer.Call(wire.KindHedge, header, buf.Buf{}, done)
-	}
+	call.id = call.peer.Pass(p.passedOn, wire.KindHedge, header, buf.Buf{}, done)
 }
 
 // replied takes the answer to a hedge. After any refusal the primary has the last word.

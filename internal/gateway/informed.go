@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"slices"
+	"cmp"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -60,6 +60,8 @@ func (c *coverage) includes(io *wire.IO) bool {
 type insight struct {
 	// writer has the writes of a read's client, in the process that has the connection. It is nil for one that may only read.
 	writer *numbering
+	// accounted is set for a read that has waited for its writes, to what accountsFor said then. See overlap.go.
+	accounted cluster.Generation
 	// tenure is the one that the piece was submitted in, if its client could be informed in that.
 	tenure *cluster.Tenure
 	// informed is set if it was, and term is then the coverage's.
@@ -71,8 +73,8 @@ type insight struct {
 
 // nameWriter has an owner's read name its generation, as it is submitted.
 func (d *dispatcher) nameWriter(p *piece) {
-	if p.insight.writer != nil && d.readsNameWriters {
-		p.io.Writer.Generation = p.insight.writer.accountsFor(&p.io)
+	if in := &p.insight; in.writer != nil && d.readsNameWriters {
+		p.io.Writer.Generation = cmp.Or(in.accounted, in.writer.accountsFor(&p.io))
 	}
 }
 
@@ -86,13 +88,14 @@ func (p *piece) overtaken() bool {
 // accountsFor returns an owner's generation, if each of its writes to a read's blocks has succeeded. Otherwise it returns zero.
 // A write that has failed may land until one from beyond the barrier succeeds, whose receipt then covers it.
 func (n *numbering) accountsFor(read *wire.IO) cluster.Generation {
-	const within = cluster.BlockSize - 1
-	from, to := read.Offset&^within, (read.Offset+read.Length+within)&^within
-	overlaps := func(o opened) bool { return o.from < to && from < o.to }
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	s := n.units[read.Unit]
-	if s != nil && (s.barrier != 0 && s.succeeded <= s.barrier || slices.ContainsFunc(s.open, overlaps)) {
+	return n.accountsIn(n.units[read.Unit], read)
+}
+
+// accountsIn needs the lock. The sequence may be nil.
+func (n *numbering) accountsIn(s *sequence, read *wire.IO) cluster.Generation {
+	if s != nil && (s.barrier != 0 && s.succeeded <= s.barrier || s.writesTo(read.Offset, read.Length, s.last)) {
 		return 0
 	}
 	return n.generation

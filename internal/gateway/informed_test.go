@@ -103,7 +103,7 @@ func TestAReadWaitsForNoCompanyFromInformedOnes(t *testing.T) {
 		p.flow, p.insight.informed = reads, true
 		r.d.pieces.push(p)
 	}
-	if company := r.company(newPiece(wire.IO{Op: wire.Read}, terms{})); company != 0 {
+	if company := r.company(); company != 0 {
 		t.Errorf("it waits for %d others", company)
 	}
 }

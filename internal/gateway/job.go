@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/spent"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
@@ -25,6 +26,7 @@ type job struct {
 	part    [1]buf.Buf // backs parts, if that is enough
 	maps    [][]wire.Extent
 	started bool
+	trace   *spent.Trace
 
 	// A limited job's work is held until its limits allow it. heldRange is its request's, which may be reused before the job has left its line.
 	limited   bool
@@ -124,7 +126,7 @@ func (j *job) submitAll(began time.Time) {
 // submit puts a piece in line, whose answer goes to this place in parts or maps. It returns the piece's length.
 func (j *job) submit(i int, p *piece, began time.Time) int64 {
 	length := p.io.Length
-	p.givenUp = &j.e.ended
+	p.givenUp, p.trace = &j.e.ended, j.trace
 	j.left.Add(1)
 	if j.limited {
 		j.held = append(j.held, work{job: j, place: i, whole: p})
@@ -235,6 +237,7 @@ func (j *job) release() {
 	if code != wire.OK && j.e.failures != nil && !j.e.ended.Load() {
 		j.e.failures.failed(j, code)
 	}
+	j.traceReply()
 	switch {
 	case code == wire.OK && op == frontend.OpRead:
 		j.req.DoneRead(j.parts...)

@@ -102,6 +102,7 @@ func (g *Gateway) Collector() prometheus.Collector {
 	registry.MustRegister(prometheus.CollectorFunc(g.collectTotals), topClients{&g.pipeline.traffic}, prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "causeway_gateway_clients", Help: "Open NBD connections."},
 		func() float64 { return float64(c.clients.Load()) }))
+	registry.MustRegister(g.dispatcher.phases.Collector("causeway_gateway", phasesHelp))
 	return registry
 }
 

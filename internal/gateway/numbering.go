@@ -55,6 +55,7 @@ type sequence struct {
 	// succeeded is the highest number that has.
 	succeeded uint64
 	held      []*piece // in order
+	reads     []*heldRead
 	// yielded are the writes that await an absent copy, and behind are the later ones that they hold up, in order. See yieldNumber.
 	yielded, behind []*piece
 }
@@ -211,7 +212,8 @@ func (n *numbering) finish(s *sequence, p *piece, done outcome, code wire.Code, 
 	if code == wire.TimedOut && p.yieldsNumber {
 		s.suspect(p)
 	}
-	released := n.release(s, code == wire.OK)
+	released := n.releaseReads(s)
+	released = append(released, n.release(s, code == wire.OK)...)
 	n.mu.Unlock()
 	done(code, header, buf.Buf{})
 	for _, next := range expired {

@@ -8,6 +8,7 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
 )
 
 // A clone's unit says which blocks it leaves to its parent, and the gateway that routes the piece fetches those.
@@ -19,6 +20,8 @@ type heir struct {
 	d      *dispatcher
 	p      *piece
 	parent cluster.Parent
+	// base is set if that is an archive to which the piece's own unit has shed its blocks. See shed.go.
+	base cluster.Nonce
 }
 
 // reply is a piece's outcome. Its body must be released.
@@ -30,13 +33,18 @@ type reply struct {
 
 // inherit runs as a piece is submitted. If that is a clone's, its outcome will have the parent's part too.
 func (d *dispatcher) inherit(p *piece) {
-	c := d.ancestry.clones[p.io.Unit.Volume()]
+	var parent cluster.Parent
+	if c := d.ancestry.clones[p.io.Unit.Volume()]; c != nil {
+		parent, p.io.ReadsBases = c.parent, p.io.ReadsBases || c.mayHaveBase
+	}
+	inherits := parent.Volume != 0 || p.io.ReadsBases
 	// A map of layer 0 tells a flattening what is still inherited. It must say so through any gateway that passes it on.
-	if c == nil || p.withoutParent || p.io.Snapshot == cluster.Bottom {
+	if !inherits || p.withoutParent || p.io.Snapshot == cluster.Bottom {
 		return
 	}
-	h, done := heir{d, p, c.parent}, p.done
-	p.passedOn = false // the answer is opened here
+	ofClone, done := heir{d: d, p: p, parent: parent}, p.done
+	passedOn := p.passedOn
+	p.passedOn = link.Onward{} // the answer is opened here
 	p.done = func(code wire.Code, header []byte, body buf.Buf) {
 		own := reply{code, header, body}
 		if p.seeksRoute || !own.needsParent(&p.io) {
@@ -44,8 +52,13 @@ func (d *dispatcher) inherit(p *piece) {
 			return
 		}
 		p.reusable, own.header = nil, slices.Clone(header) // the piece outlasts its answer
+		h, known := ofClone.onBase(own.base(&p.io))
+		if !known {
+			go h.finish(reply{code: wire.NotFound}, done)
+			return
+		}
 		if p.io.Op == wire.Read && wire.Overlay(body.B).Empty(&p.io) {
-			h.leaveToAncestor(own.header, done)
+			h.leaveToAncestor(own.header, passedOn, done)
 			return
 		}
 		body.Retain()
@@ -58,13 +71,16 @@ func (d *dispatcher) inherit(p *piece) {
 }
 
 // leaveToAncestor completes a read of which the clone has no block. That is the usual case, so it takes a goroutine only after a failure.
-func (h heir) leaveToAncestor(ownHeader []byte, done outcome) {
-	if h.p.child != nil {
+func (h heir) leaveToAncestor(ownHeader []byte, passedOn link.Onward, done outcome) {
+	if h.p.child != nil && h.base == 0 {
 		h.d.notePassed(h.p)
 	}
 	p, sentAt := sparePiece(), h.d.admission.now()
 	offset, length := h.p.io.Offset, h.p.io.Length
 	h.aimAtParent(p, wire.Read, offset, length)
+	if h.base != 0 {
+		p.passedOn = passedOn
+	}
 	passesOver := h.passOver(p)
 	p.done = func(code wire.Code, _ []byte, body buf.Buf) {
 		h.heardFrom(p, sentAt, code)
@@ -88,7 +104,9 @@ func (h heir) leaveToAncestor(ownHeader []byte, done outcome) {
 
 // finish ends the first piece.
 func (h heir) finish(whole reply, done outcome) {
-	if whole.code == wire.NotFound { // the clone may have been flattened meanwhile, and its parent deleted
+	if whole.code == wire.NotFound && h.base != 0 {
+		whole = h.askUnitAgain()
+	} else if whole.code == wire.NotFound { // the clone may have been flattened meanwhile, and its parent deleted
 		again := h.repeat()
 		again.withoutParent = true
 		whole = h.call(again)
@@ -162,7 +180,7 @@ func (h heir) completeMap(own reply) reply {
 		return reply{code: code}
 	}
 	for i := range extents {
-		extents[i].Inherited = false
+		extents[i].Inherited, extents[i].Base = false, 0
 	}
 	return reply{header: wire.Marshal(extents)}
 }
@@ -241,6 +259,7 @@ func (h heir) copyUp(offset, length int64) wire.Code {
 func (h heir) fill(offset, length int64, data buf.Buf) wire.Code {
 	p := h.piece(wire.IO{Op: wire.Fill, Unit: h.p.io.Unit, Offset: offset, Length: length, Trims: h.p.io.Trims})
 	p.body = data
+	p.io.FillFrom(h.base)
 	return h.call(p).code
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/spent"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
@@ -70,6 +71,7 @@ type terms struct {
 	opened   cluster.Epoch // see wire.Origin
 	// givenUp, which only a client's own request has, is set once its connection has ended. See giveUp.
 	givenUp *atomic.Bool
+	trace   *spent.Trace
 }
 
 // lasting returns the same terms with a new start and deadline.
@@ -122,7 +124,7 @@ type wishes struct {
 	// yieldsNumber is set for a piece that ends with Busy if it must await a copy. See numbering.yieldNumber and heir.readRuns.
 	yieldsNumber bool
 	// passedOn is set if done only hands the answer's body to another link, so that it need not be opened here.
-	passedOn bool
+	passedOn link.Onward
 	// handedOver is set for a piece of an archive that a fenced gateway leaves to another. See archives.go.
 	handedOver bool
 }
@@ -133,15 +135,16 @@ type setbacks struct {
 	refusedAt time.Time // the last time that it was refused, and not just sent elsewhere
 	retryAt   time.Time
 	// busyAt and busyIn are when and in which epoch a primary last said Busy.
-	busyAt     time.Time
-	busyIn     cluster.Epoch
-	timeouts   int  // how often it has left a gateway that was late
-	rescued    bool // see rescue.go
-	raced      bool // see rival.go
-	probing    bool // a read of its first byte is sent in its place, until one is answered. See feedsTheQueue.
-	awaitsCopy bool // it has been refused with wire.AwaitsCopy
-	reread     bool // see reread.go
-	yielded    bool // see yield.go
+	busyAt      time.Time
+	busyIn      cluster.Epoch
+	timeouts    int  // how often it has left a gateway that was late
+	rescued     bool // see rescue.go
+	raced       bool // see rival.go
+	probing     bool // a read of its first byte is sent in its place, until one is answered. See feedsTheQueue.
+	awaitsCopy  bool // it has been refused with wire.AwaitsCopy
+	reread      bool // see reread.go
+	yielded     bool // see yield.go
+	raisedDoubt bool // see doubt.go
 }
 
 // outcome takes a piece's result. It runs once, with no lock held, and borrows header and body.

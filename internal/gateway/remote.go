@@ -142,7 +142,7 @@ func (r *Remote) leaveSlow(gateway string) {
 	if len(h.near) == 0 || h.near[0].name != gateway {
 		return
 	}
-	if spare := h.spare(fresh); spare != nil {
+	if spare := h.spare(h.fresh); spare != nil {
 		h.near[0].failed = true
 		h.use(spare)
 		r.failures.leftSlow(gateway)

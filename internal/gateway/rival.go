@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -85,6 +86,7 @@ func (r *rivalry) end(now time.Time) {
 	if leave := r.policy.End(now); leave && stillRivals {
 		current.failed = current.failed || current.peer == r.slow
 		r.d.changeGateway(r.gateways, r.slow.Name(), r.spare)
+		r.gateways.shun(r.slow.Name(), timing.Memory)
 		r.left(r.slow.Name())
 	}
 	r.slow, r.spare = nil, nil
@@ -95,12 +97,14 @@ func (r *rivalry) rivalOf(slow *link.Peer) *candidate {
 	if current := r.gateways.current(); current.peer != slow {
 		return current
 	}
-	return r.gateways.promptSpare()
+	mayHaveRecovered := r.gateways.spare(func(c *candidate) bool { return !c.failed && !overdue(c.peer) }) // the race will show
+	return cmp.Or(r.gateways.promptSpare(), mayHaveRecovered)
 }
 
 // mayRace reports whether a client's read or write is with a gateway, and has met no trouble other than lateness.
 func (r *rivalry) mayRace(p *piece) bool {
-	untroubled := p.refusals == 0 && !p.probing && r.gateways.preferred.choose(p) == nil
+	partitioned := r.gateways.preferred.choose(p) != nil && r.gateways.current().gaveBack[p.io.Unit]
+	untroubled := p.refusals == 0 && !p.probing && !partitioned
 	return p.to.peer != nil && p.turn.Of.job != nil && p.size() > 0 && untroubled
 }
 
@@ -114,11 +118,19 @@ func (r *rivalry) firstLate(now time.Time) *piece {
 	return nil
 }
 
-// begin enters the slow gateway's newest pieces, late or not. They have most of the queue before them.
+// begin enters the slow gateway's largest pieces, late or not, since small ones show no rate. Of those that
+// are equal it takes the newest, which have most of the queue before them.
 func (r *rivalry) begin(room int64, now time.Time) {
-	var bytes int64
-	for p := r.d.pieces.last; p != nil && r.twins < hedge.RacePieces && bytes < room; p = p.before {
+	var pieces []*piece
+	for p := r.d.pieces.last; p != nil; p = p.before {
 		if p.to.peer == r.slow && r.mayRace(p) {
+			pieces = append(pieces, p)
+		}
+	}
+	slices.SortStableFunc(pieces, func(a, b *piece) int { return cmp.Compare(b.cost(), a.cost()) })
+	var bytes int64
+	for _, p := range pieces {
+		if r.twins < hedge.RacePieces && bytes < room {
 			bytes += p.cost()
 			r.enter(p)
 		}

@@ -7,31 +7,27 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/member"
-	"causeway/internal/transport/timing"
 )
 
 // A gateway asks the managers before it sends a piece, and tells them before it answers. member/rounds.go says why.
 // A piece that waits for a round is in no flow and no list. That wait is short, and ends by itself.
-
-// contendedFor is how long a unit's rounds are left to its primary after the managers have refused a receipt. That happens
-// when several gateways tell of the unit's writes at once, and each refusal costs a repeat.
-const contendedFor = 5 * timing.Retry
 
 // rounds holds pieces back for that. The dispatcher's lock guards it. An attachment's is nil, and does nothing.
 type rounds struct {
 	d       *dispatcher
 	routes  *routes
 	tenures tenures
+	// waiting counts the pieces that are asking or telling.
+	waiting int
 }
 
 // unitRounds is what a gateway's rounds have found out about one record of a unit.
 type unitRounds struct {
 	// told is the last receipt that this gateway has had from a copy, and that most managers have had too. A server that forgot
 	// a reply to this process would be stopped by its counts. So the term's other replies here are of the same history.
-	told     wire.Receipt
-	coverage coverage
-	// contendedUntil is on the admission's clock.
-	contendedUntil time.Duration
+	told       wire.Receipt
+	coverage   coverage
+	contention contention
 	// neverReverted is from the primary's last wire.Note.
 	neverReverted bool
 }
@@ -74,31 +70,41 @@ func (r *rounds) asksFirst(p *piece) (waits bool) {
 	case unit == nil, unit.rounds().neverReverted, r.routes.handingOver(), !p.io.Op.HasReceipt():
 	case !mustAsk && !p.io.Op.Writes():
 		p.io.Rounds = wire.ByGateway
-	case r.d.admission.now() < unit.rounds().contendedUntil:
+	case r.d.admission.now() < unit.rounds().contention.until:
 	case mustAsk || unit.rounds().told == wire.Receipt{}: // the managers take no receipt that follows none of theirs
-		return managers.Ask(p.io.Unit, r.company(p), r.await(p, asking))
+		return r.ask(p)
 	case !managers.Late():
 		p.io.Rounds = wire.ByGateway
 	}
 	return false
 }
 
-// company is how many pieces should share a piece's round. It grows with those of its kind that are under way,
-// so the wait is a small share of the time that they take anyway. A few have no wait at all.
-func (r *rounds) company(p *piece) int {
-	const few = 8
-	alike := r.d.pieces.writes
-	if !p.io.Op.Writes() {
-		alike = r.d.pieces.uninformedReads
+// ask returns false if the managers are late.
+func (r *rounds) ask(p *piece) (waits bool) {
+	waits = r.routes.member.Rounds().Ask(p.io.Unit, r.company(), r.await(p, asking))
+	if !waits {
+		r.waiting--
 	}
-	if alike < few {
+	return waits
+}
+
+// company is how many pieces should share a round: half of those under way that may need one. So the wait is a small share of
+// the time that they take anyway. Those that already wait count too, up to a few, beyond which a fuller round saves little.
+// In a gateway with few pieces there is no wait at all.
+func (r *rounds) company() int {
+	const few = 8
+	underWay := &r.d.pieces
+	if underWay.len+r.waiting < few {
 		return 0
 	}
-	return alike / 2
+	alike := underWay.writes + underWay.uninformedReads
+	return max(alike/2, min((alike+r.waiting)/2, few))
 }
 
 func (r *rounds) await(p *piece, s stage) *roundWait {
 	p.stage, p.round.rounds, p.round.p, p.round.began = s, r, p, r.d.admission.now()
+	p.trace.Enter(atManagers)
+	r.waiting++
 	return &p.round
 }
 
@@ -121,6 +127,9 @@ func (r *rounds) note(p *piece, note wire.Note) {
 		unit.rounds().neverReverted = note&wire.NeverReverted != 0
 		if p.io.Rounds == wire.ByServer && p.io.Op.Writes() { // the managers' receipt is no longer this gateway's
 			unit.rounds().coverage = coverage{}
+		}
+		if p.io.Rounds == wire.ByServer && note&wire.NeverReverted == 0 {
+			unit.rounds().contention.serverToldAt = r.d.admission.now()
 		}
 	}
 }
@@ -150,7 +159,7 @@ func (r *rounds) tellsFirst(p *piece, receipt wire.Receipt, body buf.Buf, unused
 	}
 	w := r.await(p, telling)
 	w.receipt, w.body, w.unused = receipt, body.Retain(), unused
-	if !r.routes.member.Rounds().Tell(told, member.Terms{Write: p.io.Op.Writes(), Company: r.company(p)}, w) {
+	if !r.routes.member.Rounds().Tell(told, member.Terms{Write: p.io.Op.Writes(), Company: r.company()}, w) {
 		go w.RoundEnded(member.Outcome{Verdict: member.Late})
 	}
 	return true
@@ -167,11 +176,17 @@ func (w *roundWait) RoundEnded(o member.Outcome) {
 	d, p := w.rounds.d, w.p
 	d.mu.Lock()
 	now := d.admission.now()
+	p.trace.Enter(inQueue)
+	w.rounds.waiting--
 	if p.stage == asking {
+		w.askTook += now - w.began
+		if o.Verdict == member.Heard && w.isOutdated(now) && w.rounds.ask(p) {
+			d.mu.Unlock()
+			return
+		}
 		if o.Verdict == member.Heard {
 			w.takeAsked(o)
 		}
-		w.askTook = now - w.began
 		d.startAndUnlock(p)
 		return
 	}
@@ -181,8 +196,8 @@ func (w *roundWait) RoundEnded(o member.Outcome) {
 		unit.rounds().noteTold(w.receipt)
 		w.rounds.inform(p, w.receipt)
 	case o.Verdict == member.Refused:
-		unit.rounds().told, unit.rounds().contendedUntil = wire.Receipt{}, now+contendedFor
-		unit.rounds().coverage = coverage{}
+		unit.rounds().told, unit.rounds().coverage = wire.Receipt{}, coverage{}
+		unit.rounds().contention.noteRefused(now, w.rounds.isOwners(p))
 	}
 	if o.Verdict != member.Heard {
 		w.repeat(o)

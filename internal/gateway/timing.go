@@ -13,6 +13,9 @@ const (
 	// restPerPiece makes reviews rarer when very many pieces are under way. A review holds the lock that every answer needs,
 	// and spends a small part of this on each piece.
 	restPerPiece = 2 * time.Microsecond
+	// On a machine that is short of processors, every piece is slow, and a review spends most of that on each. So the rest
+	// grows five times as fast until it is busyRest. Only a gateway with a backlog has so many pieces that this counts.
+	busyRest = 3 * reviewEvery
 	// A refused piece is sent again after its age divided by backoffShare, so a retry adds little to any stall.
 	// maxBackoff bounds that, and with it how long after a heal a piece is still waiting.
 	backoffShare, maxBackoff = 16, timing.Beat / 4
@@ -29,3 +32,9 @@ const (
 
 	beatEvery, grace = timing.Beat, timing.Grace
 )
+
+// restBetweenReviews takes the number of pieces that are under way.
+func restBetweenReviews(pieces int) time.Duration {
+	rest := time.Duration(pieces) * restPerPiece
+	return max(reviewEvery, min(5*rest, busyRest), rest)
+}

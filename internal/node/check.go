@@ -37,7 +37,7 @@ func CheckRack(ctx context.Context, settings *config.Node) error {
 	err = askAboutRack(ctx, settings, directory)
 	if errors.Is(err, ErrNoManager) && isTurnedAway(ctx, settings) {
 		return settings.Blame("credential", fmt.Errorf("the managers hang up on it, as they do once it is revoked: "+
-			"see `causeway credential revoked`, and run `causeway credential renew %s`", settings.Self.Name))
+			"see `causeway credential revoked`, and run `causeway credential renew %s`", settings.Credentials.Identity().Name))
 	}
 	return err
 }
@@ -45,9 +45,12 @@ func CheckRack(ctx context.Context, settings *config.Node) error {
 func askAboutRack(ctx context.Context, settings *config.Node, directory *wire.CheckedDisk) error {
 	ctx, cancel := context.WithTimeout(ctx, checkWait)
 	defer cancel()
-	l := link.New(link.Config{Self: settings.Self.Identity, Network: link.TCP{Source: settings.SourceIP},
-		Security: link.TLS(settings.Credentials), Log: slog.New(slog.DiscardHandler)})
+	l := link.New(link.Config{Self: settings.Credentials.Identity(), Network: link.TCP{Source: settings.SourceIP},
+		Security: link.TLS(settings.Credentials), Bays: settings.HasBays(), Log: slog.New(slog.DiscardHandler)})
 	defer l.Close()
+	if settings.HasBays() {
+		l = l.OpenBay(settings.Bay(), 0)
+	}
 	managers := config.Addresses(cluster.Manager, settings.Managers)
 	l.Learn(managers...)
 	site := wire.Site{Address: settings.Self, Kernel: nameKernel(), System: nameSystem(settings)}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
@@ -18,7 +19,7 @@ func CheckPorts(ctx context.Context, settings *config.Node) error {
 		err := host.TryTCP(address)
 		if errors.Is(err, host.ErrInUse) {
 			name := serverAt(ctx, settings, address)
-			if name == settings.Self.Name || name == "" && disk.IsLocked(settings.Dir) {
+			if name == settings.Self.Name || name == "" && hasProcess(settings) {
 				runs, err = true, nil
 			}
 		}
@@ -30,10 +31,15 @@ func CheckPorts(ctx context.Context, settings *config.Node) error {
 		return nil
 	}
 	err := host.TryTCP(settings.Health.Listen)
-	if err == nil || errors.Is(err, host.ErrInUse) && (runs || disk.IsLocked(settings.Dir)) {
+	if err == nil || errors.Is(err, host.ErrInUse) && (runs || hasProcess(settings)) {
 		return nil
 	}
 	return settings.Blame("health.listen", err)
+}
+
+// hasProcess reports whether one runs on any of the settings' directories.
+func hasProcess(settings *config.Node) bool {
+	return slices.ContainsFunc(settings.Servers(), func(s *config.Node) bool { return disk.IsLocked(s.Dir) })
 }
 
 // serverAt names this cluster's server that listens at an address, if any.

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/frontend/core"
@@ -19,6 +20,7 @@ import (
 )
 
 func (p *process) runGateway(ctx context.Context) error {
+	buf.Skew()
 	backend, budget := newJoining(ctx), core.NewBudget(p.log)
 	frontEnds, err := p.gatewayFrontEnds(backend, budget)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/gateway"
+	"causeway/internal/storage/server"
 	"causeway/internal/transport/link"
 )
 
@@ -30,6 +31,7 @@ type health struct {
 	registry    *prometheus.Registry
 	credentials *pki.Credentials
 	service     atomic.Pointer[service] // nil until the node has joined
+	bays        *bays                   // takes the place of service, if set
 }
 
 var errJoining = errors.New("not joined yet: waiting for a quorum of managers")
@@ -43,14 +45,15 @@ func newHealth(settings *config.Node, l *link.Node, version string) *health {
 		prometheus.Labels{"node": settings.Self.Name, "role": string(settings.Self.Role), "rack": settings.Rack, "version": version},
 		func() float64 { return 1 })
 	gauge("node_healthy", "1 if the node passes its health check.", nil, func() float64 {
-		if h.healthy() != nil {
+		if h.healthy("") != nil {
 			return 0
 		}
 		return 1
 	})
 	gauge("credential_expiry_timestamp_seconds", "When the node's credential expires.", nil,
 		func() float64 { return float64(settings.Credentials.Certificate().NotAfter.Unix()) })
-	h.registry.MustRegister(linkCollector{l}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	h.registry.MustRegister(linkCollector{l}, runtimeCollector(), processorWaitCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return h
 }
 
@@ -59,30 +62,44 @@ func (h *health) watch(s service) {
 	h.service.Store(&s)
 }
 
-func (h *health) joined() error {
-	if h.service.Load() == nil {
+func (h *health) watchBays(b *bays) {
+	h.registry.MustRegister(prometheus.CollectorFunc(b.collect)) // while no disk is listed, so that it describes nothing and may export anything
+	h.bays = b
+}
+
+// joined, like healthy, may be given the name of one bay's server.
+func (h *health) joined(only string) error {
+	switch {
+	case h.bays != nil:
+		return h.bays.check(only, func(*server.Server) error { return nil })
+	case h.service.Load() == nil:
 		return errJoining
 	}
 	return nil
 }
 
-func (h *health) healthy() error {
+func (h *health) healthy(only string) error {
 	if err := h.credentials.CheckDates(); err != nil {
 		return err
 	}
-	if err := h.joined(); err != nil {
+	if h.bays != nil {
+		return h.bays.check(only, (*server.Server).Healthy)
+	}
+	if err := h.joined(only); err != nil {
 		return err
 	}
 	return (*h.service.Load()).Healthy()
 }
 
 // serves is the check for a floating address, which only a gateway has.
-func (h *health) serves() error {
-	if err := h.joined(); err != nil {
+func (h *health) serves(string) error {
+	if err := h.joined(""); err != nil {
 		return err
 	}
-	if g, isGateway := (*h.service.Load()).(*gateway.Gateway); isGateway {
-		return g.Serves()
+	if s := h.service.Load(); s != nil {
+		if g, isGateway := (*s).(*gateway.Gateway); isGateway {
+			return g.Serves()
+		}
 	}
 	return errors.New("only a gateway serves clients")
 }
@@ -96,7 +113,7 @@ func (p *process) serveHealth(ctx context.Context) error {
 		return err
 	}
 	mux := http.NewServeMux()
-	mux.Handle("/livez", check(func() error { return nil }))
+	mux.Handle("/livez", check(func(string) error { return nil }))
 	mux.Handle("/joined", check(p.health.joined))
 	mux.Handle("/healthz", check(p.health.healthy))
 	mux.Handle("/serves", check(p.health.serves))
@@ -111,9 +128,9 @@ func (p *process) serveHealth(ctx context.Context) error {
 }
 
 // check answers any method, since HAProxy's default is OPTIONS.
-func check(f func() error) http.HandlerFunc {
-	return func(w http.ResponseWriter, _ *http.Request) {
-		if err := f(); err != nil {
+func check(f func(server string) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := f(r.URL.Query().Get("server")); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}

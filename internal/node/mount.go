@@ -1,6 +1,8 @@
 package node
 
 import (
+	"log/slog"
+
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/storage/mount"
@@ -15,12 +17,12 @@ func CheckDisk(settings *config.Node) error {
 	return err
 }
 
-// checkedDisk returns nil for a gateway, which stores nothing.
+// checkedDisk returns nil for a gateway, which stores nothing, and for a whole list of disks. Each of those has a note of its own.
 func checkedDisk(settings *config.Node) (*mount.Guard, error) {
 	if settings.Dir == "" {
 		return nil, nil
 	}
-	guard, err := mount.New(settings.Self.Name, settings.Path(), settings.Dir)
+	guard, err := mount.New(settings.Self.Name, settings.Bay().In(settings.Path()), settings.Dir)
 	if err == nil {
 		err = guard.Check()
 	}
@@ -31,13 +33,13 @@ func checkedDisk(settings *config.Node) (*mount.Guard, error) {
 }
 
 // guardDisk is CheckDisk for a start, which also notes where the disk is for the next one.
-func (p *process) guardDisk() error {
-	guard, err := checkedDisk(p.settings)
+func guardDisk(settings *config.Node, log *slog.Logger) error {
+	guard, err := checkedDisk(settings)
 	if guard == nil {
 		return err
 	}
 	if err := guard.Remember(); err != nil {
-		p.log.Warn("cannot note where the data disk is mounted, so only /etc/fstab can stop a start without it", "error", err)
+		log.Warn("cannot note where the data disk is mounted, so only /etc/fstab can stop a start without it", "error", err)
 	}
 	return nil
 }

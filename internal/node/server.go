@@ -6,38 +6,50 @@ import (
 
 	"causeway/internal/base/disk"
 	"causeway/internal/base/portcloser"
+	"causeway/internal/cluster/config"
 	"causeway/internal/storage/server"
 )
 
 func (p *process) runServer(ctx context.Context) error {
-	kind, err := checkFileSystem(p.settings)
-	if err != nil {
-		return err
-	}
-	paceCollector(p.settings.MemoryBytes)
+	paceCollector(func() int64 { return p.settings.MemoryBytes })
 	closePorts := sync.OnceFunc(p.startPortCloser())
 	defer closePorts()
+	return p.serve(ctx, p.settings, server.Config{Link: p.link, FS: disk.OS(p.settings.Dir), Log: p.log}, func(s *server.Server) {
+		p.server.Store(s)
+		p.joined(s)
+	}, func() {
+		closePorts()
+		p.link.Close()
+	})
+}
+
+// serve completes a server's Config from its settings, and runs it until ctx ends. It calls joined once the server runs.
+// It calls leave before it closes the store, which takes a tenth of a second or more.
+// A server that answered pings meanwhile would have its partners wait for it.
+func (p *process) serve(ctx context.Context, settings *config.Node, c server.Config, joined func(*server.Server), leave func()) (err error) {
+	if c.Kind, err = checkFileSystem(settings); err != nil {
+		return err
+	}
+	memory := shareMemory(settings.MemoryBytes)
+	c.Self, c.Managers, c.Procs = settings.Self, p.managers, &p.procs
+	c.ReadAhead, c.SumCache, c.Capacity = memory.readAhead, memory.checksums, settings.CapacityBytes
+	c.NeverPutBack, c.Kernel, c.System = settings.NeverPutBack, nameKernel(), nameSystem(settings)
+
 	// A stop interrupts the start, but a server that runs has last words for the log.
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	started := context.AfterFunc(ctx, stop)
-	memory := shareMemory(p.settings.MemoryBytes)
-	s, err := server.Start(running, server.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers,
-		ReadAhead: memory.readAhead, SumCache: memory.checksums, NeverPutBack: p.settings.NeverPutBack,
-		FS: disk.OS(p.settings.Dir), Kind: kind, Kernel: nameKernel(), System: nameSystem(p.settings), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
+	s, err := server.Start(running, c)
 	if err != nil {
 		return err
 	}
 	started()
 	defer s.Close()
-	p.server.Store(s)
-	p.joined(s)
+	joined(s)
 	<-ctx.Done()
 	s.PrepareToStop()
 	stop()
-	// Closing the store takes a tenth of a second or more. A server that answered pings meanwhile would have its partners wait for it.
-	closePorts()
-	p.link.Close()
+	leave()
 	return nil
 }
 

@@ -6,20 +6,32 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 
 <!-- generated: titles -->
 - [A catalog of edits](a-catalog-of-edits.md)
+- [A cheaper cipher for large bodies](a-cheaper-cipher.md)
+- [A convoy in one stream](a-convoy-in-one-stream.md)
+- [A fleet against its targets](a-fleet-against-its-targets.md)
+- [A fleet that kept its managers late](a-fleet-that-kept-its-managers-late.md)
+- [A kernel's word for a paused manager](a-kernels-word-for-a-paused-manager.md)
+- [A kill among machines](a-kill-among-machines.md)
+- [A late leader still convicts](a-late-leader-still-convicts.md)
 - [A lease for pairs, built and undone](a-lease-for-pairs.md)
+- [A lost rack's bystanders](a-lost-racks-bystanders.md)
 - [A manual that a stranger can act on](a-manual-to-act-on.md)
 - [The owners' rules have a package of their own](a-package-for-owners.md)
+- [A wrong drop onto a primary that cannot write](a-primary-that-cannot-write.md)
 - [An only copy asks a quorum at each read, and has no lease](a-quorum-for-each-read.md)
 - [A rack at full size](a-rack-at-full-size.md)
 - [A rack is given up as one](a-rack-is-given-up-as-one.md)
 - [A rack's return](a-racks-return.md)
 - [`attach` races a slow gateway against its spare](a-sick-gateway.md)
+- [A copy that was 16 times too slow](a-slow-copy.md)
+- [A standby file server, and encrypted disks](a-standby-file-server.md)
 - [A tag names one cache](a-tag-names-one-cache.md)
 - [A window for an archive's upkeep](a-window-for-archives.md)
 - [Accepting a loss, and restoring the managers](accepted-losses.md)
 - [Groups in access lists](access-groups.md)
 - [Operators' calls: race the managers, and let the log ignore repeats](admin-api.md)
 - [Aiming random faults at operations](aimed-faults.md)
+- [An independent tester's aim at rounds, deputies, `recover` and shedding](aiming-at-rounds-deputies-and-archives.md)
 - [What a copy costs, and allocating ahead](allocating-ahead.md)
 - [Deadlines allow for the longest queue](allowing-for-queues.md)
 - [How fast to approve degraded writes](approval-speed.md)
@@ -48,13 +60,18 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [How soon a silent server is given up](deaths.md)
 - [Reading a deep clone](deep-clones.md)
 - [The demo judges every decision, not just the verdict that it shows](demo.md)
+- [Deputies on many machines](deputies-on-many-machines.md)
 - [Detours: time out, then switch](detours.md)
 - [Calls to the disk, and Go's monitor thread](disk-calls.md)
+- [Every path, on sizes that nobody tuned to](every-path-timed.md)
 - [Closing the stated limits](evidence-of-loss.md)
 - [Failover amnesia](failover-amnesia.md)
 - [Faster tests, with none left out](fast-tests.md)
+- [Fewer rounds, and what is left of a small request](fewer-rounds.md)
 - [Figures up to 599d1b62](figures-up-to-599d1b62.md)
+- [Figures up to 95aa1a47](figures-up-to-95aa1a47.md)
 - [Figures up to b302a5a5](figures-up-to-b302a5a5.md)
+- [Figures up to c37613af](figures-up-to-c37613af.md)
 - [Figures up to ca46262b, and the noisy runs after it](figures-up-to-ca46262b.md)
 - [Detours and failover on separate machines](fleet-on-separate-machines.md)
 - [A rack's loss and return in a fleet](fleet-returns.md)
@@ -84,6 +101,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Large requests, and their floor](large-requests-and-their-floor.md)
 - [Writes that arrive twice, or late](late-writes.md)
 - [A peer that is only late gets a wait](lateness-gets-a-wait.md)
+- [Lending pages to a socket](lending-pages.md)
 - [Fixing bugs without stopping the cluster](level-7.md)
 - [Level 8, and what became of level 6](level-8.md)
 - [Upgrades that stop nobody: a level in the log](levels.md)
@@ -96,13 +114,15 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [The managers hear of each write before it is acknowledged](managers-as-witnesses.md)
 - [One server with every unit](many-units.md)
 - [The mechanisms at b302a5a5, with their timers](mechanisms-at-b302a5a5.md)
+- [A copy that has forked mends itself from the log](mending-from-the-log.md)
 - [Repairing and moving shards](moving-shards.md)
 - [Multipath by ALUA: a model and a plan](multipath.md)
 - [Loss is called loss](naming-loss.md)
 - [NBD back-pressure: two pools, and eviction only under need](nbd-back-pressure.md)
 - [Block status, one extent at a time](one-extent-at-a-time.md)
 - [A restore follows one history](one-history-for-a-restore.md)
-- [One process for each machine: measured, and not built](one-process-for-each-machine.md)
+- [One process for each machine](one-process-for-each-machine.md)
+- [One scheduler for a server's background work](one-scheduler-for-background-work.md)
 - [One stream](one-stream.md)
 - [Refusing or undoing an operator's mistakes](operator-mistakes.md)
 - [A greedy client or a narrow port should hurt nobody else](overload.md)
@@ -116,6 +136,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [One budget for probes](probe-budget.md)
 - [Promises that had been weakened](promises-that-had-been-weakened.md)
 - [Quick drops that are undone as the copy wakes](quick-drops.md)
+- [Hung disks and narrow ports, with two copies](racing-a-deputy.md)
 - [Reading ahead](read-ahead.md)
 - [Read errors](read-errors.md)
 - [What reading found that random faults had not](reading-for-faults.md)
@@ -123,8 +144,10 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Reads beside stalled writes](reads-beside-stalled-writes.md)
 - [How fast a unit gets its second copy back](rebuild-pace.md)
 - [The managers keep each unit's highest receipt](receipts-at-the-managers.md)
+- [Following the recipes, and aiming at lent pages, lists of disks and full archives](recipes-bays-and-full-archives.md)
 - [Releasing a volume, and changing its access](releasing-a-volume.md)
 - [Renaming a volume](rename.md)
+- [Repairing a block from a deputy's log](repair-from-the-deputy.md)
 - [The replica protocol as a pure core](replica-core.md)
 - [Keeping two copies equal](replication.md)
 - [Report storms](report-storms.md)
@@ -132,11 +155,14 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A server's return](returns.md)
 - [Operators' roles](roles.md)
 - [Room for the index](room-for-the-index.md)
+- [Rounds among jitter](rounds-among-jitter.md)
+- [Rebuilding a shard round a lost block](salvaging-a-shard.md)
 - [Reading a range that lies in many layers](scattered-reads.md)
 - [A learner is sealed only once it keeps up](sealing-late.md)
+- [Sealing past the cache](sealing-past-the-cache.md)
 - [Sealing a detour](sealing.md)
 - [Separate machines: what the lab could not show](separate-machines.md)
-- [Shedding blocks to an archive: the model](shedding-to-an-archive.md)
+- [Shedding blocks to an archive](shedding-to-an-archive.md)
 - [Shortages, full disks and missing disks](short-of-resources.md)
 - [A shorter manual, and the cases that left it](shorter-manual.md)
 - [Showing 48,000 links so that one cable stands out](showing-the-matrix.md)
@@ -147,6 +173,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Slow servers](slow-servers.md)
 - [The path of a healthy small request](small-requests.md)
 - [Snapshots as layers](snapshots.md)
+- [Spreading new volumes](spreading-new-volumes.md)
 - [Copies that stay behind, and moves by real size](stalled-copies.md)
 - [The stall table: how it is measured, and what it found](stalls.md)
 - [Detours over standing links](standing-links.md)
@@ -160,6 +187,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Tests that had been loosened](tests-that-had-been-loosened.md)
 - [The deputy, and relief from its log](the-deputy.md)
 - [The field's words replace private ones](the-fields-words.md)
+- [The last check of the release after ca46262b](the-last-check.md)
 - [Dropping only the odd one out](the-odd-one-out.md)
 - [A page that names the victim and the cause](the-page.md)
 - [The work of a lost rack](the-work-of-a-lost-rack.md)
@@ -171,13 +199,20 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [TLS for clients](tls-for-clients.md)
 - [Backups that can be trusted: watched, encrypted and archived](trusting-backups.md)
 - [The cipher and the block checksum in vector instructions](vector-cipher.md)
+- [Video for each core: the aims, and what stands in their way](video-for-each-core.md)
 - [Video from disk](video.md)
 - [Stopping a node that was resumed from a snapshot](vm-generations.md)
 - [Waiting is not failing](waiting-is-not-failing.md)
+- [What a fault costs now, and why the rest is missed](what-a-fault-costs-now.md)
 - [What a restore believes](what-a-restore-believes.md)
 - [What is left to gain in a server's store](what-is-left-in-a-server.md)
 - [Wrong answers that no node can know to be wrong](what-no-node-can-know.md)
+- [When most managers die, writes stall for 200 ms](when-most-managers-die.md)
 - [Where a cut's time goes](where-a-cuts-time-goes.md)
+- [Where a pause's time goes](where-a-pauses-time-goes.md)
+- [Where a request's time goes](where-a-requests-time-goes.md)
+- [Where a video read's time goes](where-a-video-reads-time-goes.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Counting what each client gets](who-is-hurt.md)
 - [Who opened which volume](who-opened-a-volume.md)
 - [Whose word counts](whose-word-counts.md)

@@ -34,4 +34,13 @@ So all three cases use a plain release, and differ in when to readmit.
 - Playing the power cut in a lab showed that the order of the commands matters. `status` names absent servers and gateways only once `managers release` has given it a leader.
 - The runbook had no section on a pause.
 
-No reader without the code has yet tried the new pages.
+## A stranger's trial
+
+A model that had read no code explained a pause, a power cut and a hand-over from the manual, and followed their recipes on a lab, and those of backups and archives. All worked, and it mended a dozen passages. It did not try systemd's timers, S3, Samba, dm-crypt or kernel mounts.
+These messages misled it. All but the last two have since been mended:
+
+- `backup restore` of a rotten pack says to run the command again. `backup create` by a client that is no reader never suggests `--add-reader`.
+- `backup list` finds no backups, and succeeds, if the place's parent directory is missing.
+- `archive policy` says that a volume is archived after its archive has been deleted.
+- Just after `recover`, `status` says that units wait for a current copy, though one serves.
+- With four shards' servers dead, it gives two counts of unavailable units.

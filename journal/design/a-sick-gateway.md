@@ -73,3 +73,10 @@ The next step is to keep away from a gateway that has just been left, while any 
 
 - A gateway that is short of CPU, and serves only requests of 4 KiB, loses no race by enough. `attach` leaves it at its first silence.
 - Plain clients have no spare, and stay.
+
+## Later changes
+
+A gateway that has lost a race is now shunned for 10 s, and one that was left for its silence for 1 s. Pieces go back to it only if the next is silent for over 80 ms, gives them back, or loses a race to it.
+
+Traces of the editing mix showed two more causes. A race took the sixteen newest pieces, which were often all of 4 KiB and showed no rate, so a port of 25 MiB/s won nine races in a row. It now takes the largest.
+And a unit that any gateway had once given back was never raced. With all three changes a narrow gateway cost [48 to 56 ms, and at worst 98](where-a-pauses-time-goes.md#measured). With the first alone, the worst had been 275 to 636.

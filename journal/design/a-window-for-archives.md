@@ -27,6 +27,9 @@ With real processes, 25 editors worked on another volume of the same disk (`caus
 | Encoding and comparing 1 GiB | 62, 107, 69 | 11, 13, 10 | 12, 13, 13 | 31, 35, 41 |
 | Rebuilding one shard, by its own bytes | 40, 50, 36 | 8.3, 8.9, 9.2 | 9.1, 13, 9.8 | 15, 23, 17 |
 
+On four cores of a busy host, at `760c5537`, the editors were **not** on time. Their slowest request took 72 to 89 ms while 384 MiB were encoded, compared and shed, at 17 to 22 MiB/s.
+It took 43 to 62 ms during a repair. The window watches ports and not cores, but I did not trace those waits. Shedding has not been timed on quiet cores beside editors.
+
 ## What is left
 
 One set is encoded by one gateway. At these rates a full one takes about an hour, beside busy editors.

@@ -87,6 +87,12 @@ The product did not shrink: about 185 lines went, and 310 came.
 - An `attach` whose second gateway fails too leaves it after 70 ms at the soonest.
 - A port of 128 KiB/s is still called `down`. Its first packet takes 125 ms, and a death's verdict 65.
 
+## What remains at a narrow relay
+
+With the only relay at 128 KiB/s, all six writes got `EIO` in one run of 188. They failed after 21.4 s, which is the deadline and an allowance of 6.4 s.
+In that run every server had been marked `down`, the routes were found after 9.6 s, and the leader stepped down a second later. No node's allowance seems to have reached the gateway after that.
+We could not make it happen again with a trace, so the cause is open. Passing runs show how little is to spare: the queue at the relay drains and refills, so the greatest allowance can stand still for over ten seconds while the writes wait.
+
 ## Passing it on in surveys
 
 `2cbb9e68` also passed the allowance on in the answers to a survey, which cured the narrow relay. About one random seed in thirty then had a request with no route that got no error in time, so it was reverted.

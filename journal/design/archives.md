@@ -13,7 +13,7 @@ These chances of any loss are computed, for 1,600 disks that are 85% full, of wh
 | **6+3** | 4.2 | 1e-12 | 2e-8 | 1% |
 | **8+3** | 3.9 | 3e-12 | 4e-8 | 2% |
 
-So an archive is a Reed–Solomon copy of one snapshot, written once. It has the durability now. The saving needs [shedding](shedding-to-an-archive.md), which is not built.
+So an archive is a Reed–Solomon copy of one snapshot, written once. The saving comes from [shedding](shedding-to-an-archive.md).
 
 ## What was passed over
 
@@ -51,16 +51,10 @@ With a rack killed, `qemu-img compare` found a 6+3 archive identical through NBD
 | Decoding 1 MiB, and 4 KiB | 0.49 ms, and 2.7 µs |
 | 45,000 sets, or 11 PiB, in a manager (`BenchmarkArchivedFleet`) | 23 MiB of heap, and 11 MiB in its saved state |
 
-[Reads](reading-round-a-shard.md), [repair](moving-shards.md) and [pacing](a-window-for-archives.md) have their own entries.
+[Reads](reading-round-a-shard.md), [repair](moving-shards.md), [lost blocks](salvaging-a-shard.md) and [pacing](a-window-for-archives.md) have their own entries.
 
 ## Mistakes
 
 - A second restore of the managers lost archives that the first had found. It caught up on volumes, but not on their archives.
 - A set's cooldown first ran from its entry's stamp, and so would end early if that entry was slow to commit. It now uses the units' marks.
 - The units' scrub took its pace from all that a store held, and so ran 31% too fast beside an archive, whose shards have their own.
-
-## Not done
-
-- One block that cannot be decoded keeps its set's lost shards from being rebuilt, unless the snapshot exists: the new shard could never match its digest.
-  Letting the builder supply the missing term would check nothing. A table of every row's hashes, on each shard, would do, at 2.8 MiB a shard. This must be settled before shedding.
-- The faults of the history checker do not yet include archives. They have seeds of their own, in `internal/testbed/sim/archives`.

@@ -22,6 +22,24 @@ If the managers are late there, the request goes, or goes again, to a copy that 
 | Block status | Its reply has no receipt, so the server makes its rounds. |
 | The upgrade | Level 7 keeps the servers' counted rounds, as `CountRounds`. A server leaves one last count as it learns of level 8. Its watches nearly always do that too, so no test fails without that round. |
 
+## Where it stands
+
+The figures are from a quiet machine with 32 EPYC cores, in turns with the releases. [Fewer rounds](fewer-rounds.md#beside-the-releases) has the runs behind the first seven rows, and [the kernel's word](a-kernels-word-for-a-paused-manager.md) those behind the stalls.
+
+| | target | measured | |
+| --- | --- | --- | --- |
+| Cached 4 KiB reads for each core, over ca46262b | 3.5 times | 3.35 | **Missed.** With no guard at all, c42e6f0d has 3.6. |
+| The same, over c42e6f0d | 1 | 0.94 | **Missed.** An owner's read makes no round, so the rest is not the rounds'. Runs of one build differ by 12%. |
+| 4 KiB writes for each core, over ca46262b | 1.5 times | 1.78 | Met. It is 0.87 of c42e6f0d, and the rest is a round's six messages. |
+| The median read among 124 nodes, beyond c42e6f0d | 0.1 ms | 0.05 | Met |
+| The median write | 0.7 ms | 0.88 | **Missed,** with a load of writes alone. A write waits for one and a half round trips, or 0.7 ms there. |
+| Calls to managers for an owner's read | None | None after a unit's first | Met. Hedged reads, and only copies with no deputy, still call. |
+| Memory of those 127 processes, over ca46262b | 1.1 | 1.01 | Met |
+| The longest write as the leader pauses | 42 ms | 7, 11, and 109 on a busy host | Met |
+| As all managers pause | 42 ms | 35 to 36, and up to 67 on a busy host | Met from Linux 6.15 |
+| As all managers are killed | | 217, 218, 238 | **The floor for this rule.** Nothing can be told, so the write outwaits 200 ms, as an idle server's did in ca46262b. |
+| A manager's margin at 120 gateways | Tenfold | Tenfold in receipts | [Not in packets](loading-the-managers.md#what-a-managers-port-carries), on ports that carry under 500,000 calls a second. |
+
 ## What it gains
 
 All ran on 3 AMD EPYC cores of a virtual machine whose other 29 were very busy. The same build's rates varied twofold from run to run, so only the builds of one set can be compared.
@@ -86,14 +104,28 @@ The history in question is such an outage, a power cut of the servers and gatewa
 | Level 7, in a lab at 2,000 requests a second | 105 ms, 106 ms | Closed |
 | Go on after 10 and 20 ms | 34 ms, 34 to 36 ms | Open: 22 of 30 simulated cuts and kills, of 50 to 800 ms, newly gave old data. So did a pause of 90 ms. |
 | Also send each receipt before answering (`posts.go`) | The same | Closed for a pause, since a paused process's kernel keeps what it is sent |
-| Also keep the long waits for tells, unless most managers' machines accept a connection (`outage.go`) | 36 ms, and 214 to 240 | Closed. This was chosen. |
-| Tell a pause from a cut by TCP's acknowledgements | Not built | TCP may hold one back for 40 ms. |
+| Also keep the long waits for tells, unless most managers' machines accept a connection (`outage.go`) | 36 ms, and 214 to 240 | Closed, but for lossy links. This was chosen at first. |
+| Tell a pause from a cut by TCP's acknowledgements | Built later | TCP may hold one back for 40 ms. |
 
 So the price is a longer stall of writes when most managers are dead, or out of every route's reach. Level 7 takes 200 ms for that only on a server that has no other work.
 A wait of 100 ms would match its busy servers, but newly lost a lone write in a cut of 170 ms. A paused virtual machine accepts no connection, and counts as cut off.
 Asks never wait long, since only reverted memory makes them matter. That does open a history: every copy's memory is reverted, and the reader's gateway and the primary both wait over 20 ms for the managers. Reads then get old data until the managers' answer comes.
 A restarted manager refuses rounds until it has its state, and at first nobody asked it again for a second. So 16 of 400 simulated kills of 90 ms let a write go on untold, which CI found. A round is now repeated at each tick to a manager that has refused it, and such a manager does not count as paused. Then none of 400 did.
 A server that is cut from the managers along with its gateway now seeks a detour at once. That took 122 ms in the simulation, where level 7 gave up and told nobody.
+
+### Distant and lossy managers
+
+An independent tester (a model) played 224 histories at both levels: a fault of the managers, a write, a power cut of all other nodes, and two old disks. Level 8 gave old data in fewer runs than level 7, 65 against 104, but in ten histories newly.
+
+| cause | attempt | result |
+| --- | --- | --- |
+| Managers 40 or 90 ms away. Level 7 waits for eight slow rounds, and level 8 had stopped telling after 200 ms. | Each of the first eight late rounds renews the wait, and a dial must succeed within 20 ms. | 5 new histories of 64 became none. Kept. |
+| Managers that lose half their packets pass for paused, and the post is stuck behind a lost segment. | Ask the link whether it has lost packets | 27 runs of 80 gave old data, against 24 without, and 2 to 8 at level 7. A link knows only after 45 ms. |
+| The same | Wait for the kernel's acknowledgement of the post | Measured with bare sockets: a receiver that has stopped reading held back from none to 24 of 40 acknowledgements for over 40 ms, by the posts' size. A pause would cost 70 ms. |
+| The same | No posts: every tell outwaits 200 ms | It closes the history, but a pause or a busy moment of the managers would stall writes twice as long as at level 7. |
+
+That left one history new: links to most managers begin to lose packets, and within 200 ms the other nodes lose power, and every current copy returns on an old disk.
+[Waiting for the kernels after all](a-kernels-word-for-a-paused-manager.md) closed it, and replaced the dial.
 
 ## Wrong guesses
 

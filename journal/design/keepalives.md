@@ -48,6 +48,21 @@ With 1,600 servers on 400 machines, the same build served after 101 s and had ev
 The mistakes' seeds changed with this model, and only 7001437 is among both sets. They are now 7000570, 7000920, 7001437, 7002119, 7002617, 7003194, 7006387, 7007552, 7007653 and 7008537.
 We did not play enough patterns to tell whether 10 differs from 6. Those that we looked at were flapping blocks, lone idle links beside a storm, and one needless verdict on a link.
 
+### Back to five mistakes
+
+Tracing all ten showed that six were old flaws of the classifier, which the new draws had exposed.
+
+| seeds | cause | rule | mistakes left |
+| --- | --- | --- | --- |
+| 7000570, 7002617, 7006387, 7008537 | A blip on a link and then the death of one end looked like one long fault. A down node's links are unknown, so that verdict stood until its return. | A link's verdict is lifted if an end goes down without having outlived it by a window. | 6 |
+| 7007653 | A hold had one calm time for all its nodes, and then let go of each that was missing at that moment. | Each node has its own calm time. That alone mended no seed. | 6 |
+| The same | In brief outages an idle server shows only the cuts of its two or three busy links. | A held node stays while it misses any other held node. | **5** |
+
+Lifting every link verdict of a node that is down would be simpler. But a pause of 300 ms would then end and reopen the incident of a link that really is bad.
+
+Of the five that are left, 7000920 and 7007552 are idle links that are down for a third of a second at a time, which is about as long as a cut takes to be called one. 7003194 is a block of such links, of which two servers in 64 are never named.
+In 7001437 a hold absorbs a link's verdict for a while. In 7002119 a gateway's 303 idle links take over 30 s to be redialled after flapping. The times to a verdict have not changed.
+
 ## Options, and wrong guesses
 
 | option | result |

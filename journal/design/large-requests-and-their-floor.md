@@ -4,6 +4,7 @@
 
 Beside ca46262b, a core did 1.16 times as much on 1 MiB reads from disk, where the aim was 1.6, and 1.06 on writes, where it was 1.35.
 [Keys from the processor](keys-from-the-processor.md) gained 1.12 and 1.06. This page has the other things that we tried. **Both aims are missed, and the rest of the way is sending with no copy.**
+[A later look](where-a-video-reads-time-goes.md) found that this page's floor was too high.
 
 Unless it says otherwise, a figure is from one lab on four busy EPYC cores, which changed switches every 200 ms under steady load.
 Ratios are work for each core: the median of 12 or 16 rounds, and the worst. Switches that did nothing gave 0.93 to 1.03.
@@ -68,7 +69,7 @@ Loopback copies for `MSG_ZEROCOPY`, so `vmsplice` stood in for it. That guesses 
 
 We did not trace the very bad rounds between nodes. A wrong guess there breaks a connection, and the first round also allocates its buffers.
 
-`a9ae5fbc` (to clients) and `7a2ee650` (between nodes) have the real thing, and `8df03150` reverts both. **They wait for a timing on separate machines.**
+`a9ae5fbc` (to clients) and `7a2ee650` (between nodes) have the real thing, and `8df03150` reverts both. **On our separate machines Linux copied every send too,** so they wait for a real card.
 Their metrics `causeway_link_zero_copy_sends_total` and `_copied_total` show whether a card takes part. They leave out TLS and reads that are passed on to `attach`.
 A socket stops lending once Linux says that it has copied. Made to go on over loopback, they gave 0.85 for reads and 0.84 for writes, and fio and `bench load` found every answer right.
 

@@ -56,3 +56,11 @@ These are µs of servers and gateways for a MiB, in single runs on a busy machin
 
 Of a server's 2,630 µs, submitting is 43%. Asking the page cache about each extent, the index, the copy and the checksums' cache are 2 to 3% each.
 Only fewer reads would gain much. Packing a sparse chunk's blocks in its slot would make 65 of 160, and about 1.35 times. It is a new format, and was not built.
+
+## A second look
+
+A cheaper plain read has made the ratio worse. On four busy cores it was **2.5**: 3,980 µs against 1,580. Linux took 1,370 of that to submit the 160 reads, so the floor of this layout is now 1.9, and the target of 1.5 is below it.
+Asking the cache, the index and the checksums' cache together took 250. Packing would leave about 60 reads, and we estimate 1.6 times. Only writing a chunk's blocks together again would do better, and that costs a MiB for each chunk.
+
+Rereading showed a stall. A range entered the cache with all its 160 reads at once, past the disk's queue, and the p99 reached 130 to 400 ms on a busy disk.
+It now enters by 8 reads at each miss. In two alternating runs, at a calmer time, the p99 went from 56 and 48 ms to **40 and 32**, at the same cost in CPU.

@@ -1,33 +1,82 @@
-# Shedding blocks to an archive: the model
+# Shedding blocks to an archive
 
-**Not built.** An [archive](archives.md) saves space only when a volume's units drop the blocks that it has. That destroys data on purpose, so its rules were modelled first, in `model/shed.pml`.
+## The problem
+
+An [archive](archives.md) saves space only when a volume's units drop the blocks that it has. That destroys data on purpose, and the store reads what it lacks as zeros.
+So a mistake is silent. The rules were modelled first, in `model/shed.pml` and `model/shed_copies.pml`.
 
 ## The rules
 
 A unit names the archive as its **base**, and reads the holes of its layer 0 from it, as a clone reads its parent. `Shed` makes such a hole, and `Fill` ends one.
-No step changes what a read returns, so any may stop, repeat or come late. Each rule was taken out in turn, and the search then found an error.
+No step changes what a read returns, so any may stop, repeat or come late. Each rule was taken out of its model in turn, and the search then found an error.
 
 | rule | the defect that takes it out |
 | --- | --- |
 | A base is taken, and blocks are shed, only while the snapshot's layer lies directly on layer 0 | `NO_DIRECT` |
 | And not while that layer merges | `NO_MERGING` |
 | A reply names the base that its holes belong to | `UNNAMED_REPLY` |
-| A `Fill` names its base, and another refuses it | `UNNAMED_FILL` |
+| A `Fill` names its base, and does nothing under another | `UNNAMED_FILL` |
 | So does a `Shed` | `UNNAMED_SHED` |
 | A flattening first closes shedding, for good | `NO_CLOSE` |
 | The table keeps the highest archive that it has taken or refused | `NO_HIGHEST` |
-| An archive goes only when the unit never will name it | `ABSENT_IS_FREE` |
+| An archive goes only when the unit never will need it | `ABSENT_IS_FREE` |
 | Above a base, a trim or a merge leaves zeros, and no hole | `TRIM_TO_HOLE` |
+| A copy that is refilled gets the base before it loses a chunk | `OWN_TABLE` |
+| It keeps its own base meanwhile, if the primary has none | `PRIMARYS_TABLE` |
+| An archive is not released while a copy is stale | `STALE_RELEASE` |
+| Accepting a copy that needs a released archive takes the release back | `NO_REJOIN` |
 
-| blocks | states | time | errors |
-| --- | --- | --- | --- |
-| 1, as in CI | 389,943 | 2.6 s | 0 |
-| 2 | 4,677,596 | 57 s | 0 |
+Eight defences were also taken out of the code, one at a time. The simulations caught seven, and the eighth after its test was made to keep the gateway from hearing any news.
 
-## What it leaves out
+## Where it differs from the plan
 
-It has one copy of the unit. These are argued, and need a model or aimed faults before any block is dropped:
+**Each row is compared again just before it goes.** The plan accepted a comparison up to `scrub-every` old, if the servers knew of no bad block. But they know only what they have read.
+With one block rotted in four shards after the comparison, that rule shed the last good copy (`TestNothingIsShedToAnArchiveThatIsHarmedAfterItsCheck`).
+The second comparison also needs no dates, and no rule for restores. It costs 2.4 reads of the data: 500 MiB took 4 s to encode and compare in a lab, and 2 s more to shed.
 
-- `Shed` must wait while a unit is degraded. That covers stale copies and deputies.
-- An operator may accept an old copy that still has holes. A late call that takes its base away would make them read as zeros, so that call must name the unit's epoch.
-- A set with [one block that cannot be decoded](archives.md#not-done) must still be repairable.
+**No call takes a base out of the table.** The first model had one, and an argued hazard: it could reach an accepted copy that still had holes, which would then read as zeros.
+A flattened unit keeps the name, as a flattened clone keeps its reach. With no hole, nothing shows through.
+
+**Whether an archive replaces the copies never changes,** and is in every shard's label. A flag in the log could be forgotten by restored managers, who would then let the archive be deleted.
+The cost is that an archive made with `--keep-copies` must be made again in order to shed.
+
+**The leader sends `Shed`, and not a gateway.** It must ask the shards' servers and check the racks anyway, and the data path gains no operation.
+
+**The table stays open after shedding.** Closed, it would look to restored managers like a flattening.
+
+**A unit names its base by the archive's random key.** Two histories of the log can give out one ID.
+
+## A gateway that is behind
+
+A clone's gateway knows of the parent from the volume's first record. A base comes later, so a gateway that slept could take a unit's list of holes for data, or give `EIO`.
+Watching every answer would have cost each read of each volume a closure, and the passing on of sealed data. Instead a request says that its sender can read bases.
+A unit refuses any other that meets a hole, and names the key. The gateway then repeats it, and waits for the record.
+
+## Mistakes
+
+- **A flattening could free a volume from the only holder of its data.** After both copies of a shed unit were lost and the loss accepted, `Fill` passed over the lost chunks, as it does for a clone.
+  The flattening ended having copied nothing, and the archive could be destroyed. An independent test found it. I had tested that the archive survived that loss, and not what an operator would do next.
+- A copy that had shed everything counted as empty, so a restore would not have set it aside. Reading the uses of that flag found it.
+- A restore with no catalogs lacks the snapshot until the units have shown it. The leader took that for a lost snapshot, and called a half-shed volume finished.
+- A backup's map from a unit's beginning would have called shed blocks unchanged.
+
+## Archiving again
+
+A second archive is of the volume as it reads, so it needs no chain. Every unit must take it as its base, even one with nothing to shed, before the first is released.
+A unit that never had a base only refuses the first, or its empty space would be read from shards.
+
+The policy counts stored bytes, and not trims. Above a base, a trim of empty space leaves a mark, so a weekly `fstrim` would have looked like a rewrite of the whole volume.
+It goes by the time of day, since a wrong clock can only archive early or late.
+
+## The independent test
+
+Besides the fault above, it found that `status` counted no unit as unavailable while four shards were away. On the fixes it found no wrong data:
+in 162 simulated seeds of any command at any stage, 100 more with replacements and policies, and 354,000 checked requests on real processes.
+It did not try full disks, or [salvage](salvaging-a-shard.md).
+
+## What is left
+
+- A small read of shed data takes two calls, one after the other. See [the figures](reading-round-a-shard.md#the-cost-of-a-healthy-read).
+- An archive maps its holes by whole chunks, so a trimmed block within one is mapped as data once it is shed.
+- A flattening is not paced, and sheds nothing again once it has begun.
+- A verdict names the volumes whose units it touches, and not those whose shards it does.

@@ -87,6 +87,8 @@ Saturated, the lab did 35,300 to 39,600 IOPS, against 31,200 to 35,300 just befo
 
 ## Not built
 
+Both of these came later, with [mending](mending-from-the-log.md). So did quick drops for [hung disks and narrow ports](racing-a-deputy.md).
+
 - **Relief by a copy that has forked.** A primary that was stopped notices, and holds the writes that it finds waiting. One whose network stood still does not. In the simulator it forked in one trial of six, and the unit then waited for its successor.
   Its surplus writes are in its own tail, and the gateway repeats them, so the log should cover them.
 - **Relief by a copy that is being refilled.** It has forgotten its head. If the primary's disk is lost just then, `accept-loss` does not use the log either.

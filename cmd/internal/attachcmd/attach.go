@@ -38,6 +38,7 @@ func New(version string, dir *string, asJSON *bool) *cobra.Command {
 			if o.Cluster, err = config.LoadCluster(*dir); err != nil {
 				return err
 			}
+			go host.ReserveDescriptors()
 			log, flush := host.OpenLog(cmd.ErrOrStderr(), slog.LevelWarn, false)
 			defer flush()
 			o.Volume, o.Log = args[0], log

@@ -101,20 +101,34 @@ func (r Row) Decode(shard int, out []byte) error {
 	if !r.Gives(shard) {
 		return ErrTooFew
 	}
+	_, err := r.Salvage(shard, out)
+	return err
+}
+
+// Salvage is Decode for the blocks that enough shards have. It returns the others, and puts zeros in their place.
+func (r Row) Salvage(shard int, out []byte) (lost wire.Blocks, _ error) {
+	if r.blocks() == 0 {
+		return lost, ErrTooFew
+	}
 	for from, end := 0, r.blocks(); from < end; {
-		shards, _ := r.having(from)
+		shards, count := r.having(from)
 		to := from + 1
 		for ; to < end; to++ {
 			if next, _ := r.having(to); next != shards {
 				break
 			}
 		}
-		if err := r.decodeRun(shard, shards, from*cluster.BlockSize, to*cluster.BlockSize, out); err != nil {
-			return err
+		if shards>>shard&1 == 0 && count < len(r)-cluster.Parity {
+			clear(out[from*cluster.BlockSize : to*cluster.BlockSize])
+			for block := from; block < to; block++ {
+				lost.Set(block)
+			}
+		} else if err := r.decodeRun(shard, shards, from*cluster.BlockSize, to*cluster.BlockSize, out); err != nil {
+			return lost, err
 		}
 		from = to
 	}
-	return nil
+	return lost, nil
 }
 
 func (r Row) decodeRun(shard int, having uint32, from, to int, out []byte) error {

@@ -17,6 +17,9 @@ import (
 // them from the bytes that it has made. A server sums them from its index. An empty, old, half-built or foreign shard has
 // another sum, unless its content is the same. The hash guards against accidents, and not against a server that lies.
 
+// Salvaged is the version of a row of which some blocks could not be decoded, so that its Hash is not known. See archive/keeper/salvage.go.
+const Salvaged = 1
+
 // Zeros is a chunk of them. Nothing may write to it.
 var Zeros = make([]byte, cluster.ChunkSize)
 
@@ -25,7 +28,7 @@ func Hash(chunk []byte) uint64 {
 	if bytes.Equal(chunk, Zeros[:len(chunk)]) {
 		return 0
 	}
-	return max(xxh3.Hash(chunk), 1)
+	return max(xxh3.Hash(chunk), Salvaged+1)
 }
 
 // Term returns what a row with some Hash adds to its shard's digest.

@@ -41,7 +41,7 @@ func (s *step) encode(ctx context.Context) error {
 		var writes errgroup.Group
 		for _, at := range s.Targets {
 			if hashes[at.Shard] != 0 {
-				writes.Go(func() error { return s.write(ctx, at, row, cs[at.Shard], hashes[at.Shard]) })
+				writes.Go(func() error { return s.write(ctx, at, wire.ShardWrite{Row: row, Hash: hashes[at.Shard]}, cs[at.Shard]) })
 			}
 		}
 		return writes.Wait()
@@ -49,16 +49,17 @@ func (s *step) encode(ctx context.Context) error {
 }
 
 // write returns an error only if the step must end.
-func (s *step) write(ctx context.Context, at cluster.ShardAt, row int, chunk buf.Buf, hash uint64) error {
-	if hash == 0 {
+func (s *step) write(ctx context.Context, at cluster.ShardAt, q wire.ShardWrite, chunk buf.Buf) error {
+	if q.Hash == 0 {
 		chunk = noBody
 	}
-	header := wire.Marshal(wire.ShardWrite{Unit: s.Set.ID.Shard(at.Shard), Epoch: s.Set.Epoch, Row: row, Hash: hash, Purpose: s.Purpose})
+	q.Unit, q.Epoch, q.Purpose = s.Set.ID.Shard(at.Shard), s.Set.Epoch, s.Purpose
+	header := wire.Marshal(q)
 	for began := time.Now(); !s.hasFailed(at.Shard); wait.Sleep(ctx, timing.Stall) {
 		crossing := s.out.enter(ctx)
 		answer := call(ctx, s.bulk(at.Server), upkeepPatience, wire.KindShardWrite, header, chunk)
 		var timed wire.Timed
-		if answer.code == wire.OK && hash != 0 {
+		if answer.code == wire.OK && q.Hash != 0 {
 			timed.Cut(answer.header)
 		}
 		crossing.end(timed, s.Purpose)
@@ -136,57 +137,66 @@ func (s *step) surveyWithTargets(ctx context.Context) []*target {
 	return slices.DeleteFunc(targets, func(t *target) bool { return s.hasFailed(t.Shard) })
 }
 
+// rebuildRow gives each target what can be had for it, so that a block which one has lost costs the others nothing.
 func (s *step) rebuildRow(ctx context.Context, row int, stored []bool, targets []*target) error {
 	shards := make([]int, len(targets))
 	for i, t := range targets {
 		shards[i] = t.Shard
 	}
-	cs, err := s.decodeRow(ctx, row, shards)
-	if cs == nil && err == nil && s.HasSnapshot { // a digest shows whether that has given the right bytes
-		cs, _ = s.snapshot.readRow(ctx, row, stored)
-	}
-	if cs == nil {
-		s.note(func(r *wire.ArchiveStepped) { r.Lost++ })
+	g := s.newGathering(row)
+	defer g.release()
+	enough, err := g.readFor(ctx, shards)
+	if err != nil {
 		return err
 	}
-	defer cs.release()
+	var whole chunks
+	if !enough && s.HasSnapshot { // a digest shows whether that has given the right bytes
+		whole, _ = s.snapshot.readRow(ctx, row, stored)
+		defer whole.release()
+	}
+	if !enough && whole == nil {
+		s.note(func(r *wire.ArchiveStepped) { r.Lost++ })
+	}
 	var writes errgroup.Group
 	for _, t := range targets {
-		if hash := code.Hash(cs[t.Shard].B); hash != 0 || t.Stored.Has(row) {
-			s.note(func(r *wire.ArchiveStepped) { r.Stored += cluster.ChunkSize })
-			writes.Go(func() error { return s.write(ctx, t.ShardAt, row, cs[t.Shard], hash) })
-		}
+		writes.Go(func() error {
+			if whole != nil {
+				return g.writeRow(ctx, t, whole[t.Shard])
+			}
+			return g.decodeFor(ctx, t)
+		})
 	}
 	return writes.Wait()
 }
 
-// decodeRow returns a row with some shards filled in, or nil if too few can be read. It reads no more of them than it needs.
-func (s *step) decodeRow(ctx context.Context, row int, shards []int) (chunks, error) {
-	g := s.newGathering(row)
-	defer g.release()
-	lacks := func(shard int) bool { return !g.parts.Gives(shard) }
-	for next := g.readable(shards); slices.ContainsFunc(shards, lacks); next = nil {
-		if len(next) < len(shards) {
-			next = g.enoughToDecode()
-		}
-		if len(next) == 0 {
-			return nil, nil
-		}
-		if err := g.read(ctx, next, false); err != nil {
-			return nil, err
-		}
+// decodeFor sends a target its row. If some blocks of that are lost, it only mends the others, and only in a complete shard.
+func (g *gathering) decodeFor(ctx context.Context, t *target) error {
+	own := &g.parts[t.Shard]
+	if own.Sound() {
+		return g.writeRow(ctx, t, g.data[t.Shard])
 	}
-	cs := make(chunks, len(g.parts))
-	for _, shard := range shards {
-		if g.parts[shard].Sound() {
-			cs[shard] = g.data[shard].Retain()
-			continue
-		}
-		cs[shard] = buf.Get(cluster.ChunkSize)
-		if err := g.parts.Decode(shard, cs[shard].B); err != nil {
-			cs.release()
-			return nil, err
-		}
+	mayMend := t.Complete && own.Data != nil
+	if !mayMend && !g.parts.Gives(t.Shard) {
+		return nil
 	}
-	return cs, nil
+	chunk := buf.Get(cluster.ChunkSize)
+	defer chunk.Release()
+	switch lost, err := g.parts.Salvage(t.Shard, chunk.B); {
+	case err != nil:
+		return err
+	case lost.Count() == 0:
+		return g.writeRow(ctx, t, chunk)
+	case lost.Count() < own.Bad.Count():
+		return g.write(ctx, t.ShardAt, wire.ShardWrite{Row: g.row, Hash: code.Hash(chunk.B), Lost: lost, InPart: true}, chunk)
+	}
+	return nil
+}
+
+func (g *gathering) writeRow(ctx context.Context, t *target, chunk buf.Buf) error {
+	hash := code.Hash(chunk.B)
+	if hash == 0 && !t.Stored.Has(g.row) {
+		return nil
+	}
+	g.note(func(r *wire.ArchiveStepped) { r.Stored += cluster.ChunkSize })
+	return g.write(ctx, t.ShardAt, wire.ShardWrite{Row: g.row, Hash: hash}, chunk)
 }

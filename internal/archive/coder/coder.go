@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
@@ -32,13 +33,16 @@ type Coder struct {
 	sets     map[cluster.SetID]*cluster.ShardSet
 	policy   hedge.Policy
 	// racing has, by server, the late reads that are being decoded too.
-	racing map[cluster.NodeID][]*fetch
+	racing  map[cluster.NodeID][]*fetch
+	parties map[partyKey]*party
+	// decodedAt is when a client's read last was.
+	decodedAt time.Time
 }
 
 // New returns a coder that knows of no archive.
 func New(l *link.Node) *Coder {
 	return &Coder{link: l, view: &member.View{}, readable: map[cluster.VolumeID]cluster.ArchiveOrigin{},
-		sets: map[cluster.SetID]*cluster.ShardSet{}, racing: map[cluster.NodeID][]*fetch{}}
+		sets: map[cluster.SetID]*cluster.ShardSet{}, racing: map[cluster.NodeID][]*fetch{}, parties: map[partyKey]*party{}}
 }
 
 // Apply takes a delta from the managers.
@@ -126,6 +130,8 @@ type reply struct {
 	// access is the header of a wire.Rejudge.
 	access []byte
 }
+
+func (r reply) sound() bool { return r.code == wire.OK && r.bad == wire.Blocks{} }
 
 func parseReply(shard int, length int64, code wire.Code, header []byte, body buf.Buf) reply {
 	r := reply{shard: shard, code: code}

@@ -27,10 +27,13 @@ type fetch struct {
 	set            *cluster.ShardSet
 	wanted         int
 	offset, length int64
-	// passes lets the wanted shard's data stay sealed.
-	passes bool
+	// onward may let the wanted shard's data stay sealed.
+	onward link.Onward
 	began  time.Time
 
+	// party is alone, unless it shares its calls.
+	party   *party
+	alone   party
 	asks    [cluster.MaxShards]ask
 	replies chan reply
 	// row is nil until the fetch has begun to decode.
@@ -41,10 +44,10 @@ type fetch struct {
 type ask struct {
 	server
 	stage  stage
-	call   link.CallID
 	sentAt time.Time
-	late   bool
-	data   buf.Buf
+	// shared is set if another fetch has sent the call.
+	late, shared bool
+	data         buf.Buf
 }
 
 type stage uint8
@@ -65,6 +68,10 @@ func (c *Coder) newFetch(q *Read, set *cluster.ShardSet, shard int, offset, leng
 func (f *fetch) run(ctx context.Context) Answer {
 	f.mu.Lock()
 	patience, avoids := f.policy.Patience(), f.avoidsWanted(ctx)
+	if avoids || f.began.Sub(f.decodedAt) < timing.Retry { // its neighbours may need its data
+		f.onward = link.Onward{}
+	}
+	f.joinParty()
 	f.mu.Unlock()
 	if avoids {
 		f.widen()
@@ -107,21 +114,23 @@ func (f *fetch) ask(shard int) {
 	if a.sentAt, a.stage, a.late = time.Now(), refused, false; a.Node == nil {
 		return
 	}
-	send, replies := a.peer.Call, f.replies
-	if f.passes && shard == f.wanted {
-		send = a.peer.Pass
+	c, isNew := f.party.await(f, shard, a.peer)
+	if a.stage, a.sentAt, a.shared = asked, c.sentAt, !isNew; a.shared {
+		return
+	}
+	onward, party := link.Onward{}, f.party
+	if shard == f.wanted {
+		onward = f.onward
 	}
 	var space [wire.ShardReadSize]byte
-	a.stage = asked
-	a.call = send(wire.KindShardRead, q.Append(space[:0]), buf.Buf{}, func(outcome wire.Code, header []byte, body buf.Buf) {
-		replies <- parseReply(shard, q.Length, outcome, header, body)
+	c.id = a.peer.Pass(onward, wire.KindShardRead, q.Append(space[:0]), buf.Buf{}, func(outcome wire.Code, header []byte, body buf.Buf) {
+		party.take(c, parseReply(shard, q.Length, outcome, header, body))
 	})
 }
 
 func (f *fetch) take(r reply) (_ Answer, ended bool) {
 	a := &f.asks[r.shard]
 	a.stage, a.data = refused, r.data
-	sound := r.code == wire.OK && r.bad == wire.Blocks{}
 	switch {
 	case r.code == wire.Fenced:
 		return Answer{Code: wire.Fenced}, true
@@ -133,13 +142,15 @@ func (f *fetch) take(r reply) (_ Answer, ended bool) {
 		f.q.Judged = judged
 		f.ask(r.shard)
 		return Answer{}, false
-	case sound && r.shard == f.wanted:
+	case r.sound() && r.shard == f.wanted && a.shared: // its times are another's
+		return Answer{Data: a.data.Retain()}, true
+	case r.sound() && r.shard == f.wanted:
 		a.stage = answered
 		f.noteAnswered(a)
 		return Answer{Data: a.data.Retain(), Timed: r.timed, SentAt: a.sentAt}, true
-	case r.code == wire.OK && f.passes && r.shard == f.wanted: // its good blocks may be needed, and are still sealed
+	case r.code == wire.OK && f.onward.Passes() && r.shard == f.wanted: // its good blocks may be needed, and are still sealed
 		a.data.Release()
-		a.data, f.passes = buf.Buf{}, false
+		a.data, f.onward = buf.Buf{}, link.Onward{}
 		f.ask(r.shard)
 		a.late = true
 	case r.code == wire.OK:
@@ -248,21 +259,30 @@ func (f *fetch) askRefusedAgain(now time.Time) {
 
 // end gives up the calls that are under way, and releases all data.
 func (f *fetch) end() {
-	coming := 0
-	for i := range f.set.Servers {
-		a := &f.asks[i]
-		if a.data.Release(); a.stage == asked && !a.peer.Cancel(a.call) {
-			coming++
-		}
+	f.party.leave(f)
+	f.mu.Lock()
+	f.party.fetches--
+	last := f.party.fetches == 0
+	if last && f.party != &f.alone {
+		delete(f.parties, partyKey{f.set, f.offset, f.length})
 	}
-	for range coming { // their callbacks have begun
+	if f.row != nil {
+		f.leaveRace()
+	}
+	f.mu.Unlock()
+	if last {
+		f.party.end()
+	}
+	for len(f.replies) > 0 {
 		(<-f.replies).data.Release()
 	}
-	if f.row == nil {
-		return
+	for i := range f.set.Servers {
+		f.asks[i].data.Release()
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
+}
+
+// leaveRace needs f.mu.
+func (f *fetch) leaveRace() {
 	id := f.set.Servers[f.wanted]
 	if f.racing[id] = slices.DeleteFunc(f.racing[id], func(other *fetch) bool { return other == f }); len(f.racing[id]) == 0 {
 		delete(f.racing, id)

@@ -64,6 +64,23 @@ func (g *gathering) enoughToDecode() []int {
 	return shards[:min(max(lacking, 1), len(shards))]
 }
 
+// readFor reads no more shards than it needs in order to have some, and reports whether there were enough.
+func (g *gathering) readFor(ctx context.Context, shards []int) (enough bool, _ error) {
+	lacks := func(shard int) bool { return !g.parts.Gives(shard) }
+	for next := g.readable(shards); slices.ContainsFunc(shards, lacks); next = nil {
+		if len(next) < len(shards) {
+			next = g.enoughToDecode()
+		}
+		if len(next) == 0 {
+			return false, nil
+		}
+		if err := g.read(ctx, next, false); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // read returns an error only if the step must end.
 func (g *gathering) read(ctx context.Context, shards []int, fromDisk bool) error {
 	var reads errgroup.Group

@@ -68,8 +68,8 @@ func (f *fetch) othersAreFit(now time.Time) bool {
 	return fit >= f.set.Code().Data()
 }
 
-// unaskedSources has the fittest first. Of those, the ones outside the wanted shard's rack come first, since its fault may be
-// the rack's. The rest take turns by row, so that none carries all the decoding. f.mu is held.
+// unaskedSources has the fittest first. Of those, the ones that its party has asked come first, unless they are late. Then come those
+// outside the wanted shard's rack, since its fault may be the rack's. The rest take turns by row, so that none carries all the decoding. f.mu is held.
 func (f *fetch) unaskedSources() (shards []int) {
 	n, now, wanted := len(f.set.Servers), time.Now(), f.serverOf(f.wanted)
 	ranks := make([]int, n)
@@ -78,10 +78,19 @@ func (f *fetch) unaskedSources() (shards []int) {
 		if i == f.wanted || f.asks[i].stage != unasked {
 			continue
 		}
-		shards, ranks[i] = append(shards, i), 2*f.unfitness(i, now)
-		if s := f.serverOf(i); s.Node != nil && wanted.Node != nil && s.Rack == wanted.Rack {
-			ranks[i]++
+		unfitness, cost := f.unfitness(i, now), 1
+		asked, waited := f.party.progress(i, now)
+		switch s := f.serverOf(i); {
+		case asked && waited == 0:
+			unfitness, cost = 0, 0
+		case waited >= f.policy.Patience():
+			unfitness = max(unfitness, 1)
+		case s.Node != nil && wanted.Node != nil && s.Rack == wanted.Rack:
+			cost = 2
+		case asked:
+			cost = 0
 		}
+		shards, ranks[i] = append(shards, i), 3*unfitness+cost
 	}
 	slices.SortStableFunc(shards, func(a, b int) int { return cmp.Compare(ranks[a], ranks[b]) })
 	return shards
@@ -158,6 +167,7 @@ func (f *fetch) noteOutrun(lastAsked time.Time) {
 	now := time.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.decodedAt = now
 	for i := range f.set.Servers {
 		if a := &f.asks[i]; a.stage == asked && a.late && a.sentAt.Before(lastAsked) {
 			f.policy.Beaten(a.ID, now)

@@ -10,6 +10,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
 
@@ -25,7 +26,7 @@ type Read struct {
 	// GivenUp, unless nil, is set once nobody waits for the answer.
 	GivenUp *atomic.Bool
 	// PassedOn is set if the data is only handed to another link, so that it need not be opened here.
-	PassedOn bool
+	PassedOn link.Onward
 	Client   Client
 }
 
@@ -83,7 +84,9 @@ func (c *Coder) readInChunk(ctx context.Context, q *Read, offset, length int64) 
 			return Answer{Code: code}
 		}
 		f := c.newFetch(q, set, shard, inShard, blocks)
-		f.passes = q.PassedOn && length == q.Length && blocks == length
+		if length == q.Length && blocks == length {
+			f.onward = q.PassedOn
+		}
 		answer := f.run(ctx)
 		f.end()
 		if answer.Code == wire.OK {

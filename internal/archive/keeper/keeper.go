@@ -64,9 +64,12 @@ type shard struct {
 	// sum is the digest of what the store has, and rows counts its chunks. Both leave out the writes under way.
 	sum  cluster.Digest
 	rows int
+	// salvaged counts the rows with lost blocks. See salvage.go.
+	salvaged  int
+	remainder cluster.Digest
 	// writing has the rows that are being written.
 	writing map[int]bool
-	// complete is set once sum is the record's digest, at a moment when nothing is being written.
+	// complete is set once its digest is the record's, at a moment when nothing is being written.
 	complete bool
 	// bad has the rows that have failed a read. The scrub finds them again after a restart.
 	bad map[int]bool
@@ -74,6 +77,20 @@ type shard struct {
 	key       cluster.Nonce
 	labelling bool
 	dropped   bool
+}
+
+func (s *shard) markBad(row int) {
+	if s.bad == nil {
+		s.bad = map[int]bool{}
+	}
+	s.bad[row] = true
+}
+
+func (s *shard) markWriting(row int) {
+	if s.writing == nil {
+		s.writing = map[int]bool{}
+	}
+	s.writing[row] = true
 }
 
 // New finds the shards in a store. The keeper serves none until it has their records.
@@ -84,8 +101,12 @@ func New(ctx context.Context, host Host, st *store.Store, pacer *resync.Pacer, l
 		if !id.IsShard() {
 			continue
 		}
-		s := &shard{id: id, key: cluster.Nonce(k.version(id, labelRow))}
-		k.eachRow(id, func(row int, hash uint64) { s.sum, s.rows = s.sum+code.Term(row, hash), s.rows+1 })
+		s := &shard{id: id, key: cluster.Nonce(k.version(id, labelRow)), remainder: cluster.Digest(k.version(id, remainderRow))}
+		k.eachRow(id, func(row int, hash uint64) {
+			if s.count(row, hash, 1); hash == code.Salvaged { // until a mend shows otherwise
+				s.markBad(row)
+			}
+		})
 		k.shards[id] = s
 	}
 	return k
@@ -99,6 +120,7 @@ func (k *Keeper) Serve(l *link.Node) {
 	link.Answer(l, wire.KindShardRows, k.answerRows)
 	link.Answer(l, wire.KindShardStates, k.answerStates)
 	link.Answer(l, wire.KindShardScrub, k.answerScrub)
+	link.Answer(l, wire.KindShardSeal, k.answerSeal)
 	link.Answer(l, wire.KindShardDrop, k.answerDrop)
 	k.host.Spawn(k.scrub)
 }
@@ -178,7 +200,7 @@ func (k *Keeper) settle(s *shard) (completed bool) {
 		return false
 	}
 	_, i := s.id.Shard()
-	was, matches := s.complete, s.sum == set.Digests[i] && !s.foreign(k.archives[s.id.Volume()].Key)
+	was, matches := s.complete, s.digest() == set.Digests[i] && !s.foreign(k.archives[s.id.Volume()].Key)
 	s.complete = matches && (was || len(s.writing) == 0)
 	if s.complete && set.Checked && s.key == 0 {
 		k.label(s, set)
@@ -188,7 +210,7 @@ func (k *Keeper) settle(s *shard) (completed bool) {
 
 // serving returns a complete shard with that digest, or nil. It may have moved away, unknown to the gateway that asks.
 func (k *Keeper) serving(ref wire.ShardRef) *shard {
-	if s := k.shards[ref.Unit]; s != nil && s.complete && s.sum == ref.Digest {
+	if s := k.shards[ref.Unit]; s != nil && s.complete && s.digest() == ref.Digest {
 		return s
 	}
 	return nil

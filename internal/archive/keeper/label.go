@@ -63,7 +63,7 @@ func (k *Keeper) scrubLabel(s *shard) {
 func (k *Keeper) Holdings() (all []wire.ShardHolding) {
 	k.mu.Lock()
 	for _, s := range k.shards {
-		all = append(all, wire.ShardHolding{Ref: wire.ShardRef{Unit: s.id, Digest: s.sum}})
+		all = append(all, wire.ShardHolding{Ref: wire.ShardRef{Unit: s.id, Digest: s.digest()}})
 	}
 	k.mu.Unlock()
 	for i := range all {

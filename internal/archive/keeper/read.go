@@ -106,7 +106,8 @@ func (r *read) answer(data buf.Buf, bad store.CorruptError, err error) {
 // readChecked reads a row from the disk. If its blocks pass their checksums and yet have another hash, all of them are bad.
 func (k *Keeper) readChecked(id cluster.UnitID, row int) (buf.Buf, store.CorruptError, error) {
 	data, bad, err := k.host.ReadDisk(id, int64(row))
-	if err == nil && bad.Blocks.Empty() && code.Hash(data.B) != k.version(id, row) {
+	version := k.version(id, row)
+	if err == nil && bad.Blocks.Empty() && version != code.Salvaged && code.Hash(data.B) != version {
 		bad.Blocks = store.Span(0, store.ChunkBlocks)
 	}
 	return data, bad, err
@@ -116,10 +117,7 @@ func (k *Keeper) readChecked(id cluster.UnitID, row int) (buf.Buf, store.Corrupt
 func (k *Keeper) noteBad(s *shard, row int) {
 	k.mu.Lock()
 	known := s.bad[row]
-	if s.bad == nil {
-		s.bad = map[int]bool{}
-	}
-	s.bad[row] = true
+	s.markBad(row)
 	first := len(s.bad) == 1 && !known
 	k.mu.Unlock()
 	if first {

@@ -28,7 +28,7 @@ func (k *Keeper) Report() *wire.ShardReport {
 		_, i := id.Shard()
 		switch {
 		case set == nil && len(r.Surplus) < wire.MaxReportedShards:
-			r.Surplus = append(r.Surplus, wire.ShardRef{Unit: id, Digest: s.sum})
+			r.Surplus = append(r.Surplus, wire.ShardRef{Unit: id, Digest: s.digest()})
 		case set == nil || !set.Encoded() || set.Servers[i] != k.self:
 		case !s.complete:
 			list(&r.Lacking, id)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"causeway/internal/archive/code"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -106,8 +107,8 @@ func (k *Keeper) answerScrub(ctx context.Context, _ cluster.Identity, q wire.Sha
 		return 0, wire.NotFound
 	}
 	var rows []int
-	k.eachRow(s.id, func(row int, _ uint64) {
-		if row >= q.From {
+	k.eachRow(s.id, func(row int, version uint64) {
+		if row >= q.From && version != code.Salvaged {
 			rows = append(rows, row)
 		}
 	})

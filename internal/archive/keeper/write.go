@@ -35,9 +35,16 @@ func (k *Keeper) write(call *link.Request) wire.Code {
 	if refusal := k.admit(call.From); refusal != wire.OK {
 		return refusal
 	}
-	op := store.Op{Kind: store.SetChunk, Unit: q.Unit, Offset: int64(q.Row) * cluster.ChunkSize, Version: store.Version(q.Hash)}
+	if q.InPart {
+		defer k.payment(q.Purpose)(k.ctx, began, cluster.ChunkSize)
+		return k.mendInPart(&q, body.B)
+	}
+	op := store.Op{Kind: store.SetChunk, Unit: q.Unit, Offset: int64(q.Row) * cluster.ChunkSize, Bad: store.Mask(q.Lost)}
 	if q.Hash != 0 {
 		op.Data, op.Blocks = body, store.Mask(code.Stored(body.B))
+	}
+	if !op.Bad.Empty() {
+		q.Hash = code.Salvaged
 	}
 	stored := make(chan error, 1)
 	op.Done = func(err error) { stored <- err }
@@ -74,8 +81,12 @@ func (k *Keeper) beginWrite(q *wire.ShardWrite, op store.Op) (_ *shard, was uint
 		return nil, 0, wire.Busy
 	}
 	was = k.version(q.Unit, q.Row)
+	if s.complete && was == code.Salvaged {
+		q.Hash = was
+	}
+	op.Version = store.Version(q.Hash)
 	switch {
-	case s.foreign(k.archives[q.Unit.Volume()].Key), s.complete && was != q.Hash:
+	case s.foreign(k.archives[q.Unit.Volume()].Key), s.complete && (was != q.Hash || !op.Bad.Empty()):
 		return nil, 0, wire.Denied
 	case was == q.Hash && !s.bad[q.Row]:
 		return nil, 0, wire.OK
@@ -88,10 +99,7 @@ func (k *Keeper) beginWrite(q *wire.ShardWrite, op store.Op) (_ *shard, was uint
 	case err != nil:
 		return nil, 0, wire.Busy
 	}
-	if s.writing == nil {
-		s.writing = map[int]bool{}
-	}
-	s.writing[q.Row] = true
+	s.markWriting(q.Row)
 	return s, was, wire.OK
 }
 
@@ -114,8 +122,10 @@ func (k *Keeper) endWrite(s *shard, q *wire.ShardWrite, was uint64, err error) b
 	}
 	mended := s.bad[q.Row] && len(s.bad) == 1
 	delete(s.writing, q.Row)
-	delete(s.bad, q.Row)
-	s.sum += code.Term(q.Row, q.Hash) - code.Term(q.Row, was)
-	s.rows += int(min(q.Hash, 1)) - int(min(was, 1))
+	if delete(s.bad, q.Row); q.Lost.Count() > 0 {
+		s.markBad(q.Row)
+	}
+	s.count(q.Row, was, -1)
+	s.count(q.Row, q.Hash, 1)
 	return k.settle(s) || mended
 }

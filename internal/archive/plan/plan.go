@@ -15,6 +15,8 @@ type Input struct {
 	HasSnapshot, InTrash bool
 	// Verify is set while an operator waits for the set to be read. Resting is set if its last task has only just ended.
 	Verify, Resting bool
+	// Sheds is set while the units are to shed their blocks to it.
+	Sheds bool
 }
 
 // Task is work for a gateway.
@@ -23,6 +25,8 @@ type Task struct {
 	Work    wire.ArchiveWork
 	Targets []cluster.ShardAt
 	Purpose wire.Purpose
+	// Sources, unless zero, lets a Rebuild give up the blocks that so many shards cannot decode. No shard is then merely away.
+	Sources int
 }
 
 // Wait is what keeps a set from being whole, beyond the work itself. A higher one matters more.
@@ -65,7 +69,7 @@ type candidate struct {
 // urgency puts first the sets with least to spare. Until a set is checked, its snapshot is what protects the data.
 func (c candidate) urgency() int {
 	spare := c.health.Spare()
-	if !c.Set.Checked {
+	if !c.Set.Checked || c.Sheds && spare == cluster.Parity { // shedding waits for every move
 		spare = cluster.Parity + 1
 	}
 	if c.InTrash {
@@ -104,7 +108,7 @@ func (f *Fleet) Plan(sets []Input) Plan {
 
 func (f *Fleet) isSettled(c candidate) bool {
 	set := c.Set
-	if !set.Checked || len(set.Moves) > 0 || c.health[Whole] < len(set.Servers) {
+	if !set.Checked || c.Sheds || len(set.Moves) > 0 || c.health[Whole] < len(set.Servers) {
 		return false
 	}
 	for shard := range set.Servers {
@@ -197,8 +201,15 @@ func (p *planning) taskOf(c candidate, starts []cluster.ShardMove) (Task, Wait) 
 		task.Work = wire.Encode
 	case set.Encoded() && len(task.Targets) > 0:
 		task.Work = wire.Rebuild
+		if set.Checked && c.health[Away] == 0 && c.health.Serves() {
+			task.Sources = c.health[Whole] + c.health[Damaged]
+		}
 	case set.Encoded() && !set.Checked && c.HasSnapshot && c.health[Whole] == len(set.Servers):
 		task.Work = wire.Compare
+	case c.Sheds && p.MovesPaused:
+		wait = max(wait, Paused)
+	case c.Sheds && len(moves) == 0 && c.health[Whole] == len(set.Servers):
+		task.Work = wire.Prove
 	}
 	return task, wait
 }

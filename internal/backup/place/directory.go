@@ -65,6 +65,16 @@ func (f *Directory) CheckPath() error {
 	return nil
 }
 
+// CheckParent tells a directory that has not been made yet from one whose disk is missing, as far as a path can.
+func (f *Directory) CheckParent() error {
+	parent := filepath.Dir(filepath.Clean(f.Path))
+	_, err := os.Stat(parent)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s does not exist: check the path, and that its disk is mounted", parent)
+	}
+	return err
+}
+
 // open looks up the path once. So no command sees a disk at one moment, and its bare mount point at another.
 func (f *Directory) open(create bool) (handle, error) {
 	f.mu.Lock()

@@ -79,13 +79,21 @@ func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Ba
 		v, err = c.publish(ctx, v, t)
 	}
 	if err != nil {
-		return admin.Volume{}, fmt.Errorf("%w: run the command again to go on, or give up with `causeway volume delete %s --now --force`",
-			cmp.Or(context.Cause(ctx), err), name)
+		return admin.Volume{}, stoppedRestore(cmp.Or(context.Cause(ctx), err), name)
 	}
 	if err := c.checkPublished(ctx, v); err != nil {
 		return v, err
 	}
 	return c.restoreSettings(ctx, v, b, from.Watcher), nil
+}
+
+func stoppedRestore(cause error, unfinished string) error {
+	discard := fmt.Sprintf("`causeway volume delete %s --now --force`", unfinished)
+	if bad, found := errors.AsType[*backup.BadObject](cause); found && bad.IsDamage() {
+		return fmt.Errorf("%w: put a sound copy of it back, and run the command again to go on. "+
+			"With none, restore a backup that `causeway backup verify` calls whole, and discard this attempt with %s", cause, discard)
+	}
+	return fmt.Errorf("%w: run the command again to go on, or give up with %s", cause, discard)
 }
 
 // restoreSettings comes last, since a limit would slow the restore, and a scheduled snapshot would catch it half done.

@@ -2,11 +2,14 @@ package volumes
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"causeway/internal/backup"
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
+	"causeway/internal/frontend"
 )
 
 type source struct {
@@ -85,5 +88,9 @@ func (s source) Drop(ctx context.Context, old backup.Snapshot) error {
 }
 
 func (s source) Open(ctx context.Context, of backup.Snapshot) (backup.Device, error) {
-	return s.open(ctx, cluster.SnapshotExport(s.volume.Name, of.Name), s.volume.ID, of.ID)
+	device, err := s.open(ctx, cluster.SnapshotExport(s.volume.Name, of.Name), s.volume.ID, of.ID)
+	if errors.Is(err, frontend.ErrDenied) || errors.Is(err, frontend.ErrUnknownExport) { // a gateway tells a stranger no more
+		err = fmt.Errorf("%w (add it with `causeway volume access %s --add-reader %s`)", err, s.volume.Name, s.client)
+	}
+	return device, err
 }

@@ -55,7 +55,14 @@ func allocate(shift int) *allocation {
 	if a, pooled := pools[shift].Get().(*allocation); pooled {
 		return a
 	}
-	return &allocation{home: &pools[shift], mem: make([]byte, size)}
+	return &allocation{home: &pools[shift], mem: newMemory(size)}
+}
+
+// Over returns a Buf of the caller's own memory, with one reference and a note. After the last release, the note's Put is called.
+func Over(mem []byte, note interface{ Put(any) }) Buf {
+	a := &allocation{home: note, mem: mem, note: note}
+	a.refs.Store(1)
+	return Buf{B: mem, owner: a}
 }
 
 // Slice returns a view of part of b that shares its references.

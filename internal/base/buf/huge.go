@@ -22,9 +22,10 @@ const (
 // region is some buffers of one size that lie end to end. Any one of them keeps all from the garbage collector,
 // so they are given up together.
 type region struct {
-	arena *arena
-	free  []*allocation // the last is the likeliest to be in a cache
-	used  bool          // since the last Trim
+	arena  *arena
+	memory []byte
+	free   []*allocation // the last is the likeliest to be in a cache
+	used   bool          // since the last Trim
 }
 
 // arena lends from its oldest regions, so that a burst's fall out of use.
@@ -36,11 +37,21 @@ type arena struct {
 var arenas [maxShift + 1]arena
 
 func (a *arena) get(size int) *allocation {
+	for {
+		if lent := a.lend(); lent != nil {
+			return lent
+		}
+		a.add(memoryForRegion(), size)
+	}
+}
+
+// lend returns nil if no buffer is free.
+func (a *arena) lend() *allocation {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	i := slices.IndexFunc(a.regions, func(r *region) bool { return len(r.free) > 0 })
 	if i < 0 {
-		i, a.regions = len(a.regions), append(a.regions, a.newRegion(size))
+		return nil
 	}
 	r := a.regions[i]
 	lent := r.free[len(r.free)-1]
@@ -48,15 +59,41 @@ func (a *arena) get(size int) *allocation {
 	return lent
 }
 
-func (a *arena) newRegion(size int) *region {
-	all := make([]byte, regionSize+hugePage)
-	aligned := all[-uintptr(unsafe.Pointer(&all[0]))%hugePage:][:regionSize]
-	rawio.UseHugePages(aligned)
-	r := &region{arena: a}
-	for mem := range slices.Chunk(aligned, size) {
+func (a *arena) add(memory []byte, size int) {
+	r := &region{arena: a, memory: memory, used: true}
+	for mem := range slices.Chunk(memory, size) {
 		r.free = append(r.free, &allocation{home: r, mem: mem})
 	}
-	return r
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.regions = append(a.regions, r)
+}
+
+// memoryForRegion prefers that of an idle region. Otherwise each size would keep the memory of its own peak,
+// and a load whose sizes vary would take several times what it may hold at once.
+func memoryForRegion() []byte {
+	for i := range arenas {
+		if memory := arenas[i].surrender(); memory != nil {
+			return memory
+		}
+	}
+	all := make([]byte, regionSize+hugePage)
+	aligned := all[-uintptr(unsafe.Pointer(&all[0]))%hugePage:] // all is whole pages, so one is left for the skew
+	rawio.UseHugePages(aligned[:regionSize])
+	return aligned[skew.Load():][:regionSize]
+}
+
+// surrender ends the newest region that has nothing lent, and returns its memory, or nil.
+func (a *arena) surrender() []byte {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i, r := range slices.Backward(a.regions) {
+		if isIdle := len(r.free) > 0 && len(r.free)*len(r.free[0].mem) == regionSize; isIdle {
+			a.regions = slices.Delete(a.regions, i, i+1)
+			return r.memory
+		}
+	}
+	return nil
 }
 
 // Put takes an *allocation back.

@@ -2,6 +2,7 @@ package buf
 
 import (
 	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 	"unsafe"
@@ -43,4 +44,28 @@ func TestABurstsMemoryIsFreedUnderASteadyLoad(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	t.Errorf("%d MiB are kept", stats.HeapAlloc>>20)
+}
+
+func TestBurstsOfDifferentSizesShareTheirMemory(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	const burst = 8 * regionSize
+	kept := Get(minHuge)
+	defer kept.Release()
+	kept.B[0] = 1
+	pages := map[uintptr]bool{}
+	for size := minHuge; size <= maxHuge; size *= 2 {
+		var lent []Buf
+		for range burst / size {
+			lent = append(lent, Get(size))
+		}
+		for _, b := range lent {
+			for at := 0; at < size; at += minHuge {
+				b.B[at], pages[uintptr(unsafe.Pointer(&b.B[at]))/hugePage] = 0, true
+			}
+			b.Release()
+		}
+	}
+	if used := len(pages) * hugePage; used > 2*burst || kept.B[0] != 1 {
+		t.Errorf("bursts of %d MiB used %d, and a buffer that was lent throughout has %d", burst>>20, used>>20, kept.B[0])
+	}
 }

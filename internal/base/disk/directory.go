@@ -20,7 +20,8 @@ func OS(dir string) FS { return &osFS{dir: dir} }
 // name another directory, by a mount or a rename. Some of a store's files would then be written there,
 // over another store's, while those that are open stay here.
 type osFS struct {
-	dir string
+	dir   string
+	inBay bool // see Bay
 	// bound is nil until the first Lock. It outlasts the lock, since a server writes here after its store has closed.
 	bound atomic.Pointer[os.File]
 	// hasQuotas spares the others a call that waits while their file system is being frozen or remounted.

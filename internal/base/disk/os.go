@@ -31,7 +31,7 @@ func (d *osFS) open(name string, flags int) (File, error) {
 	if err := unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM); err != nil {
 		return nil, errors.Join(&os.PathError{Op: "fadvise", Path: f.Name(), Err: err}, f.Close())
 	}
-	return &osFile{File: f, fd: fd}, nil
+	return &osFile{File: f, fd: fd, inBay: d.inBay}, nil
 }
 
 func (d *osFS) WriteEach(writes []Write) error {
@@ -112,6 +112,7 @@ type osFile struct {
 	*os.File
 	fd     int // valid until Close, which callers order after every other call
 	writes quickness
+	inBay  bool // see Bay
 }
 
 // orFull makes a spent quota count as a full disk, and not as a failed one.
@@ -133,16 +134,10 @@ func (f *osFile) WriteAt(p []byte, off int64) (n int, err error) {
 	return n, orFull(err)
 }
 
-func (f *osFile) TryReadAt(p []byte, off int64) bool {
-	n, errno := rawio.ReadCached(uintptr(f.fd), p, off)
-	return errno == 0 && n == len(p)
-}
+func (f *osFile) TryReadAt(p []byte, off int64) bool { return f.readCached(p, off) == len(p) }
 
 func (f *osFile) ReadAt(p []byte, off int64) (int, error) {
-	cached, errno := rawio.ReadCached(uintptr(f.fd), p, off)
-	if errno != 0 {
-		cached = 0
-	}
+	cached := f.readCached(p, off)
 	n, err := transfer(f.File, "read", rawio.ReadDisk, p[cached:], off+int64(cached))
 	return cached + n, err
 }

@@ -8,6 +8,7 @@ import "context"
 type Governor struct{}
 
 func (*Governor) Start(context.Context) error { return nil }
+func (*Governor) KeepAtLeast(int)             {}
 func (*Governor) Single() bool                { return false }
 func (*Governor) Mixed() bool                 { return false }
 func (*Governor) Yield()                      {}

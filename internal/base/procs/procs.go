@@ -29,8 +29,8 @@ const (
 // Governor sets the number of processors, and tells the code that writes to sockets and
 // disks when to wait for a fuller batch. One that is nil, or not yet started, never waits.
 type Governor struct {
-	processors atomic.Int32
-	gate       atomic.Pointer[gate]
+	processors, least atomic.Int32
+	gate              atomic.Pointer[gate]
 	// rests is set while the process is busy on one processor.
 	rests atomic.Pointer[alarm]
 }
@@ -67,6 +67,7 @@ func (g *Governor) run(look, rest *alarm) {
 	for look.sleep(wait) == nil {
 		over, total, before := time.Since(at), rawio.CPUTime(), s.processors
 		cores := float64(total-used) / float64(over)
+		s.least = int(g.least.Load())
 		s.observe(cores, over, over-wait, g.gate.Load().look())
 		if s.processors != before {
 			runtime.GOMAXPROCS(s.processors)
@@ -80,6 +81,10 @@ func (g *Governor) run(look, rest *alarm) {
 		}
 	}
 }
+
+// KeepAtLeast sets the fewest processors, as far as there are so many. They are added only after tens of milliseconds of
+// shortage, which is too late for the burst of work at a failover.
+func (g *Governor) KeepAtLeast(processors int) { g.least.Store(int32(processors)) }
 
 // Single reports whether the process is being kept to one processor.
 func (g *Governor) Single() bool { return g != nil && g.processors.Load() == 1 }

@@ -29,7 +29,7 @@ const (
 
 // sizer chooses the number of processors from the load that it is shown.
 type sizer struct {
-	most, processors int
+	least, most, processors int
 	// The time and the CPU seconds since the last decision.
 	span  time.Duration
 	used  float64
@@ -40,6 +40,7 @@ type sizer struct {
 
 // observe takes the cores used over some time, how long the look itself had to wait, and the bytes that passed the gate.
 func (s *sizer) observe(cores float64, over, late time.Duration, gated int64) {
+	defer func() { s.processors = max(s.processors, min(s.least, s.most)) }()
 	s.span, s.used, s.calm = s.span+over, s.used+cores*over.Seconds(), s.calm+over
 	wasShort, busy := s.short, cores/float64(s.processors)
 	s.short = busy > growAt && late > lateAfter || busy > gatedAt && float64(gated) >= busyGate*over.Seconds()

@@ -62,3 +62,15 @@ func TestABusyGateGetsProcessorsOnlyOnceTheyAreBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleProcessKeepsItsLeastProcessors(t *testing.T) {
+	for least, want := range map[int]int{0: 1, 4: 4, 12: 8} {
+		s := sizer{least: least, most: 8, processors: 8}
+		for range 100 {
+			s.observe(0.01, idleLook, 0, 0)
+		}
+		if s.processors != want {
+			t.Errorf("with at least %d of 8, it keeps %d", least, s.processors)
+		}
+	}
+}

@@ -27,6 +27,22 @@ func Send(fd uintptr, p []byte) (int, syscall.Errno) {
 	return call(unix.SYS_SENDTO, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p), 0, 0)
 }
 
+// GivePages puts as much of p as fits in a pipe, with no copy. Whoever reads the pipe sees any later change to p.
+func GivePages(pipe uintptr, p []byte) (int, syscall.Errno) {
+	vector := Vector(p)
+	return call(unix.SYS_VMSPLICE, pipe, unsafe.Pointer(&vector), 1, unix.SPLICE_F_NONBLOCK, 0)
+}
+
+// Splice moves up to so many bytes from a pipe to a non-blocking socket.
+func Splice(socket, pipe uintptr, length int) (int, syscall.Errno) {
+	for {
+		n, _, errno := unix.RawSyscall6(unix.SYS_SPLICE, pipe, 0, socket, 0, uintptr(length), unix.SPLICE_F_NONBLOCK)
+		if errno != unix.EINTR {
+			return int(n), errno
+		}
+	}
+}
+
 // Write writes a non-blocking descriptor.
 func Write(fd uintptr, p []byte) (int, syscall.Errno) {
 	return call(unix.SYS_WRITE, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p), 0, 0)

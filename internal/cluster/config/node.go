@@ -45,8 +45,10 @@ type NodeFile struct {
 	Listen []string `toml:"listen,omitempty"`
 	// Source is the IP address that its links come from. The default is any.
 	Source string `toml:"source,omitempty"`
-	// Dir is the directory for a manager's or server's data. Required.
+	// Dir is the directory for a manager's or server's data. Required, unless there are `disks`.
 	Dir string `toml:"dir,omitempty"`
+	// Disks is a list of `{ bay, dir }` in place of `dir`, for one process with a server on each of a machine's disks. An entry may have its own `capacity`.
+	Disks []Disk `toml:"disks,omitempty"`
 	// Rack is a server's failure domain. Required.
 	Rack string `toml:"rack,omitempty"`
 	// Machine names a server's machine, and is the same for all its disks. The default is the host in `address`.
@@ -163,6 +165,9 @@ type Node struct {
 	LogLevel      slog.Level
 
 	file *file
+	// bays is as in Servers. Each of them has the key of its own dir.
+	bays   []*Node
+	dirKey string
 }
 
 // LoadNode reads the settings of a node of the given role, and its credential.
@@ -188,6 +193,7 @@ func LoadNode(path string, role cluster.Role) (*Node, error) {
 	n.checkLinks()
 	n.checkRole()
 	n.checkReporting()
+	n.checkDisks()
 	return &n, f.err
 }
 
@@ -198,6 +204,9 @@ func (n *Node) Path() string { return n.file.path }
 func (n *Node) Blame(key string, err error) error {
 	if strings.HasPrefix(key, "listen") && !n.file.has("listen") {
 		key = "address"
+	}
+	if key == "dir" && n.dirKey != "" {
+		key = n.dirKey
 	}
 	return n.file.blame(key, err)
 }
@@ -228,15 +237,18 @@ func (n *Node) checkRole() {
 		key  string
 		role cluster.Role
 	}{
-		{"rack", cluster.Server}, {"machine", cluster.Server}, {"machine_id", cluster.Server},
+		{"disks", cluster.Server}, {"rack", cluster.Server}, {"machine", cluster.Server}, {"machine_id", cluster.Server},
 		{"capacity", cluster.Server}, {"memory", cluster.Server}, {"never_put_back", cluster.Server},
 		{"admin", cluster.Manager}, {"nbd", cluster.Gateway}, {"iscsi", cluster.Gateway},
 	} {
 		f.require(role == only.role || !f.has(only.key), only.key, "only a %s has this setting: remove it from a %s's file", only.role, role)
 	}
-	if role == cluster.Gateway {
+	switch {
+	case role == cluster.Gateway:
 		f.require(!f.has("dir"), "dir", "a gateway stores nothing: remove this setting")
-	} else {
+	case n.HasBays():
+		f.require(!f.has("dir"), "dir", "each of the disks has its own: remove this setting, or the list")
+	default:
 		f.require(n.Dir != "", "dir", "missing: give the directory for this %s's data", role)
 		n.Dir = f.resolve(n.Dir)
 	}
@@ -269,14 +281,15 @@ func (n *Node) checkServer() {
 		f.check("machine", pki.CheckName(n.Machine))
 	}
 	n.Self.MachineName = cmp.Or(n.Machine, cluster.Host(n.Address))
+	if n.HasBays() { // which share a machine even on loopback
+		n.Self.MachineName = cmp.Or(n.Self.MachineName, n.Self.Name)
+	}
 	var err error
 	n.MemoryBytes, err = quantity.ParseSize(cmp.Or(n.Memory, "512MiB"))
 	f.check("memory", err)
 	f.require(n.MemoryBytes >= minMemory, "memory", "%s is too little for a server's requests: give at least 64MiB", n.Memory)
 	if n.Capacity != "" {
-		n.CapacityBytes, err = quantity.ParseSize(n.Capacity)
-		f.check("capacity", err)
-		f.require(n.CapacityBytes >= MinCapacity, "capacity", "%s leaves no space for data: give at least 512MiB, or remove the setting to use all of the disk", n.Capacity)
+		n.CapacityBytes = f.capacity("capacity", n.Capacity)
 	}
 }
 

@@ -217,9 +217,9 @@ const (
 	Advance
 	// ReleaseSource, from the primary, takes Partner out of the unit's Sources.
 	ReleaseSource
-	// SetAside, from a server with a copy that the record neither names nor lets it delete, keeps that copy. It names no epoch.
+	// Quarantine, from a server with a copy that the record neither names nor lets it delete, keeps that copy. It names no epoch.
 	// With a Head it keeps any copy that is not current, since that may have writes which its unit lacks.
-	SetAside
+	Quarantine
 	// ShowHead, from a quarantined copy as Declared, records its Head and Since in the unit's record.
 	ShowHead
 )
@@ -253,13 +253,13 @@ type Change struct {
 // Claim is one unit of a Change.
 type Claim struct {
 	Unit cluster.UnitID
-	// Epoch, with SetAside and KindNeedless, is that of the last record that covered the copy.
+	// Epoch, with Quarantine and KindNeedless, is that of the last record that covered the copy.
 	Epoch cluster.Epoch
 	Head  cluster.Head
 	// Since, with ShowHead and KindNeedless, is the term in which the copy reached Head.
 	Since cluster.Epoch `cbor:",omitempty"`
 	Bytes int64         // copied for this Rejoin or FinishMove
-	// Lacks, with Rejoin or FinishMove, means that the new copy may be missing blocks. With SetAside, the copy may be incomplete.
+	// Lacks, with Rejoin or FinishMove, means that the new copy may be missing blocks. With Quarantine, the copy may be incomplete.
 	Lacks bool `cbor:",omitempty"`
 	// The rest go with a Degrade, from level 8. Deputy is the server to name if one current copy is left.
 	Deputy cluster.NodeID `cbor:",omitempty" json:",omitempty"`

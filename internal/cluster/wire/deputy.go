@@ -7,6 +7,9 @@ const (
 	KindOpenLog Kind = 53 // from the primary, with an OpenLog
 	KindLog     Kind = 54 // from the primary, with an Apply
 	KindTakeLog Kind = 55 // from a copy that lacks the log's changes, with a TakeLog
+	// These two ask, with LogEnds, which of some logs may go.
+	KindShowLogs  Kind = 56 // from a former deputy to the leader
+	KindWeighLogs Kind = 57 // from the leader to a primary
 )
 
 // A mark tells a copy's history, up to its head, from any other. It has the fields of a Receipt: see replica/catchup.go.
@@ -51,6 +54,15 @@ type LogPage struct {
 	End Receipt
 	// Joined names the deputy's process.
 	Joined cluster.Epoch
+	// InDoubt is set if damage may have cut acknowledged changes from the log's end.
+	InDoubt bool
+}
+
+// LogEnd is how far a unit's log had come.
+type LogEnd struct {
+	Unit  cluster.UnitID
+	Named cluster.Epoch
+	End   Receipt
 }
 
 // LoggedChange is a change as a deputy keeps it.

@@ -15,8 +15,10 @@ type FailoverHint struct {
 	Hedged []cluster.UnitID `cbor:",omitempty"`
 	// Stalled units' primaries answer, but have served nothing for StallAfter.
 	Stalled []cluster.UnitID
-	// Late units can spare a copy, and have a write that has taken far longer than most. Their primaries are told too.
+	// Late units can do without a copy, and have a write that has taken far longer than most. Their primaries are told too.
 	Late []cluster.UnitID `cbor:",omitempty"`
+	// Doubted, from level 8, is a server that has just fallen silent, and that shares busy units with the receiver.
+	Doubted cluster.NodeID `cbor:",omitempty"`
 }
 
 // Stuck is a primary's word that its own disk has kept a change waiting For so long.

@@ -15,6 +15,7 @@ const (
 	KindShardScrub  Kind = 164 // manager to server, with a ShardScrub
 	KindShardDrop   Kind = 165 // manager to server, with some ShardDrops
 	KindArchiveStep Kind = 166 // manager to gateway, with an ArchiveStep
+	KindShardSeal   Kind = 169 // manager to server, with a ShardSeal
 )
 
 // ShardRef names a shard by its place and its content.
@@ -141,6 +142,17 @@ type ShardWrite struct {
 	// Hash is the body's, as package archive/code defines it.
 	Hash    uint64
 	Purpose Purpose
+	// Lost has the blocks that could not be decoded.
+	Lost Blocks `cbor:",omitzero"`
+	// InPart asks a complete shard to repair its other bad blocks of the row, and to change nothing else.
+	InPart bool `cbor:",omitempty"`
+}
+
+// ShardSeal completes a shard of which some rows have Lost blocks. The code is Corrupt unless its rows add up to Sum, and Stale unless Epoch is its record's.
+type ShardSeal struct {
+	Unit  cluster.UnitID
+	Epoch cluster.Epoch
+	Sum   cluster.Digest
 }
 
 // Rows is a set of a shard's rows, eight to a byte. It may end early.
@@ -233,6 +245,10 @@ const (
 	Compare
 	// Verify is Compare without the snapshot.
 	Verify
+	// Prove is Compare for the rows of which the units still store blocks in layer 0. The leader then has those shed.
+	Prove
+	// Salvage decodes all the targets' rows again, and sums them up. It writes only those with blocks that cannot be decoded.
+	Salvage
 )
 
 // ArchiveStep asks a gateway to work on a set for a few seconds, from a row on. It may be repeated, or come late.
@@ -248,13 +264,15 @@ type ArchiveStep struct {
 	HasSnapshot bool `cbor:",omitempty"`
 	// Thorough has a Rebuild distrust the rows that an incomplete target has.
 	Thorough bool `cbor:",omitempty"`
+	// Sources is how many shards must answer a Salvage.
+	Sources int `cbor:",omitempty"`
 }
 
 // ArchiveStepped answers an ArchiveStep, for the rows from its From up to Next. Next is cluster.SetRows at the end.
 // Any other code than OK is the snapshot's, or says that this gateway cannot work on the set now.
 type ArchiveStepped struct {
 	Next int
-	// Digests has those rows' terms of each shard's digest, after an Encode.
+	// Digests has those rows' terms of each shard's digest, after an Encode. After a Salvage it has the targets'.
 	Digests []cluster.Digest `cbor:",omitempty"`
 	// Data and Stored count those rows' bytes as a set's record does. After a Rebuild, Stored is what was written.
 	Data, Stored int64 `cbor:",omitempty"`
@@ -264,4 +282,6 @@ type ArchiveStepped struct {
 	BadBlocks, Lost int `cbor:",omitempty"`
 	// Wrong counts the rows whose shards are sound, and yet disagree with each other or with the snapshot.
 	Wrong int `cbor:",omitempty"`
+	// Proved has the rows that a Prove has compared, in no order.
+	Proved []int `cbor:",omitempty"`
 }

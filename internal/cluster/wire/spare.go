@@ -5,12 +5,11 @@ import "time"
 // Hiccup is just over the longest for which a sound virtual machine commonly pauses.
 const Hiccup = 80 * time.Millisecond
 
-// Only a unit with more than two copies makes the first two of these requests.
 const (
-	// Lead makes the asker, a current copy, the primary, and drops nobody.
+	// Lead makes the asker, a current copy, the primary, and drops nobody. Only a unit with more than two copies asks that.
 	Lead ChangeKind = ShowHead + 1
-	// Overdue is a cause to Degrade: the partner is well behind both other copies.
-	// The log grants it without probers, and only while the unit can spare a copy.
+	// Overdue is a cause to Degrade: the partner is well behind both other copies, or from level 8 behind the deputy that is
+	// to take its place. The log grants it without probers, and only while two disks are left for the writes.
 	Overdue Cause = NoRoom + 1
 	// MissedPing is a cause to Degrade from level 8: the partner has missed a ping. The leader grants it without probers,
 	// if the partner is late for the leader too, and the two servers that would take the writes answer. One may be a deputy.

@@ -57,3 +57,14 @@ func (s *Service) judgeRacksForShards(c *Capacity) {
 		c.RackLossFits = c.RackLossFits && r.LossFits
 	}
 }
+
+// archivedBytes returns what the shards of a volume's archives take.
+func archivedBytes(state *placement.State, id cluster.VolumeID) (bytes int64) {
+	v := state.Volume(id)
+	for i := 0; v != nil && i < len(v.Archives); i++ {
+		for _, set := range state.SetsOf(v.Archives[i].ID) {
+			bytes += set.Stored
+		}
+	}
+	return bytes
+}

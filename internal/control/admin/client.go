@@ -19,6 +19,8 @@ const (
 	stagger = 300 * time.Millisecond
 	// retryPause is the time between two attempts at one manager.
 	retryPause = 100 * time.Millisecond
+	// excuseLasts is how long a manager's reason for not answering holds. One that still had it would have repeated it.
+	excuseLasts = 3 * othersWait
 )
 
 // Client calls whichever manager answers. It is safe for concurrent use once its fields are set.
@@ -110,11 +112,15 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 	var stale, pending *Reply
 	var ambiguous bool // a manager cannot tell whether its cluster is meant
 	cause := errors.New("no manager answered")
+	var repliedAt time.Time
 	for {
 		select {
 		case <-tick.C:
 		case a := <-attempts:
 			var refusal *Error
+			if a.err == nil {
+				repliedAt = time.Now()
+			}
 			switch {
 			case a.err != nil:
 				// What a manager said tells more than another's silence.
@@ -149,6 +155,10 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 			}
 			if best := cmp.Or(pending, stale); best != nil {
 				return *best, nil
+			}
+			if silence := time.Since(repliedAt); !repliedAt.IsZero() && silence > excuseLasts {
+				cause = errorf(Unavailable, "no manager has answered for %v: the leader is overloaded, or the managers have stopped or are out of reach",
+					silence.Round(time.Second))
 			}
 			return Reply{}, cause
 		}

@@ -86,3 +86,19 @@ func TestAttemptsShareAnIDAndCommandsDoNot(t *testing.T) {
 		}
 	})
 }
+
+func TestACommandThatIsLeftWaitingDoesNotBlameAnOldCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		busy := endpointFunc(func(ctx context.Context, c Call) (Reply, error) {
+			if time.Since(began) < time.Second {
+				return leaderless(ctx, c)
+			}
+			return paused(ctx, c)
+		})
+		_, err := NewClient(busy).CreateVolume(t.Context(), NewVolume{Name: "v"})
+		if want := "no manager has answered for 14s: the leader is overloaded"; err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v; want %q", err, want)
+		}
+	})
+}

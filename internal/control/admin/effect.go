@@ -103,7 +103,7 @@ func (s *Service) saved(ctx context.Context, c Call, reply Reply) Reply {
 	racks, enough := s.manager.AwaitCatalogs(ctx, c.ID)
 	switch {
 	case ctx.Err() != nil: // its repeats may share this reply
-		return s.failed(s.noLeader())
+		return s.failed(s.cutShort(ctx))
 	case reply.Error != nil, enough:
 	case len(racks) == 0:
 		reply.Error = pendingf("this is committed, but no server could record it, so a restore of the managers would undo it: " +
@@ -121,7 +121,7 @@ func (s *Service) completed(ctx context.Context, c Call, reply Reply) Reply {
 		return reply
 	}
 	if _, err := s.manager.Propose(ctx, &placement.Command{Completed: c.ID}); err != nil {
-		return s.failed(s.noLeader())
+		return s.failed(s.cutShort(ctx))
 	}
 	return reply
 }

@@ -61,12 +61,9 @@ func (c *Client) RecoverVolume(ctx context.Context, r Recovery) (Volume, error) 
 
 func (s *Service) handleLosses() {
 	handle(s, opOnlyCopies, s.onlyCopies)
-	handle(s, opStuck, func(ctx context.Context, c Call, n named) ([]Risk, error) {
-		risks, _, err := s.risks(ctx, c, n.Name, stuck)
-		return risks, err
-	})
+	handle(s, opStuck, s.stuckRisks)
 	handle(s, opAside, s.quarantined)
-	handle(s, opAcceptLoss, func(ctx context.Context, c Call, a acceptance) (Done, error) { return s.accept(ctx, c, a, stuck) })
+	handle(s, opAcceptLoss, s.acceptLoss)
 	handle(s, opUseAside, s.useAside)
 	handle(s, opDiscardAside, s.discardAside)
 	handle(s, opDiskLost, s.diskLost)
@@ -170,7 +167,7 @@ func (s *Service) agreedCopies(ctx context.Context, c Call, a acceptance, offere
 	}
 	for _, r := range a.Risks {
 		h := held[r.Unit]
-		h.Unit, h.Snapshots, h.Listed = r.Unit, nil, false // no entry has the list
+		h.Unit, h.Snapshots, h.Listed, h.TakesLog = r.Unit, nil, false, false // no entry has these
 		copies = append(copies, h)
 	}
 	return copies, a.checkAgainst(risks, s.unchanged(a.Risks))
@@ -282,7 +279,7 @@ func (s *Service) onlyCopies(ctx context.Context, c Call, n named) (risks []Risk
 
 func describeRisk(state *placement.State) func(placement.Risk) Risk {
 	return func(r placement.Risk) Risk {
-		loss := wording.Sentence(r.Loss)
+		loss := wording.Sentence(r.Loss) + archiveAdvice(state, r.Unit)
 		clones := slices.Concat(slices.Collect(maps.Values(state.Clones(r.Unit.Volume())))...)
 		if len(clones) > 0 {
 			slices.Sort(clones)

@@ -47,7 +47,7 @@ func (s *Service) runOnce(ctx context.Context, c Call) Reply {
 		var err error
 		first, err = s.manager.Propose(ctx, s.refusal(c, reply.Error))
 		if first.Err == nil && err != nil {
-			return s.failed(s.noLeader())
+			return s.failed(s.cutShort(ctx))
 		}
 	}
 	if first.Err == nil { // an earlier leader's entry for the call has committed meanwhile

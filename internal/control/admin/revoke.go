@@ -77,7 +77,7 @@ func (s *Service) revoke(ctx context.Context, c Call, r Revocation) (Revoked, er
 		return Revoked{}, err
 	}
 	unheard := s.unheard(ctx, result.Epoch, cluster.Server, cluster.Gateway)
-	unheard = slices.DeleteFunc(unheard, func(name string) bool { return slices.Contains(r.Names, name) })
+	unheard = slices.DeleteFunc(unheard, func(name string) bool { return slices.Contains(r.Names, cluster.ProcessOf(name)) })
 	revoked := Revoked{Done: Done{result.Epoch}, Unheard: unheard}
 	s.manager.View(func(state *placement.State) {
 		for _, n := range state.Revoked().Names {
@@ -93,7 +93,7 @@ func (s *Service) revoke(ctx context.Context, c Call, r Revocation) (Revoked, er
 	behind := await(ctx, func() []string {
 		servers := s.manager.UninformedServers(0, result.Epoch)
 		if s.manager.GatewaysHave(result.Epoch) {
-			return slices.DeleteFunc(servers, func(name string) bool { return slices.Contains(r.Names, name) })
+			return slices.DeleteFunc(servers, func(name string) bool { return slices.Contains(r.Names, cluster.ProcessOf(name)) })
 		}
 		return servers
 	})

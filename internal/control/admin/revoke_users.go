@@ -58,8 +58,8 @@ func (s *Service) serialUsers(_ context.Context, _ Call, q Serials) (SerialUsers
 			}
 		}
 		for _, n := range state.Nodes() {
-			if !n.Removed && uses(s.link.LastShown(n.Name)) {
-				users.Nodes = append(users.Nodes, n.Name)
+			if !n.Removed && uses(s.link.LastShown(n.Name)) && !slices.Contains(users.Nodes, cluster.ProcessOf(n.Name)) {
+				users.Nodes = append(users.Nodes, cluster.ProcessOf(n.Name))
 			}
 		}
 		writes := func(w cluster.Writer) bool { return uses(w.Caller.Credential) }

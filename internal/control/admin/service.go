@@ -34,9 +34,7 @@ type Service struct {
 	handlers map[string]handler
 	running  singleflight.Group  // commands, by ID
 	checking *semaphore.Weighted // see commitChecked
-	// archiving is held by createArchive.
-	archiving *semaphore.Weighted
-	large     largeAnswers
+	large    largeAnswers
 
 	admitted   admitted
 	turnedAway turnedAway
@@ -210,6 +208,15 @@ func (s *Service) noLeader() *Error {
 	return errorf(Unavailable, "the managers are changing their leader")
 }
 
+// cutShort is the error of a call that ended with its context, or with the log. Repeats of a command share one run, so others may
+// still wait for the caller that has left.
+func (s *Service) cutShort(ctx context.Context) *Error {
+	if ctx.Err() != nil && s.manager.Status().Leading && s.manager.Healthy() == nil {
+		return errorf(Unavailable, "the leader, %s, has not finished this in time: it is overloaded, or waits for a node that is", s.name)
+	}
+	return s.noLeader()
+}
+
 func (s *Service) run(ctx context.Context, c Call) Reply {
 	h, known := s.handlers[c.Op]
 	if !known {
@@ -243,7 +250,7 @@ func (s *Service) answer(ctx context.Context, c Call, h handler) Reply {
 	case errors.Is(context.Cause(ctx), errRevokedMeanwhile):
 		reply.Error = errRevokedMeanwhile
 	case errors.Is(err, manager.ErrNotLeader), errors.Is(err, consensus.ErrStopped), errors.Is(err, context.Canceled), ctx.Err() != nil:
-		reply.Error = s.noLeader()
+		reply.Error = s.cutShort(ctx)
 	default:
 		reply.Error = &Error{Code: Refused, Message: err.Error()}
 	}

@@ -99,9 +99,11 @@ func (s *Service) listTrash(ctx context.Context, c Call, _ none) (trash []Trashe
 		})
 	})
 	usage := s.manager.Usage(ctx, each(trash, func(v TrashedVolume) cluster.VolumeID { return v.ID })...)
-	for i, v := range trash {
-		trash[i].Held = usage[v.ID].Held
-	}
+	s.manager.View(func(state *placement.State) {
+		for i, v := range trash {
+			trash[i].Held = usage[v.ID].Held + archivedBytes(state, v.ID)
+		}
+	})
 	return trash, nil
 }
 

@@ -114,6 +114,6 @@ func (v *vetting) describeDoubt(subject string, heard []testimony) string {
 			missing = append(missing, name)
 		}
 	}
-	return fmt.Sprintf("%s answers, but may be revoked, and no word for it has come from %s: reach those, or if they were removed, take them out of cluster.toml",
-		subject, words.And(missing))
+	return fmt.Sprintf("%s has answered, but %s did not confirm that in time: see whether those managers are down, cut off or overloaded, "+
+		"and take any that were removed or revoked out of cluster.toml", subject, words.And(missing))
 }

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ import (
 
 // A set rests for leastRest after a task, so that the servers' reports show its effect. After failures that doubles, up to mostRest.
 const leastRest, mostRest = 300 * time.Millisecond, time.Minute
+
+var errUnreadShards = errors.New("some of its shards could not be read back, and must be rebuilt first")
 
 type jobKey struct {
 	set  cluster.SetID
@@ -76,9 +79,11 @@ func (k *archivist) assign(all Archives, p plan.Plan) {
 		}
 		return nil
 	}
+	sheds := func(set *cluster.ShardSet) bool { return archives[set.ID.Archive()].sheds(set) }
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.waits = p.Waits
+	maps.DeleteFunc(k.setbacks, func(id cluster.VolumeID, _ error) bool { return archives[id].Stage != cluster.Shedding })
 	for key, j := range k.jobs {
 		t := tasks[key]
 		if t.Set != j.Set || t.Purpose != j.Purpose || !slices.Equal(t.Targets, j.Targets) {
@@ -88,11 +93,12 @@ func (k *archivist) assign(all Archives, p plan.Plan) {
 	}
 	maps.DeleteFunc(k.passes, func(key jobKey, _ *pass) bool {
 		set := setOf(key.set)
-		return set == nil || key.work == wire.Compare && set.Checked || key.work == wire.Encode && set.Encoded()
+		return set == nil || key.work == wire.Compare && set.Checked || key.work == wire.Encode && set.Encoded() ||
+			key.work == wire.Prove && !sheds(set)
 	})
 	maps.DeleteFunc(k.rests, func(id cluster.SetID, r rest) bool {
 		set := setOf(id)
-		return set == nil || k.l.now() > r.until && set.Checked && len(set.Moves) == 0 && all.Health(set)[plan.Whole] == len(set.Servers)
+		return set == nil || k.l.now() > r.until && set.Checked && !sheds(set) && len(set.Moves) == 0 && all.Health(set)[plan.Whole] == len(set.Servers)
 	})
 	for key, t := range tasks {
 		if k.jobs[key] == nil && (t.Work == wire.Verify || k.l.now() >= k.rests[key.set].until) {
@@ -114,6 +120,8 @@ func (j *job) run() {
 		err = j.rebuild()
 	case wire.Compare:
 		err = j.compare()
+	case wire.Prove:
+		err = j.shed()
 	case wire.Verify:
 		j.verify()
 	}
@@ -152,7 +160,8 @@ func (j *job) pass(work wire.ArchiveWork) *pass {
 
 // walk takes steps until a pass has reached the end. take judges each, and may refuse to count it.
 func (j *job) walk(p *pass, q wire.ArchiveStep, take func(wire.ArchiveStepped) error) error {
-	q.Work, q.Archive, q.Set, q.Purpose, q.HasSnapshot = j.Work, j.archive.ArchiveOrigin, j.Set, j.Purpose, j.archive.HasSnapshot
+	q.Work, q.Archive, q.Set = cmp.Or(q.Work, j.Work), j.archive.ArchiveOrigin, j.Set
+	q.Purpose, q.HasSnapshot = j.Purpose, j.archive.HasSnapshot
 	for {
 		j.mu.Lock()
 		q.From = p.next
@@ -189,7 +198,8 @@ func (j *job) step(q wire.ArchiveStep, p *pass) (wire.ArchiveStepped, error) {
 			return wire.ArchiveStepped{}, err
 		}
 		r, refusal := askWhileHeard[wire.ArchiveStep, wire.ArchiveStepped](j.ctx, j.l.cfg.Link.Peer(gateway, link.Main), wire.KindArchiveStep, q)
-		plausible := r.Next >= q.From && r.Next <= cluster.SetRows && (q.Work != wire.Encode || len(r.Digests) == len(j.Set.Servers))
+		sumsUp := q.Work == wire.Encode || q.Work == wire.Salvage
+		plausible := r.Next >= q.From && r.Next <= cluster.SetRows && (!sumsUp || len(r.Digests) == len(j.Set.Servers))
 		switch {
 		case refusal == nil && plausible:
 			j.gateways.succeeded(gateway)
@@ -281,7 +291,7 @@ func (j *job) compare() error {
 			const reason = "its shards differed from the snapshot, so check the memory of the gateways"
 			return errors.Join(errors.New(reason), j.fail(j.ctx, j.archive.ArchiveOrigin, reason))
 		case len(r.Failed)+r.BadBlocks+r.Lost > 0:
-			return errors.New("some of its shards could not be read back, and must be rebuilt first")
+			return errUnreadShards
 		}
 		return nil
 	})
@@ -298,7 +308,7 @@ func (j *job) rebuild() error {
 	var sums wire.ArchiveStepped
 	targets := j.worseThan(wire.ShardWhole, j.Targets)
 	for _, thorough := range []bool{false, true} { // a target that has every row and the wrong digest has a wrong row
-		if len(targets) == 0 || sums.Lost+len(sums.Failed) > 0 {
+		if len(targets) == 0 || len(sums.Failed) > 0 || sums.Lost > 0 && j.Sources == 0 {
 			break
 		}
 		p := &pass{}
@@ -306,6 +316,12 @@ func (j *job) rebuild() error {
 			return err
 		}
 		sums, targets = p.sums, j.worseThan(wire.ShardDamaged, targets)
+		if len(targets) > 0 && len(sums.Failed) == 0 && sums.Lost > 0 && j.Sources > 0 {
+			if err := j.salvage(targets); err != nil {
+				return err
+			}
+			targets = j.worseThan(wire.ShardDamaged, targets)
+		}
 	}
 	c, err := plan.ChangeOf(j.Set), j.troubleOf(sums, targets)
 	for _, m := range j.Set.Moves {
@@ -322,6 +338,28 @@ func (j *job) rebuild() error {
 		err = errors.Join(err, j.change(c))
 	}
 	return err
+}
+
+// salvage completes targets that lack only rows which cannot be decoded. archive/keeper/salvage.go says why another gateway must do it.
+func (j *job) salvage(targets []cluster.ShardAt) error {
+	j.mu.Lock()
+	p := &pass{encoders: []string{j.gateway}}
+	j.gateway = ""
+	j.mu.Unlock()
+	q := wire.ArchiveStep{Work: wire.Salvage, Targets: targets, Sources: j.Sources}
+	if err := j.walk(p, q, func(wire.ArchiveStepped) error { return nil }); err != nil {
+		return err
+	}
+	seals := map[string]wire.ShardSeal{}
+	j.l.View(func(s *placement.State) {
+		for _, at := range targets {
+			if p.sums.Failed[at.Shard] == wire.OK {
+				seals[s.Name(at.Server)] = wire.ShardSeal{Unit: j.Set.ID.Shard(at.Shard), Epoch: j.Set.Epoch, Sum: p.sums.Digests[at.Shard]}
+			}
+		}
+	})
+	askEachWithin[wire.ShardSeal, struct{}](j.ctx, j.l.Manager, holdingsWait, wire.KindShardSeal, seals) // their states show the outcome
+	return nil
 }
 
 // worseThan asks some targets, and returns those that do not show a state.

@@ -66,12 +66,20 @@ func (m *Manager) ShardStates(ctx context.Context, sets []*cluster.ShardSet) map
 
 // makeReady waits for every label, so that a restore of the managers finds the archive whatever the catalogs have heard.
 func (k *archivist) makeReady(ctx context.Context, a ArchiveState) error {
-	for _, states := range k.l.ShardStates(ctx, a.Sets) {
+	if err := k.expectLabels(ctx, a.Sets); err != nil {
+		return err
+	}
+	return k.propose(ctx, placement.ArchiveCommand{Ready: new(a.ref())})
+}
+
+// expectLabels fails unless every server of some sets shows its shard, whole and labelled.
+func (k *archivist) expectLabels(ctx context.Context, sets []*cluster.ShardSet) error {
+	for _, states := range k.l.ShardStates(ctx, sets) {
 		if slices.Min(states) < wire.ShardLabelled {
 			return errors.New("not every server has shown its shard")
 		}
 	}
-	return k.propose(ctx, placement.ArchiveCommand{Ready: &placement.ArchiveRef{Volume: a.Volume, Archive: a.ID}})
+	return nil
 }
 
 // dropSurplusSoon has the shards that moves have left behind deleted, in the sets that look whole.

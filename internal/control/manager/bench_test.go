@@ -86,7 +86,7 @@ func BenchmarkStormSecond(b *testing.B) {
 				}
 				encoded := wire.Marshal(r)
 				b.StartTimer()
-				if _, code := m.takeReport(now, cluster.Credential{Identity: n.Identity}, encoded); code != wire.OK {
+				if _, code := m.takeReport(now, n.Identity, cluster.Credential{Identity: n.Identity}, encoded); code != wire.OK {
 					b.Fatal(code)
 				}
 			}

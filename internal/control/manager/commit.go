@@ -8,6 +8,7 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
 	"causeway/internal/control/policy"
+	"causeway/internal/transport/timing"
 )
 
 // entryClaims bounds the units in one entry, which every manager applies without a break.
@@ -47,7 +48,10 @@ func (l *leader) gatherRejoins(ctx context.Context) {
 func (l *leader) commitWaiting() {
 	// Without a quorum an entry would lie uncommitted, and might take effect under a later cut that it does not suit.
 	// So it would while the managers' disks hang, which a confirmation does not show.
-	err := l.log.Confirm(l.ctx, l.term)
+	var err error
+	if l.committing.since() > timing.Tick { // or else that commit was as good, and in a burst this halves the log's round trips
+		err = l.log.Confirm(l.ctx, l.term)
+	}
 	if err == nil {
 		err = l.awaitCommit(l.ctx)
 	}

@@ -30,6 +30,12 @@ func (c *committing) note() {
 	c.last = time.Now()
 }
 
+func (c *committing) since() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.last)
+}
+
 // awaitCommit returns once the log has lately committed something, if need be an empty entry.
 func (l *leader) awaitCommit(ctx context.Context) error {
 	trial := l.tryCommit()

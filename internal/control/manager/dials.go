@@ -2,7 +2,10 @@ package manager
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
@@ -16,6 +19,12 @@ import (
 // A late answer may be a queue or a lost packet. But a queue keeps packets in order. So if a dial is answered while the
 // one before it is not, that one was lost. The end of a cut does this once, and a port that loses packets does it
 // again and again. See journal/bugs/links/a-lossy-rack-passed-for-a-queue.md.
+
+// redialRate bounds the dials a second that follow a late one. Where the queue is at the leader's own port no dial is quick,
+// and a lost rack's partners would all be dialled without a pause, which keeps that port full. A dozen servers never need as many.
+const redialRate = 1000
+
+func newRedialBudget() *rate.Limiter { return rate.NewLimiter(redialRate, redialRate/2) }
 
 // dialRecord is what dials have shown of one node's port.
 type dialRecord struct {
@@ -69,6 +78,10 @@ func (d *dial) isAnsweredWithin(ctx context.Context, within time.Duration) bool 
 func (l *leader) awaitQuickPort(ctx context.Context, id cluster.NodeID, within, eager time.Duration) (accepted bool) {
 	var late *dial
 	for easesAt := time.Now().Add(eager); wait.Sleep(ctx, max(time.Since(easesAt)/8, 0)); {
+		if late != nil && !l.redials.Allow() {
+			wait.Sleep(ctx, within+rand.N(within+1))
+			continue
+		}
 		d := l.dial(id)
 		if d.isAnsweredWithin(ctx, within) {
 			d.abandon()
@@ -103,15 +116,15 @@ func (l *leader) judgeOvertaken(id cluster.NodeID, d *dial, within time.Duration
 
 // dialFrom has a node dial a watched one whose kernel takes its bytes, and ends the watch if that is quick.
 // A paused process's kernel takes bytes too, and the leader's own link to it may be cut.
-func (l *leader) dialFrom(witness, id cluster.NodeID, w *queueWatch) {
+func (l *leader) dialFrom(prober, id cluster.NodeID, w *queueWatch) {
 	if w.dialling.Swap(true) { // one at a time, since the port may indeed be full
 		return
 	}
 	defer w.dialling.Store(false)
 	ctx, cancel := context.WithTimeout(w.ctx, timing.Retry)
 	defer cancel()
-	asked, q := l.now(), wire.Witness{Node: id, For: wire.WitnessProbe}
-	a, err := link.Ask[wire.Witness, wire.Witnessed](ctx, l.peer(witness), wire.KindWitness, q)
+	asked, q := l.now(), wire.Probe{Node: id, For: wire.ProbeTime}
+	a, err := link.Ask[wire.Probe, wire.Probed](ctx, l.peer(prober), wire.KindProbe, q)
 	if err == nil && a.Machine == wire.MachineAccepts {
 		l.queues.noteQuickDial(id, asked)
 		w.end()

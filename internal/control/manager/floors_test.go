@@ -145,7 +145,7 @@ func BenchmarkFloorsSecond(b *testing.B) {
 				}
 				b.StartTimer()
 				for i, n := range records {
-					if _, code := m.takeReport(time.Duration(seq), cluster.Credential{Identity: n.Identity}, reports[i]); code != wire.OK {
+					if _, code := m.takeReport(time.Duration(seq), n.Identity, cluster.Credential{}, reports[i]); code != wire.OK {
 						b.Fatal(code)
 					}
 				}

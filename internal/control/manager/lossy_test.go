@@ -20,12 +20,12 @@ func (f *fleet) findLossy(server string) {
 		time.Sleep(time.Millisecond)
 		l.queues.noteLostDial(id, l.now(), l.now())
 	}
-	witness := func(_ context.Context, _ cluster.Identity, q wire.Witness) (wire.Witnessed, wire.Code) {
+	witness := func(_ context.Context, _ cluster.Identity, q wire.Probe) (wire.Probed, wire.Code) {
 		passes := q.Node != id || !q.Loaded
-		return wire.Witnessed{Reached: passes, Brisk: passes}, wire.OK
+		return wire.Probed{Reached: passes, Brisk: passes}, wire.OK
 	}
 	for _, n := range f.nodes {
-		link.Answer(n.link, wire.KindWitness, witness)
+		link.Answer(n.link, wire.KindProbe, witness)
 	}
 }
 

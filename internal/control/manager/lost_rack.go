@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -47,6 +48,9 @@ func (l *leader) giveUp(ctx context.Context, suspect, asker cluster.NodeID) []*p
 			return []*placement.Reaction{down}
 		}
 		return nil
+	}
+	if l.standsConvicted(suspect) { // its first askers have run out of time, and so might this one behind the rack's round
+		return alone()
 	}
 	r := l.rackRoundOf(suspect, asker)
 	if r == nil || !slices.Contains(r.servers, suspect) {
@@ -149,15 +153,23 @@ func (l *leader) runRackRound(r *rackRound) {
 		}
 	}
 	probe(r.servers[1:leastRack])
-	go l.leaveEndedRack(r)
-	questioned := wait.Sleep(r.ctx, timing.Tick)
-	if questioned && l.fleetIsLate() {
-		questioned = wait.Sleep(r.ctx, l.lateWait(r.ctx, l.peer(r.servers[1])))
-	}
-	if questioned {
+	found := make(chan []*placement.Reaction, 2)
+	go func() {
+		if verdicts := l.findRackEnded(r); verdicts != nil {
+			found <- verdicts
+		}
+	}()
+	var questioned atomic.Bool
+	go func() {
+		if !l.staysSilent(r) {
+			found <- nil
+			return
+		}
+		questioned.Store(true)
 		probe(slices.Concat(r.servers[:1], r.servers[leastRack:]))
-		r.verdicts = l.questionRack(r, began)
-	}
+		found <- l.questionRack(r, began)
+	}()
+	r.verdicts = <-found
 	convicted := r.verdicts != nil
 	if convicted {
 		l.cfg.Log.Info("giving up a rack", "rack", r.rack, "questioned_for", (l.now() - began).Round(time.Millisecond))
@@ -167,25 +179,53 @@ func (l *leader) runRackRound(r *rackRound) {
 	} else {
 		defer close(r.done)
 	}
-	if questioned && len(answered) > 0 {
+	if questioned.Load() && len(answered) > 0 {
 		l.noise.noteRack(l.now(), r.rack, l.now()-began, convicted)
 	}
 	r.end()
 	l.rackRounds.Delete(r.rack)
 }
 
-// leaveEndedRack ends the round if the rack's processes seem to have ended, and hasEnded can afford to show that for each. It is quicker.
-func (l *leader) leaveEndedRack(r *rackRound) {
-	if l.mayConnectToAll(len(r.servers)) && l.peer(r.servers[1]).Refuses(r.ctx) && !wait.Happened(r.done) {
-		r.end()
+// staysSilent gives the first answer from the rack its time, before anybody else is troubled.
+func (l *leader) staysSilent(r *rackRound) bool {
+	if !wait.Sleep(r.ctx, timing.Tick) {
+		return false
 	}
+	return !l.fleetIsLate() || wait.Sleep(r.ctx, l.lateWait(r.ctx, l.peer(r.servers[1])))
+}
+
+// findRackEnded is hasEnded for all of a rack, in one recall. It returns the verdicts, sooner than the probers could, or nil.
+func (l *leader) findRackEnded(r *rackRound) (verdicts []*placement.Reaction) {
+	if !l.mayConnectToAll(len(r.servers)) || !l.peer(r.servers[1]).Refuses(r.ctx) {
+		return nil
+	}
+	for {
+		heard, complete := l.recallRack(r, true)
+		if !complete || heard.Answer == 0 { // a port has not refused
+			return nil
+		}
+		if !wait.Sleep(r.ctx, endedSilence-heard.Answer) || r.ctx.Err() != nil {
+			return nil
+		}
+		if heard.Answer >= endedSilence {
+			break
+		}
+	}
+	l.withEvidence(func(*placement.State) {
+		for _, id := range r.servers {
+			verdicts = append(verdicts, new(l.planner.Ended(id, r.servers[0], []cluster.NodeID{r.asker})))
+		}
+	})
+	return verdicts
 }
 
 // questionRack returns the verdicts, or nil. Suspects wait for it, so it soon leaves a doubtful case to their own rounds.
+// A prober's answer is as late as any other, so the time that recalls take is not counted.
 func (l *leader) questionRack(r *rackRound, began time.Duration) []*placement.Reaction {
-	patience := max(wire.WitnessProbe, l.noise.rackPatience(l.now(), r.rack))
-	ctx, cancel := context.WithTimeout(r.ctx, patience+minorityPatience)
+	patience := max(wire.ProbeTime, l.noise.rackPatience(l.now(), r.rack))
+	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
+	endsAt := l.now() + patience + minorityPatience
 	l.counts.probeRounds.Add(1)
 	var probers []cluster.NodeID
 	var shut bool
@@ -193,13 +233,19 @@ func (l *leader) questionRack(r *rackRound, began time.Duration) []*placement.Re
 	probing.Go(func() { probers, shut = l.probeRack(ctx, r, patience) })
 	for recallAt := l.now() + patience; wait.Sleep(ctx, recallAt-l.now()); {
 		askedAt := l.now()
-		heard, complete := l.recallRack(r)
+		heard, complete := l.recallRack(r, false)
+		if !complete {
+			return nil
+		}
+		endsAt += 2 * (l.now() - askedAt)
+		giveUp := time.AfterFunc(endsAt-l.now(), cancel)
 		probing.Wait()
+		giveUp.Stop()
 		if !shut { // a kernel does all that for a paused process too
 			heard.Packet, heard.Acknowledges = heard.Answer, false
 		}
 		silence := min(heard.Answer, heard.Packet)
-		if !complete || heard.Acknowledges || silence < askedAt-began {
+		if heard.Acknowledges || silence < askedAt-began {
 			return nil
 		}
 		if silence >= leastSilence {
@@ -207,7 +253,7 @@ func (l *leader) questionRack(r *rackRound, began time.Duration) []*placement.Re
 		}
 		recallAt = askedAt + leastSilence - silence
 	}
-	if ctx.Err() != nil { // after a pause of the leader's the evidence would be old
+	if ctx.Err() != nil || l.now() > endsAt { // after a pause of the leader's the evidence would be old
 		return nil
 	}
 	var verdicts []*placement.Reaction
@@ -257,13 +303,13 @@ func (l *leader) awaitMiss(ctx context.Context, r *rackRound, p rackProber, pati
 	probing, stop := context.WithCancel(ctx)
 	defer stop()
 	said := make(chan statement)
-	go l.hear(probing, p.witness, p.server, 0, said)
+	go l.hear(probing, p.prober, p.server, livePatience{}, said)
 	for {
 		select {
 		case <-ctx.Done():
 			return a, false
 		case s := <-said:
-			a = a.with(s.Witnessed, s.probed)
+			a = a.with(s.Probed, s.probed)
 			if s.Reached || a.machine == wire.MachineAccepts && l.fleetIsLate() {
 				r.end()
 				return a, false
@@ -276,16 +322,14 @@ func (l *leader) awaitMiss(ctx context.Context, r *rackRound, p rackProber, pati
 }
 
 // recallRack returns the most that a gateway has heard of any of the rack's servers. It is complete if the question has reached most
-// of them, and the asker has replied.
-func (l *leader) recallRack(r *rackRound) (heard wire.Heard, complete bool) {
+// of them, and the asker has replied. With refusing, the question is that of hasEnded.
+func (l *leader) recallRack(r *rackRound, refusing bool) (heard wire.Heard, complete bool) {
 	var tickets []*ticket[recallOf, recollection]
 	for _, id := range r.servers {
-		q := recallOf{suspect: id, withRack: true, awaited: []cluster.NodeID{r.asker}}
+		q := recallOf{suspect: id, withRack: true, refusing: refusing, awaited: []cluster.NodeID{r.asker}}
 		tickets = append(tickets, newTicket[recallOf, recollection](r.ctx, q))
 	}
-	most, enough := context.WithTimeout(r.ctx, recallLimit)
-	defer enough()
-	l.gatherRecalls(most, enough, tickets)
+	l.gatherRecalls(r.ctx, func() {}, tickets)
 	heard, complete = wire.Unheard, true
 	for _, t := range tickets {
 		recalled := <-t.answer

@@ -37,7 +37,7 @@ func onMachines(t *testing.T, test func(*fleet)) {
 func TestEachMachineBearsWitnessOnce(t *testing.T) {
 	onMachines(t, func(f *fleet) {
 		machines := map[string]int{}
-		for _, w := range f.leader().leader.Load().chooseWitnesses(f.id("s1"), f.id("s2")) {
+		for _, w := range f.leader().leader.Load().chooseProbers(f.id("s1"), f.id("s2")) {
 			machines[f.nodes["g1"].View().Node(w.id).Machine().Name]++
 		}
 		if got := fmt.Sprint(machines); got != "map[g1:1 g2:1 g3:1 h3:1]" {

@@ -401,9 +401,9 @@ func TestServerThatAnswersAnybodyIsNotDown(t *testing.T) {
 		asker := f.partnerOf("s1") // who is never a prober
 		for name, n := range f.nodes {
 			if name != asker {
-				link.Answer(n.link, wire.KindWitness, func(context.Context, cluster.Identity, wire.Witness) (wire.Witnessed, wire.Code) {
-					time.Sleep(wire.WitnessProbe)
-					return wire.Witnessed{}, wire.OK
+				link.Answer(n.link, wire.KindProbe, func(context.Context, cluster.Identity, wire.Probe) (wire.Probed, wire.Code) {
+					time.Sleep(wire.ProbeTime)
+					return wire.Probed{}, wire.OK
 				})
 			}
 		}
@@ -445,7 +445,7 @@ func TestStarvedFleetDoesNotDropASilentPartnerAsStalled(t *testing.T) {
 func TestALongRoundTakesFewProbes(t *testing.T) {
 	probes := 0
 	for age := time.Duration(0); age < roundLimit; age += probeLength(age) {
-		if probes++; age < wire.WitnessWait && probeLength(age) != wire.WitnessProbe {
+		if probes++; age < wire.ProbersWait && probeLength(age) != wire.ProbeTime {
 			t.Errorf("a probe at %v lasts %v, which would delay a verdict", age, probeLength(age))
 		}
 	}

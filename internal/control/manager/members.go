@@ -70,20 +70,20 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 // report runs on the link's reader: the locks that it takes are held only for computation.
 func (m *Manager) report(r *link.Request) {
 	m.counts.reports.Add(1)
-	reply, code := m.takeReport(m.now(), r.Caller().Credential, r.Header)
+	reply, code := m.takeReport(m.now(), r.From, r.Caller().Credential, r.Header)
 	reply.Leader = m.log.Status().Leader
 	r.Reply(code, wire.Marshal(reply), buf.Buf{})
 }
 
-func (m *Manager) takeReport(now time.Duration, from cluster.Credential, encoded []byte) (reply wire.Reported, code wire.Code) {
+func (m *Manager) takeReport(now time.Duration, from cluster.Identity, shown cluster.Credential, encoded []byte) (reply wire.Reported, code wire.Code) {
 	var report wire.Report
 	if wire.Unmarshal(encoded, &report) != nil {
 		return reply, wire.Invalid
 	}
-	report.Credential = from
+	report.Credential = shown
 	m.withEvidence(func(s *placement.State) {
 		var n *placement.Node
-		if n, code = caller(s, from.Identity); code != wire.OK {
+		if n, code = caller(s, from); code != wire.OK {
 			return
 		}
 		m.matrix.Report(now, n.ID, report)

@@ -69,7 +69,7 @@ func TestAReplacedProcessDoesNotAcknowledgeForItsSuccessor(t *testing.T) {
 	simulate(t, func(f *fleet) {
 		m, g1 := f.leader(), cluster.Credential{Identity: addressOf("g1", cluster.Gateway).Identity}
 		const far = 1 << 20
-		_, code := m.takeReport(m.now(), g1, wire.Marshal(wire.Report{Joined: f.nodes["g1"].Joined().Epoch - 1, Applied: far}))
+		_, code := m.takeReport(m.now(), g1.Identity, g1, wire.Marshal(wire.Report{Joined: f.nodes["g1"].Joined().Epoch - 1, Applied: far}))
 		if code != wire.OK || m.applied.lacks(f.id("g1"), far) == nil {
 			t.Error("the running process is taken to have applied what an earlier one reported")
 		}

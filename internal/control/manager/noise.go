@@ -120,5 +120,5 @@ func (n *noise) queued(now time.Duration, id cluster.NodeID) bool {
 func (n *noise) starved(now time.Duration) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.processes.recent(now) >= wire.WitnessWait
+	return n.processes.recent(now) >= wire.ProbersWait
 }

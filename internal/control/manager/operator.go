@@ -35,7 +35,7 @@ func (m *Manager) Confirm(ctx context.Context) error {
 func (m *Manager) AddManager(ctx context.Context, a cluster.Address) error {
 	a.Role = cluster.Manager
 	taken := false
-	m.View(func(s *placement.State) { taken = s.Named(a.Name) != nil })
+	m.View(func(s *placement.State) { taken = len(s.InProcess(a.Name)) > 0 })
 	if taken {
 		return fmt.Errorf("%s is a server or gateway; give the manager another name", a.Name)
 	}

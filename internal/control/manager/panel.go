@@ -14,16 +14,16 @@ const (
 	gatewayProbers = 3
 )
 
-type witness struct {
+type prober struct {
 	id   cluster.NodeID
 	name string
 }
 
-// chooseWitnesses picks a few gateways, and a few servers from racks other
+// chooseProbers picks a few gateways, and a few servers from racks other
 // than the suspect's. It favours nodes that have reported lately, and the suspect's
 // partners, who need no handshake with it. It spreads over the racks, the asker's last.
 // A machine's servers share its faults, so each machine speaks once, and the asker has spoken for its own.
-func (l *leader) chooseWitnesses(suspect, asker cluster.NodeID) []witness {
+func (l *leader) chooseProbers(suspect, asker cluster.NodeID) []prober {
 	l.stateMu.RLock()
 	defer l.stateMu.RUnlock()
 	l.evidenceMu.Lock()
@@ -54,20 +54,20 @@ func (l *leader) chooseWitnesses(suspect, asker cluster.NodeID) []witness {
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
 	room := map[cluster.Role]int{cluster.Server: serverProbers, cluster.Gateway: gatewayProbers}
 	heard := map[cluster.Machine]bool{l.state.Node(asker).Machine(): true}
-	var chosen []witness
+	var chosen []prober
 	for _, c := range candidates {
 		if room[c.Role] > 0 && !heard[c.Machine()] {
 			heard[c.Machine()] = true
 			room[c.Role]--
-			chosen = append(chosen, witness{c.ID, c.Name})
+			chosen = append(chosen, prober{c.ID, c.Name})
 		}
 	}
 	return chosen
 }
 
-// rackProber is a witness, and the server of a rack that it probes.
+// rackProber is a prober, and the server of a rack that it probes.
 type rackProber struct {
-	witness
+	prober
 	server cluster.NodeID
 }
 
@@ -89,7 +89,7 @@ func (l *leader) chooseRackPanel(r *rackRound) (panel []rackProber) {
 			add := func(among []cluster.NodeID) {
 				if len(among) > 0 {
 					id := among[(first+i)%len(among)]
-					panel = append(panel, rackProber{witness{id, s.Name(id)}, server})
+					panel = append(panel, rackProber{prober{id, s.Name(id)}, server})
 				}
 			}
 			add(gateways)

@@ -143,11 +143,12 @@ func (l *leader) isOut(id cluster.NodeID) (out bool) {
 func (l *leader) meterPort(ctx context.Context, q wire.Meter) (work wire.Work, acquitted bool) {
 	ctx, cancel := context.WithTimeout(ctx, q.For+recallLimit)
 	defer cancel()
-	questions := map[string]wire.Meter{}
+	questions, metered := map[string]wire.Meter{}, map[string]bool{}
 	l.View(func(s *placement.State) {
 		for _, n := range s.Nodes() {
-			if n.Machine() != s.Node(q.Node).Machine() && !n.Removed && !n.Down {
-				questions[n.Name] = q
+			process := cluster.ProcessOf(n.Name) // whose servers share their connections
+			if n.Machine() != s.Node(q.Node).Machine() && !n.Removed && !n.Down && !metered[process] {
+				questions[n.Name], metered[process] = q, true
 			}
 		}
 	})
@@ -171,9 +172,9 @@ func (l *leader) tryLinks(ctx context.Context, suspect cluster.NodeID, work wire
 	trial.Link, trial.OneWay, trial.Suspect, trial.Calm = true, true, suspect, work.Took/2
 	ctx, cancel := context.WithTimeout(ctx, trial.Within+wire.MaxTrialTime)
 	defer cancel()
-	panel := l.chooseWitnesses(suspect, suspect)
+	panel := l.chooseProbers(suspect, suspect)
 	l.View(func(s *placement.State) {
-		panel = slices.DeleteFunc(panel, func(w witness) bool { return s.Node(w.id).Role != cluster.Server })
+		panel = slices.DeleteFunc(panel, func(w prober) bool { return s.Node(w.id).Role != cluster.Server })
 	})
 	passed := make(chan cluster.NodeID, len(panel)) // zero for one that has not
 	for _, w := range panel {

@@ -13,8 +13,8 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// A server that loses most of its packets still answers a ping now and then, so no witness convicts it. Yet no write gets
-// through, and each of two copies finds the other silent or stalled. So when such a request is not settled at once, witnesses
+// A server that loses most of its packets still answers a ping now and then, so no prober convicts it. Yet no write gets
+// through, and each of two copies finds the other silent or stalled. So when such a request is not settled at once, probers
 // exchange a body with both servers. If only one of them carries that, its requests are granted and the other's are not.
 // That one must have carried it with time to spare. Of two ports that are equally narrow, one just passes and the other just fails.
 //
@@ -23,7 +23,7 @@ import (
 const (
 	// A test takes carryWait at most, and is repeated for as long as a request has lately cast doubt on the server.
 	carryWait, doubtLasts = time.Second, 3 * time.Second
-	carryWitnesses        = 3
+	carryProbers          = 3
 	// A server is unfit after unfitAfter failures. One pass may be luck, so they are forgotten only forgiveAfter the last.
 	unfitAfter, forgiveAfter = 2, 3 * time.Second
 )
@@ -179,7 +179,7 @@ const (
 	carriedUnknown carried = iota
 	carriedNothing
 	carriedInTime
-	carriedBriskly // to some witness
+	carriedBriskly // to some prober
 )
 
 func (c *portRecord) note(outcome carried) {
@@ -196,7 +196,7 @@ func (c *portRecord) note(outcome carried) {
 	}
 }
 
-// testPort goes by most of the witnesses. One that is itself behind the fault is outvoted, or not heard.
+// testPort goes by most of the probers. One that is itself behind the fault is outvoted, or not heard.
 // A port that is merely full fails too. But it delays every packet, so a failure counts only beside a connection that was quick,
 // or dials that were lost.
 // A refused one does not count: that process has ended, and its failures must not be held against the next.
@@ -207,13 +207,13 @@ func (l *leader) testPort(ctx context.Context, id, other cluster.NodeID) carried
 	}
 	quick := make(chan bool, 1)
 	go func() { quick <- l.hasQuickPort(ctx, id, carryWait) }() // at 80% loss, one dial in 25 is quick
-	panel := slices.DeleteFunc(l.chooseWitnesses(id, other), func(w witness) bool { return l.behindQueue(w.id) })
-	panel = panel[:min(len(panel), carryWitnesses)]
+	panel := slices.DeleteFunc(l.chooseProbers(id, other), func(w prober) bool { return l.behindQueue(w.id) })
+	panel = panel[:min(len(panel), carryProbers)]
 	votes := make(chan int, len(panel))
 	var brisk atomic.Bool
 	for _, w := range panel {
 		go func() {
-			switch a, err := link.Ask[wire.Witness, wire.Witnessed](ctx, l.peer(w.id), wire.KindWitness, wire.Witness{Node: id, For: carryWait, Loaded: true}); {
+			switch a, err := link.Ask[wire.Probe, wire.Probed](ctx, l.peer(w.id), wire.KindProbe, wire.Probe{Node: id, For: carryWait, Loaded: true}); {
 			case err != nil:
 				votes <- 0
 			case a.Reached:

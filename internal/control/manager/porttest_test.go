@@ -32,8 +32,8 @@ func TestAProcessThatHasEndedIsNotFoundLossy(t *testing.T) {
 	simulate(t, func(f *fleet) {
 		l, s1, s2 := f.leader().leader.Load(), f.id("s1"), f.id("s2")
 		for _, n := range f.nodes {
-			link.Answer(n.link, wire.KindWitness, func(context.Context, cluster.Identity, wire.Witness) (wire.Witnessed, wire.Code) {
-				return wire.Witnessed{}, wire.OK
+			link.Answer(n.link, wire.KindProbe, func(context.Context, cluster.Identity, wire.Probe) (wire.Probed, wire.Code) {
+				return wire.Probed{}, wire.OK
 			})
 		}
 		test := func() carried {
@@ -64,6 +64,26 @@ func TestOneQuickConnectionShowsThatAPortIsNotFull(t *testing.T) {
 		time.AfterFunc(time.Since(began)*9/8, func() { f.cut("s1", "m1", "m2", "m3") })
 		if !l.hasQuickPort(ctx, f.id("s1"), 0) {
 			t.Error("the port does not count as quick")
+		}
+	})
+}
+
+// So it is when a lost rack's partners are all doubted, and the leader's own port makes every dial late.
+func TestHundredsOfLatePortsAreNotAllDialledWithoutAPause(t *testing.T) {
+	const ports, lasting = 200, 2 * time.Second
+	simulate(t, func(f *fleet) {
+		l, s1 := f.leader().leader.Load(), f.id("s1")
+		f.cut("s1", "m1", "m2", "m3")
+		ctx, cancel := context.WithTimeout(l.ctx, lasting)
+		defer cancel()
+		before := f.net.Dialled()
+		var lookers sync.WaitGroup
+		for range ports {
+			lookers.Go(func() { l.hasQuickPort(ctx, s1, lasting) })
+		}
+		lookers.Wait()
+		if dials := f.net.Dialled() - before; dials > 4000 {
+			t.Errorf("the leader made %d dials in %v", dials, lasting)
 		}
 	})
 }

@@ -55,6 +55,13 @@ func (l *leader) convict(ctx context.Context, suspect, asker cluster.NodeID) *pl
 	}
 }
 
+func (l *leader) standsConvicted(suspect cluster.NodeID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r := l.rounds[suspect]
+	return r != nil && wait.Happened(r.done) && r.down != nil
+}
+
 func (l *leader) askersOf(r *round) []cluster.NodeID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -81,7 +88,7 @@ func (l *leader) runRound(r *round, asker cluster.NodeID) {
 	l.watchQueue(asker, promptTrip)
 	l.watchQueue(r.suspect, promptTrip)
 	l.counts.probeRounds.Add(1)
-	panel := l.chooseWitnesses(r.suspect, asker)
+	panel := l.chooseProbers(r.suspect, asker)
 	t.panel = len(panel)
 	began, process := l.now(), r.peer.Process()
 	outcome := l.question(r, panel, t)
@@ -97,13 +104,16 @@ func (l *leader) runRound(r *round, asker cluster.NodeID) {
 		askers := l.askersOf(r)
 		l.withEvidence(func(*placement.State) {
 			if outcome == ended {
-				r.down = new(l.planner.Ended(r.suspect, askers))
+				r.down = new(l.planner.Ended(r.suspect, r.suspect, askers))
 			} else {
 				r.down = new(l.planner.ProbedDown(r.suspect, askers, t.missedBy()))
 			}
 		})
 		close(r.done)
 		// The conviction stands for later askers until the suspect answers, or its reports have been missed.
+		if t.screened+l.now()-began >= wire.ChangeWait {
+			defer time.AfterFunc(wire.ProbeTime, func() { l.commitUnclaimed(r) }).Stop()
+		}
 		back = reaches(l.ctx, r.peer, 2*wire.ReportEvery)
 	} else {
 		defer close(r.done)
@@ -118,6 +128,16 @@ func (l *leader) runRound(r *round, asker cluster.NodeID) {
 	l.forgetRound(r)
 }
 
+// commitUnclaimed commits a verdict that no request has carried into the log. A long round outlasts its askers' requests,
+// and their next may be granted for a stall, with no verdict.
+func (l *leader) commitUnclaimed(r *round) {
+	var isDown bool
+	l.View(func(s *placement.State) { isDown = s.Node(r.suspect).Down })
+	if !isDown {
+		_, _ = l.propose(l.ctx, &placement.Command{Reactions: []placement.Reaction{*r.down}}) // the classifier follows in any case
+	}
+}
+
 func (l *leader) forgetRound(r *round) {
 	r.end()
 	l.mu.Lock()
@@ -127,7 +147,7 @@ func (l *leader) forgetRound(r *round) {
 
 // mayBeStarved reports whether a server is silent to the leader too, at a time when others' silences have been ending by themselves.
 func (l *leader) mayBeStarved(ctx context.Context, id cluster.NodeID) bool {
-	return l.noise.starved(l.now()) && !reaches(ctx, l.peer(id), wire.WitnessProbe)
+	return l.noise.starved(l.now()) && !reaches(ctx, l.peer(id), wire.ProbeTime)
 }
 
 func reaches(ctx context.Context, p *link.Peer, within time.Duration) bool {
@@ -153,12 +173,13 @@ const (
 )
 
 // question has the probers probe the suspect again and again, until one reaches it or their testimony convicts it.
-func (l *leader) question(r *round, panel []witness, t *testimony) outcome {
+func (l *leader) question(r *round, panel []prober, t *testimony) outcome {
 	ctx := r.ctx
 	defer r.end()
 	began, said := l.now(), make(chan statement)
+	patience := livePatience{set: t.livePatience - t.screened, learnt: l.noise.patience(began, wire.MachineAccepts) - t.screened}
 	for _, w := range panel {
-		go l.hear(ctx, w, r.suspect, t.livePatience-t.screened, said)
+		go l.hear(ctx, w, r.suspect, patience, said)
 	}
 	go l.probeAsLeader(ctx, r, said)
 	// recalled is not nil while everybody is being asked. Meanwhile the probers go on, and may still speak for the suspect.
@@ -184,7 +205,7 @@ func (l *leader) question(r *round, panel []witness, t *testimony) outcome {
 			case s.from == 0:
 				t.leader = cmp.Or(s.Machine, t.leader)
 			default:
-				t.add(s.from, s.Witnessed, s.probed)
+				t.add(s.from, s.Probed, s.probed)
 			}
 		}
 		guilty := t.convicts(l.noise.patience(l.now(), t.machine()))
@@ -203,7 +224,7 @@ func (l *leader) question(r *round, panel []witness, t *testimony) outcome {
 
 // statement is one probe's result. It is from zero if it is the leader's.
 type statement struct {
-	wire.Witnessed
+	wire.Probed
 	from   cluster.NodeID
 	probed time.Duration
 	ended  bool
@@ -219,23 +240,29 @@ func (s statement) send(ctx context.Context, to chan<- statement) {
 // probeLength grows once a round has lasted longer than a quiet fleet's do. Each probe
 // leaves a connection for the suspect to accept, and a starved one must not be buried in those.
 func probeLength(age time.Duration) time.Duration {
-	return max(wire.WitnessProbe, (age-wire.WitnessWait)/2)
+	return max(wire.ProbeTime, (age-wire.ProbersWait)/2)
 }
 
+// livePatience is how long a prober must miss a server whose machine accepts connections: by the settings, and by recent hiccups.
+type livePatience struct{ set, learnt time.Duration }
+
 // hear passes on what one prober finds, until ctx ends. A prober that does not answer, or cannot tell, counts for neither side.
-func (l *leader) hear(ctx context.Context, w witness, suspect cluster.NodeID, patience time.Duration, said chan<- statement) {
+func (l *leader) hear(ctx context.Context, w prober, suspect cluster.NodeID, patience livePatience, said chan<- statement) {
 	peer := l.cfg.Link.Peer(w.name, link.Main)
 	var soFar account
 	for began := l.now(); ctx.Err() == nil; {
-		q := wire.Witness{Node: suspect, For: probeLength(l.now() - began)}
-		if left := patience - soFar.waitedFor; left > 0 && l.now()-began < 2*patience {
-			q.For = min(q.For, max(left, wire.WitnessProbe)) // clients wait for the end of this one
+		q := wire.Probe{Node: suspect, For: probeLength(l.now() - began)}
+		if left := patience.set - soFar.waitedFor; left > 0 && l.now()-began < 2*patience.set {
+			q.For = min(q.For, max(left, wire.ProbeTime)) // clients wait for the end of this one
+		}
+		if soFar.machine == wire.MachineAccepts { // the time between two probes does not count, so many would outlast the round
+			q.For = max(q.For, patience.learnt-soFar.missedFor)
 		}
 		next := l.now() + q.For
-		a, err := link.Ask[wire.Witness, wire.Witnessed](ctx, peer, wire.KindWitness, q)
+		a, err := link.Ask[wire.Probe, wire.Probed](ctx, peer, wire.KindProbe, q)
 		if err == nil {
 			soFar = soFar.with(a, q.For)
-			statement{Witnessed: a, from: w.id, probed: q.For}.send(ctx, said)
+			statement{Probed: a, from: w.id, probed: q.For}.send(ctx, said)
 		} else if !errors.Is(err, wire.Busy) {
 			return
 		}
@@ -247,7 +274,7 @@ func (l *leader) hear(ctx context.Context, w witness, suspect cluster.NodeID, pa
 func (l *leader) probeAsLeader(ctx context.Context, r *round, said chan<- statement) {
 	go func() {
 		if r.peer.Reach(ctx) {
-			statement{Witnessed: wire.Witnessed{Reached: true}}.send(ctx, said)
+			statement{Probed: wire.Probed{Reached: true}}.send(ctx, said)
 		}
 	}()
 	for began := time.Now(); ; {
@@ -256,7 +283,7 @@ func (l *leader) probeAsLeader(ctx context.Context, r *round, said chan<- statem
 		if !r.peer.Listens(ctx) {
 			machine = wire.MachineRefuses
 		}
-		statement{Witnessed: wire.Witnessed{Machine: machine}}.send(ctx, said)
+		statement{Probed: wire.Probed{Machine: machine}}.send(ctx, said)
 		if machine == wire.MachineRefuses && l.hasEnded(ctx, r.suspect) {
 			statement{ended: true}.send(ctx, said)
 		}

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -121,7 +122,7 @@ func (l *leader) staying(c placement.Change) (staying map[cluster.UnitID][]clust
 				if hasDeputies && c.Cause == wire.MissedPing {
 					deputised[u.ID] = true
 				}
-			case c.Cause == wire.MissedPing && s.NamesDeputy(u, &c, &claim):
+			case s.NamesDeputy(u, &c, &claim):
 				staying[u.ID] = []cluster.NodeID{claim.Deputy}
 			}
 		}
@@ -133,7 +134,7 @@ func (l *leader) staying(c placement.Change) (staying map[cluster.UnitID][]clust
 type pingRace struct {
 	asker   cluster.NodeID
 	staying map[cluster.UnitID][]cluster.NodeID
-	// deputised units may go on though nobody who stays has answered. The asker must then have beaten them all by far.
+	// deputised units may go on though nobody who stays has answered, if another unit wins. Otherwise the asker must have beaten them all by far.
 	deputised map[cluster.UnitID]bool
 	// silent is the partner that must lose, or zero if the request does not call it silent.
 	silent cluster.NodeID
@@ -169,9 +170,15 @@ func (r pingRace) run() (won map[cluster.UnitID]bool) {
 			}
 			askerWonByFar = askerWonByFar || id == r.asker && loserTimes*took <= promptPing
 			wasFirst := len(won) == 0
-			if won = r.unitsAmong(answered); len(won) > 0 && wasFirst {
+			if won = r.unitsAmong(answered); len(won) > 0 {
+				maps.Copy(won, r.deputised)
+			}
+			switch {
+			case len(won) > 0 && wasFirst:
 				firstWon = took
 				end.Reset(max(leastMargin, (loserTimes-1)*took))
+			case len(won) == 0 && id == r.asker && askerWonByFar && len(r.deputised) == pinged: // earlier races' pings count
+				end.Reset(max(leastMargin, (loserTimes-1)*took, promptPing-r.silentFor()))
 			}
 			if len(won) == pinged && (r.silent == 0 || r.silentFor() >= loserTimes*firstWon+leastMargin) {
 				return won

@@ -11,10 +11,11 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
 	"causeway/internal/transport/link"
+	"causeway/internal/transport/timing"
 )
 
 // A server whose port is full looks dead to a fresh probe, and to a fresh connection. But it is full because the server
-// is answering somebody, who is seldom among six witnesses. So before a conviction all who call it are asked what they have heard.
+// is answering somebody, who is seldom among six probers. So before a conviction all who call it are asked what they have heard.
 // They only look that up, and one question covers all the suspects of the moment.
 
 const (
@@ -24,8 +25,10 @@ const (
 	deafAfter = 80 * time.Millisecond
 	// endedSilence is the same for a server that refuses every node. Its partners have waited that long before they ask.
 	endedSilence = 10 * time.Millisecond
-	// recallLimit bounds the wait for most nodes' answers.
-	recallLimit = wire.WitnessWait
+	// recallLimit is the time in which most nodes reply, unless the leader or the fleet is short of something.
+	recallLimit = wire.ProbersWait
+	// A recall's first reply gets firstReplyLimit, and all of them longestRecall.
+	firstReplyLimit, longestRecall = 3 * recallLimit, timing.Retry
 	// mostConnections bounds those that the fleet makes to show that several servers have ended together.
 	mostConnections = 1000
 )
@@ -54,7 +57,7 @@ func (l *leader) silenceLeft(suspect cluster.NodeID, t *testimony, recalled reco
 		l.noteBehindQueue(suspect)
 		return recallLimit
 	case l.noise.queued(l.now(), suspect) && l.queues.wasQuickSince(suspect, l.now()-heard.Answer):
-		return queueSilence - heard.Answer // most witnesses are cut from it, and its packets are only its kernel's
+		return queueSilence - heard.Answer // most probers are cut from it, and its packets are only its kernel's
 	case l.noise.queued(l.now(), suspect):
 		return queueSilence - min(heard.Answer, heard.Packet)
 	case t.talkedAt > 0:
@@ -64,7 +67,7 @@ func (l *leader) silenceLeft(suspect cluster.NodeID, t *testimony, recalled reco
 }
 
 // queueExcuse is for how long queues may explain that a machine is shut and unheard. It takes a sign that they bear on this
-// one: it has had a queue, the recall does not reach most nodes, or a node that is silent still sends packets.
+// one: it has had a queue, the recall misses many nodes, or a node that is silent still sends packets.
 // The last two together count even before any queue has been timed.
 func (l *leader) queueExcuse(suspect cluster.NodeID, t *testimony, absent absentees, age time.Duration) time.Duration {
 	packets := t.talkedAt > 0 || absent.unreached && absent.packet < age
@@ -94,15 +97,15 @@ type recollection struct {
 	absent   absentees
 }
 
-// absentees describes those who have not replied to a recall, if that is most who were asked.
+// absentees describes those who have not replied to a recall that most were slow to answer.
 type absentees struct {
-	// unreached is set if the question has yet to reach most of their machines. Starved processes do not cause that.
+	// unreached is set if the question has yet to reach a quarter of all who were asked. Starved processes do not cause that.
 	unreached bool
 	// packet is how long ago any of those machines last sent the leader one.
 	packet time.Duration
 }
 
-func (l *leader) surveyAbsent(names map[cluster.NodeID]string) absentees {
+func (l *leader) surveyAbsent(names map[cluster.NodeID]string, asked int) absentees {
 	unreached, heard := 0, wire.Unheard
 	for _, name := range names {
 		peer := l.cfg.Link.Peer(name, link.Main)
@@ -110,7 +113,7 @@ func (l *leader) surveyAbsent(names map[cluster.NodeID]string) absentees {
 			unreached, heard = unreached+1, heard.With(l.cfg.Link.Heard(name))
 		}
 	}
-	return absentees{2*unreached > len(names), heard.Packet}
+	return absentees{4*unreached > asked, heard.Packet}
 }
 
 // hasEnded reports whether a server's process has ended, given that its port has refused the leader.
@@ -118,7 +121,7 @@ func (l *leader) surveyAbsent(names map[cluster.NodeID]string) absentees {
 // A firewall can refuse too. But one that refuses every node leaves no path by which anybody could be served, and a single node that
 // is not refused speaks for the server. So does a recent answer, since a firewall may spare the connections that it has.
 //
-// That takes a connection from every node to every suspect. For a rack of a large fleet the witnesses are quicker.
+// That takes a connection from every node to every suspect. For a rack of a large fleet the probers are quicker.
 func (l *leader) hasEnded(ctx context.Context, suspect cluster.NodeID) bool {
 	l.mu.Lock()
 	suspects := len(l.rounds)
@@ -159,7 +162,7 @@ func (l *leader) recall(r *round, shut bool, at time.Duration) <-chan recollecti
 }
 
 // askEverybody finds how long ago each suspect in the queue last answered anybody.
-// It returns once most have replied, so that a wait for the last holds up no later question.
+// It returns once most have replied, or should have, so that a wait for the last holds up no later question.
 func (l *leader) askEverybody() {
 	waiting := l.recalls.take()
 	if len(waiting) == 0 {
@@ -167,15 +170,20 @@ func (l *leader) askEverybody() {
 	}
 	most, enough := context.WithTimeout(l.ctx, recallLimit)
 	defer enough()
-	go l.gatherRecalls(most, enough, waiting)
+	go l.gatherRecalls(l.ctx, enough, waiting)
 	<-most.Done()
 }
 
 // gatherRecalls answers some tickets. The dead do not reply, so once most have replied the rest get as long again,
-// and it then calls enough. Those who are awaited get recallLimit.
-func (l *leader) gatherRecalls(most context.Context, enough func(), waiting []*ticket[recallOf, recollection]) {
-	ctx, cancel := context.WithTimeout(l.ctx, recallLimit)
-	defer cancel()
+// and it then calls enough. Those who are awaited get until the replies dry up.
+//
+// A reply is as good late as early. And when all are late, the delay is most likely at the leader's own port, which says nothing
+// of any suspect. So a recall lasts for as long as replies keep coming. See journal/design/a-late-leader-still-convicts.md.
+func (l *leader) gatherRecalls(ctx context.Context, enough func(), waiting []*ticket[recallOf, recollection]) {
+	ctx, dryUp := context.WithTimeout(ctx, longestRecall)
+	defer dryUp()
+	lull := time.AfterFunc(firstReplyLimit, dryUp)
+	defer lull.Stop()
 	var q wire.Recall
 	var awaited, partnersOf []cluster.NodeID
 	for _, t := range waiting {
@@ -208,6 +216,7 @@ func (l *leader) gatherRecalls(most context.Context, enough func(), waiting []*t
 			select {
 			case a := <-replies:
 				delete(owing, a.from)
+				lull.Reset(max(recallLimit, l.now()-began))
 				for i, h := range a.Heard[:min(len(a.Heard), len(heard))] {
 					heard[i] = heard[i].With(h)
 				}
@@ -217,13 +226,15 @@ func (l *leader) gatherRecalls(most context.Context, enough func(), waiting []*t
 		}
 		return true
 	}
-	few := !gather(most, func() bool { return 2*len(owing) < max(asked, 1) })
-	defer time.AfterFunc(max(l.now()-began, wire.WitnessProbe/4), enough).Stop()
-	gather(most, func() bool { return len(owing) == 0 })
+	gather(ctx, func() bool { return 2*len(owing) < max(asked, 1) })
+	took := l.now() - began
+	rest, cancel := context.WithTimeout(ctx, max(took, wire.ProbeTime/4))
+	defer cancel()
+	gather(rest, func() bool { return len(owing) == 0 })
 	enough()
 	var absent absentees
-	if few {
-		absent = l.surveyAbsent(owing)
+	if took >= recallLimit {
+		absent = l.surveyAbsent(owing, asked)
 	}
 	owes := func(id cluster.NodeID) bool { return owing[id] != "" }
 	for i, t := range waiting {

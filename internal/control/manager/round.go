@@ -45,6 +45,11 @@ func (m *Manager) exchange(from cluster.Identity, q *wire.Round, a *wire.RoundRe
 	if code := m.takeLimits(from, q.Limits); code != wire.OK {
 		return code
 	}
+	if asksIfReady := !by.isGateway && len(q.Receipts) == 0; asksIfReady { // see member/posts.go
+		if code := m.judging(from, func(*placement.State, cluster.NodeID) wire.Code { return wire.OK }); code != wire.OK {
+			return code
+		}
+	}
 	a.Kept = a.Kept[:0]
 	var lastRaised wire.Floor
 	for i := range q.Receipts {

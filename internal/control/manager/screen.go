@@ -45,7 +45,7 @@ func (a *acquittals) many(now time.Duration) bool {
 // fleetIsLate reports whether suspects are to be screened.
 func (l *leader) fleetIsLate() bool { return l.acquittals.many(l.now()) || l.cfg.Link.Starved() }
 
-// lateWait returns how long the leader waits alone for a suspect, before probers are asked. That leaves them WitnessWait.
+// lateWait returns how long the leader waits alone for a suspect, before probers are asked. That leaves them ProbersWait.
 // It is zero unless the suspect's machine accepts a connection at once, or as soon as a starved leader can tell.
 func (l *leader) lateWait(ctx context.Context, suspect *link.Peer) time.Duration {
 	within := timing.Tick
@@ -57,7 +57,7 @@ func (l *leader) lateWait(ctx context.Context, suspect *link.Peer) time.Duration
 	if !suspect.Listens(ctx) {
 		return 0
 	}
-	return max(l.livePatience(), l.noise.patience(l.now(), wire.MachineAccepts)) - wire.WitnessWait
+	return max(l.livePatience(), l.noise.patience(l.now(), wire.MachineAccepts)) - wire.ProbersWait
 }
 
 func (l *leader) livePatience() (patience time.Duration) {
@@ -81,7 +81,7 @@ func (l *leader) screen(r *round, t *testimony) bool {
 		t.screened = patience
 		return false
 	}
-	if silence := l.now() - began; silence >= wire.WitnessProbe {
+	if silence := l.now() - began; silence >= wire.ProbeTime {
 		l.noise.note(l.now(), r.suspect, wire.MachineAccepts, silence, false)
 	}
 	return true

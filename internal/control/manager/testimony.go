@@ -11,7 +11,7 @@ import (
 )
 
 // minorityPatience is added if most probers have not missed the suspect. They may be dead, or as late as it is.
-const minorityPatience = 2 * wire.WitnessWait
+const minorityPatience = 2 * wire.ProbersWait
 
 // testimony is what a round's probers have said so far.
 type testimony struct {
@@ -41,12 +41,12 @@ type account struct {
 }
 
 // add takes the answer of a prober that did not reach the suspect.
-func (t *testimony) add(from cluster.NodeID, w wire.Witnessed, probed time.Duration) {
+func (t *testimony) add(from cluster.NodeID, w wire.Probed, probed time.Duration) {
 	t.probers[from] = t.probers[from].with(w, probed)
 }
 
-func (a account) with(w wire.Witnessed, probed time.Duration) account {
-	const beforeRound = 2 * wire.WitnessProbe // at the most, when a leader is at hand
+func (a account) with(w wire.Probed, probed time.Duration) account {
+	const beforeRound = 2 * wire.ProbeTime // at the most, when a leader is at hand
 	if !w.Late {
 		a.missedFor += probed
 		a.waitedFor = max(a.missedFor, w.Unanswered-beforeRound)
@@ -75,14 +75,14 @@ func (t *testimony) convicts(least time.Duration) bool {
 	if t.count(func(a account) bool { return a.excuses }) > 0 {
 		return false
 	}
-	least = max(wire.WitnessProbe, least)
+	least = max(wire.ProbeTime, least)
 	patience := least
 	if t.machine() == wire.MachineAccepts {
 		patience = max(least, t.livePatience)
 	}
 	// A lone prober's earlier wait may be due to a cut of its own.
 	return 2*t.count(func(a account) bool {
-		probed, inRound := a.missedFor >= wire.WitnessProbe, t.screened+a.missedFor
+		probed, inRound := a.missedFor >= wire.ProbeTime, t.screened+a.missedFor
 		return probed && inRound >= least && max(a.waitedFor, inRound) >= patience
 	}) > t.panel ||
 		t.count(func(a account) bool { return a.missedFor >= patience+minorityPatience }) > 0

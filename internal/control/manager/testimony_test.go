@@ -11,14 +11,14 @@ import (
 func TestHowManyProbesConvict(t *testing.T) {
 	const never = 0
 	var (
-		missed  = wire.Witnessed{}
-		accepts = wire.Witnessed{Machine: wire.MachineAccepts}
-		refuses = wire.Witnessed{Machine: wire.MachineRefuses}
-		late    = wire.Witnessed{Late: true}
-		excused = wire.Witnessed{Excused: true}
-		waited  = wire.Witnessed{Machine: wire.MachineAccepts, Unanswered: time.Second}
+		missed  = wire.Probed{}
+		accepts = wire.Probed{Machine: wire.MachineAccepts}
+		refuses = wire.Probed{Machine: wire.MachineRefuses}
+		late    = wire.Probed{Late: true}
+		excused = wire.Probed{Excused: true}
+		waited  = wire.Probed{Machine: wire.MachineAccepts, Unanswered: time.Second}
 	)
-	type says = []wire.Witnessed // one for each probe, and the last again and again
+	type says = []wire.Probed // one for each probe, and the last again and again
 	for name, c := range map[string]struct {
 		panel  []says // of five; the rest do not answer
 		noise  time.Duration
@@ -37,11 +37,11 @@ func TestHowManyProbesConvict(t *testing.T) {
 		"they have waited, in a noisy fleet": {[]says{{waited}, {waited}, {waited}}, 200 * time.Millisecond, 10},
 		"a noisy fleet":                      {[]says{{missed}, {missed}, {missed}}, 120 * time.Millisecond, 6},
 	} {
-		said := testimony{panel: 5, livePatience: wire.WitnessWait, probers: map[cluster.NodeID]account{}}
+		said := testimony{panel: 5, livePatience: wire.ProbersWait, probers: map[cluster.NodeID]account{}}
 		probes := never
 		for probe := 1; probe < 100 && probes == never; probe++ {
 			for i, answers := range c.panel {
-				said.add(cluster.NodeID(i+1), answers[min(probe, len(answers))-1], wire.WitnessProbe)
+				said.add(cluster.NodeID(i+1), answers[min(probe, len(answers))-1], wire.ProbeTime)
 			}
 			if said.convicts(c.noise) {
 				probes = probe

@@ -14,6 +14,12 @@ const (
 	// A request can meet both patiences in turn, and must still be answered within a frame of film.
 	gatewayPatience = 2 * timing.Tick
 	serverPatience  = timing.Stall
+	// Either grows to jitterTimes the longest that rounds have lately taken.
+	jitterTimes = 2
+	// Once gateways give up, every node has calls in the managers' ports, and that queue alone would keep them late.
+	// So each waits at least this long for every node in the fleet, which changes nothing for up to 50.
+	// See journal/design/a-fleet-that-kept-its-managers-late.md.
+	patiencePerNode = 200 * time.Microsecond
 )
 
 // Late reports whether the managers are, as far as this node knows.
@@ -45,11 +51,33 @@ func (r *Rounds) planRecheck() {
 	}
 }
 
+// patience covers the rounds' jitter. Giving up moves a gateway's rounds to all its servers, and a server's quorums to all the
+// gateways. Where delays are common that only adds calls, which keep the managers late. See journal/design/rounds-among-jitter.md.
 func (r *Rounds) patience() time.Duration {
+	least := serverPatience
 	if r.member.cfg.Self.Role == cluster.Gateway {
-		return gatewayPatience
+		least = gatewayPatience
 	}
-	return serverPatience
+	forFleet := time.Duration(len(r.member.View().Nodes())) * patiencePerNode
+	forJitter := jitterTimes * r.jitter.Delay(time.Since(r.origin))
+	return min(max(least, forFleet, forJitter), timing.QuorumRead)
+}
+
+// patienceNow is for callers that lack r.mu.
+func (r *Rounds) patienceNow() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.patience()
+}
+
+// noteTime takes how long most managers took over a round.
+func (r *Rounds) noteTime(took time.Duration) {
+	r.jitter.Note(time.Since(r.origin), min(took, timing.QuorumRead), briskAnswer)
+	if r.late && took < r.patience() {
+		r.late, r.outage, r.recheckAfter = false, nil, 0
+	} else if r.outage != nil && took < briefOutage {
+		r.renewOutage()
+	}
 }
 
 // planTick has the last tick come as the patience ends, however late the others were.
@@ -122,12 +150,21 @@ func (r *Rounds) giveUp() endings {
 	if !r.late {
 		r.late = true
 		r.FoundLate.Add(1)
+		go r.redialManagers()
 		if r.member.cfg.Self.Role == cluster.Server && r.member.ctx.Err() == nil {
 			r.outage = &outage{waited: serverPatience}
-			go r.diagnose(r.outage)
+			r.postUnanswered()
+			r.seekDetours()
 		}
 	}
 	return r.letGo()
+}
+
+// redialManagers finds one that has just restarted. In an upgrade, the next stops before the links' own pauses have ended.
+func (r *Rounds) redialManagers() {
+	for _, manager := range r.member.View().Managers {
+		r.member.peer(manager.Name).RedialIfRefused()
+	}
 }
 
 // letGo ends the waits that do without late managers. Their receipts are still told.

@@ -4,6 +4,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ import (
 type Config struct {
 	Link *link.Node
 	Self cluster.Identity
+	// Shared is the same for all the servers of a process. It may be nil for a node that has one to itself.
+	Shared *Shared
 	// Managers are the ones to ask first. The log's own list replaces them.
 	Managers []cluster.Address
 	Join     wire.Join
@@ -89,7 +92,10 @@ func newMember(ctx context.Context, cfg Config) (*Member, error) {
 	if len(cfg.Managers) == 0 {
 		return nil, fmt.Errorf("%s has no managers to join: list them in its settings", cfg.Self.Name)
 	}
-	cfg.Join.Release = cfg.Link.Release()
+	cfg.Join.Release, cfg.Shared = cfg.Link.Release(), cmp.Or(cfg.Shared, new(Shared))
+	if known := cfg.Shared.newest(); known != nil {
+		cfg.Managers = known.Managers
+	}
 	m := &Member{
 		cfg: cfg, ctx: ctx,
 		deltas: make(chan offer), wake: make(chan struct{}, 1), managers: map[string]*manager{},
@@ -99,7 +105,7 @@ func newMember(ctx context.Context, cfg Config) (*Member, error) {
 	m.leader.Store(new(string))
 	m.ledAt.Store(new(time.Time))
 	m.cutFrom.Store(new([]string))
-	cfg.Link.Learn(cfg.Managers...)
+	cfg.Shared.whileUnjoined(func() { cfg.Link.Learn(cfg.Managers...) })
 	return m, nil
 }
 
@@ -157,7 +163,7 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	m.apply(first)
 	m.forgetUnlisted(borrowed)
 	cfg.Link.AnswerRunning()
-	link.Answer(cfg.Link, wire.KindWitness, m.probeSuspect)
+	link.Answer(cfg.Link, wire.KindProbe, m.probeSuspect)
 	link.Answer(cfg.Link, wire.KindPauses, answerPauses)
 	link.Answer(cfg.Link, wire.KindRecall, m.recall)
 	link.Answer(cfg.Link, wire.KindMeter, m.meter)
@@ -178,6 +184,11 @@ func (m *Member) Joined() wire.Joined { return m.joined }
 
 // View returns the newest view.
 func (m *Member) View() *View { return m.view.Load() }
+
+// ShowLogs shows the leader the logs that this server had as a deputy, and returns those that may go.
+func (m *Member) ShowLogs(ctx context.Context, ends []wire.LogEnd) ([]wire.LogEnd, error) {
+	return askLeader[[]wire.LogEnd](ctx, m, wire.KindShowLogs, ends, patientRetry)
+}
 
 // TellAwaited tells the leader that writers wait for a learner on a server.
 func (m *Member) TellAwaited(ctx context.Context, server cluster.NodeID) error {

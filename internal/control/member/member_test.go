@@ -268,7 +268,7 @@ func TestReportsAndWitnessesTellACutFromADeath(t *testing.T) {
 					r.Errorf("%s, %s has cell %v and no route to %v", when, a.Name, got.Cells.At(s1), got.NoRoute)
 				}
 			}
-			if a, err := link.Ask[wire.Witness, wire.Witnessed](r.ctx, g1, wire.KindWitness, wire.Witness{Node: s1}); err != nil || a.Reached != reached {
+			if a, err := link.Ask[wire.Probe, wire.Probed](r.ctx, g1, wire.KindProbe, wire.Probe{Node: s1}); err != nil || a.Reached != reached {
 				r.Errorf("%s, the witness says %+v, %v", when, a, err)
 			}
 		}

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,7 +25,7 @@ func (m *Member) meter(ctx context.Context, _ cluster.Identity, q wire.Meter) (w
 		return wire.Metered{}, wire.Busy
 	}
 	var names []string
-	for _, server := range m.View().Neighbours(n) {
+	for _, server := range onePerProcess(m.View().Neighbours(n)) {
 		names = append(names, server.Name)
 	}
 	read := m.startMeter(names...)
@@ -37,6 +38,16 @@ func (m *Member) meter(ctx context.Context, _ cluster.Identity, q wire.Meter) (w
 	a := read()
 	a.Quick = quick
 	return a, wire.OK
+}
+
+// onePerProcess keeps the first server of each. A meter counts all of its process's connections.
+func onePerProcess(servers []*cluster.Node) []*cluster.Node {
+	seen := map[string]bool{}
+	return slices.DeleteFunc(servers, func(n *cluster.Node) (repeats bool) {
+		process := cluster.ProcessOf(n.Name)
+		repeats, seen[process] = seen[process], true
+		return repeats
+	})
 }
 
 // startMeter is link.Node.Meter for the sum of several nodes.
@@ -56,20 +67,21 @@ func (m *Member) startMeter(names ...string) func() wire.Metered {
 	}
 }
 
-// NeighboursRate returns the bytes a second that the other servers on this machine carry in the busier direction, over
+// NeighboursRate returns the bytes a second that the other processes on this machine carry in the busier direction, over
 // some time from now. It fails unless all that are not down answer, since any of them may be the one that fills the port.
 func (m *Member) NeighboursRate(ctx context.Context, over time.Duration) (float64, error) {
 	v := m.View()
-	neighbours := v.Neighbours(v.Node(m.joined.ID))
+	own := cluster.ProcessOf(m.cfg.Self.Name)
+	neighbours := onePerProcess(slices.DeleteFunc(v.Neighbours(v.Node(m.joined.ID)), func(n *cluster.Node) bool {
+		return n.Down || cluster.ProcessOf(n.Name) == own
+	}))
 	answers := make([]wire.Metered, len(neighbours))
 	var asking errgroup.Group
 	for i, n := range neighbours {
-		if n.ID != m.joined.ID && !n.Down {
-			asking.Go(func() (err error) {
-				answers[i], err = link.Ask[wire.Meter, wire.Metered](ctx, m.peer(n.Name), wire.KindMeter, wire.Meter{For: over})
-				return err
-			})
-		}
+		asking.Go(func() (err error) {
+			answers[i], err = link.Ask[wire.Meter, wire.Metered](ctx, m.peer(n.Name), wire.KindMeter, wire.Meter{For: over})
+			return err
+		})
 	}
 	err := asking.Wait()
 	var in, out float64

@@ -10,8 +10,7 @@ import (
 )
 
 // A server's ask does without late managers at once, since only reverted memory makes it matter. A tell guards against old disks too.
-// So it goes on that soon only if its receipt will arrive anyway: the managers' machines accept connections, and so they are
-// only paused or slow (posts.go). Otherwise they are dead, starting or cut off. The server then seeks detours, and its tells outwait a brief outage.
+// So it outwaits a brief outage, unless most managers' kernels have acknowledged its receipt (posts.go).
 
 const (
 	// briefOutage is as long as a write waits for the managers at level 7: once at its secondary, and once at its primary.
@@ -24,14 +23,14 @@ const (
 type outage struct {
 	// waited leaves out the pauses of this process.
 	waited time.Duration
-	// listening is set once most managers' machines have accepted a connection.
-	listening bool
+	// rounds counts those that have ended in it.
+	rounds int
 }
 
 // holds reports whether a wait goes on although the managers are late. A gateway has no outage: it has its requests repeated.
 func (o *outage) holds(w waiting) bool {
 	switch {
-	case o == nil || o.listening || !w.tells:
+	case o == nil || !w.tells || w.post != nil && w.post.arrived:
 		return false
 	case w.OnlyCopy:
 		return o.waited < onlyCopysOutage
@@ -42,38 +41,26 @@ func (o *outage) holds(w waiting) bool {
 // mayHold reports whether any wait could still go on.
 func (o *outage) mayHold() bool { return o.holds(waiting{tells: true, Terms: Terms{OnlyCopy: true}}) }
 
-// diagnose finds out whether most managers listen.
-func (r *Rounds) diagnose(o *outage) {
-	m := r.member
-	ctx, cancel := context.WithTimeout(m.ctx, onlyCopysOutage)
-	defer cancel()
-	managers := m.View().Managers
-	listens := make(chan bool, len(managers))
-	for _, manager := range managers {
-		go func() {
-			peer := m.peer(manager.Name)
-			detour := time.AfterFunc(timing.Tick, func() { seekDetour(m.ctx, peer) })
-			defer detour.Stop()
-			listens <- peer.Listens(ctx) && !r.refuses(manager.Name)
-		}()
-	}
-	lacking := len(managers)/2 + 1
-	for range managers {
-		if <-listens {
-			lacking--
-		}
-		if lacking == 0 {
-			r.noteListening(o)
-			return
-		}
+// renewOutage takes a round that was late, but brief. The next may be so too, and its tells must wait like the first's.
+// As at level 7, that ends once the managers have been slow for some rounds in a row.
+func (r *Rounds) renewOutage() {
+	if r.outage.rounds++; r.outage.rounds < steadyRounds {
+		r.outage.waited = 0
 	}
 }
 
-// refuses is true of a manager that would throw a post away.
-func (r *Rounds) refuses(manager string) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.refusing[manager]
+// seekDetours looks for one to each manager whose machine does not accept a connection at once.
+func (r *Rounds) seekDetours() {
+	m := r.member
+	for _, manager := range m.View().Managers {
+		go func() {
+			ctx, cancel := context.WithTimeout(m.ctx, timing.Tick)
+			defer cancel()
+			if peer := m.peer(manager.Name); !peer.Listens(ctx) && ctx.Err() != nil {
+				seekDetour(m.ctx, peer)
+			}
+		}()
+	}
 }
 
 // seekDetour makes a call that somebody waits for. A round's is routine, or the whole fleet would search for one paused manager.
@@ -81,15 +68,4 @@ func seekDetour(ctx context.Context, manager *link.Peer) {
 	ctx, cancel := context.WithTimeout(ctx, briefOutage)
 	defer cancel()
 	_ = Echo(ctx, manager, buf.Buf{}, false) // any answer will do, or none
-}
-
-func (r *Rounds) noteListening(o *outage) {
-	r.mu.Lock()
-	var over endings
-	if o.listening = true; o == r.outage {
-		r.beginPosts(time.Now())
-		over = r.letGo()
-	}
-	r.mu.Unlock()
-	over.deliver()
 }

@@ -1,78 +1,160 @@
 package member
 
 import (
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
 
 // Why a brief pause of the managers loses no receipt, though no request outwaits it.
 //
 // A manager has one round in flight, so later receipts would stay on the server until it resumes, and go with the server's power.
-// So once the managers are found to be paused, a server also posts each receipt before it answers: it sends it to them all, and awaits no reply.
-// The machine of a paused manager keeps that for it. Posts pile up there, so they are made only for a briefOutage.
+// So the receipt of each tell that an outage holds is also posted: sent to all the managers at once. The tell ends when most have
+// answered that, or their kernels have acknowledged it and so keep it for them. A manager that has just started would throw it
+// away, so a kernel's word counts only for a process that has shown that it takes receipts.
 
-// posts has the receipts that wait for the server's pace to allow the next.
+const (
+	// postEvery is how often posts are sent and looked after. The kernel signals no acknowledgement.
+	postEvery = time.Millisecond
+	// maxPosts may be under way. They span the longest that a manager's kernel holds an acknowledgement back.
+	maxPosts = 16
+)
+
+// posts are a server's.
 type posts struct {
-	until time.Time
-	next  round
+	// next gathers, and is nil while it would be empty.
+	next     *post
+	underWay []*post
+	// timer is set while there are any.
 	timer *time.Timer
+	// ready has each manager's process that is known to take receipts.
+	ready map[string]string
 }
 
-// beginPosts posts what the rounds have. Some managers may not have been sent even the present one.
-func (r *Rounds) beginPosts(now time.Time) {
-	r.posts.until = now.Add(briefOutage)
+// post is some receipts, and their way to the managers.
+type post struct {
+	receipts round
+	sentAt   time.Time
+	// lacking is how many more of the parcels must arrive.
+	parcels []*parcel
+	lacking int
+	arrived bool
+}
+
+// parcel is a post's call to one manager.
+type parcel struct {
+	manager  string
+	delivery link.Delivery
+	taken    atomic.Bool
+}
+
+// post returns the one that will carry a receipt.
+func (r *Rounds) post(told wire.UnitReceipt) *post {
+	p := &r.posts
+	if p.next == nil {
+		if p.next = new(post); len(p.underWay) == 0 {
+			p.timer.Reset(0)
+		}
+	}
+	p.next.receipts.add(told)
+	return p.next
+}
+
+// postUnanswered takes the tells that wait as an outage begins. Some managers may not have been sent even the present round.
+func (r *Rounds) postUnanswered() {
 	for _, of := range r.unanswered() {
-		for _, told := range of.entries {
-			if told.Receipt != (wire.Receipt{}) {
-				r.posts.next.add(told)
+		for i := range of.waiting {
+			if w := &of.waiting[i]; w.tells {
+				w.post = r.post(of.entries[w.entry])
 			}
 		}
 	}
-	r.sendPost(now)
 }
 
-// post reports whether w must wait until the receipt has been sent.
-func (r *Rounds) post(told wire.UnitReceipt, w Waiter) (waits bool) {
-	p, now := &r.posts, time.Now()
-	if told.Receipt == (wire.Receipt{}) || !now.Before(p.until) {
-		return false
-	}
-	p.next.add(told)
-	early := r.pace.early(now)
-	if early <= 0 && len(p.next.waiting) == 0 {
-		r.sendPost(now)
-		return false
-	}
-	if p.next.waiting = append(p.next.waiting, waiting{waiter: w}); len(p.next.waiting) == 1 {
-		p.timer.Reset(early)
-	}
-	return true
-}
-
-func (r *Rounds) postWhenDue() {
+func (r *Rounds) tendPosts() {
 	r.mu.Lock()
-	r.sendPost(time.Now())
-	over := r.posts.next.letGo(nil)
+	p, now := &r.posts, time.Now()
+	if !r.outage.mayHold() {
+		p.next, p.underWay = nil, nil
+	}
+	var over endings
+	if r.noteArrivals(now) {
+		over = r.letGo()
+	}
+	if p.next != nil && len(p.underWay) < maxPosts && r.pace.early(now) <= 0 {
+		r.sendPost(p.next, now)
+		p.next, p.underWay = nil, append(p.underWay, p.next)
+	}
+	if p.next != nil || len(p.underWay) > 0 {
+		p.timer.Reset(postEvery)
+	}
 	r.mu.Unlock()
 	over.deliver()
 }
 
+// noteArrivals also forgets the posts that no tell can still wait for.
+func (r *Rounds) noteArrivals(now time.Time) (some bool) {
+	r.posts.underWay = slices.DeleteFunc(r.posts.underWay, func(p *post) bool {
+		before := len(p.parcels)
+		p.parcels = slices.DeleteFunc(p.parcels, r.hasArrived)
+		p.lacking -= before - len(p.parcels)
+		p.arrived = p.lacking <= 0
+		some = some || p.arrived
+		return p.arrived || now.Sub(p.sentAt) >= onlyCopysOutage
+	})
+	return some
+}
+
+func (r *Rounds) hasArrived(p *parcel) bool {
+	ready := r.posts.ready[p.manager]
+	return p.taken.Load() || ready != "" && p.delivery.KeptFor() == ready
+}
+
 // sendPost gives its calls up after a while, or a dead manager's would pile up here.
-func (r *Rounds) sendPost(now time.Time) {
-	m, next := r.member, &r.posts.next
-	if len(next.entries) == 0 {
-		return
-	}
-	view, question := m.View(), wire.Round{Joined: m.joined.Epoch, Receipts: next.entries}
+func (r *Rounds) sendPost(p *post, now time.Time) {
+	m, view := r.member, r.member.View()
 	r.pace.note(now, view, m.cfg.Self.Role)
+	question := wire.Round{Joined: m.joined.Epoch, Receipts: p.receipts.entries}
 	header := question.Append(nil)
+	p.sentAt, p.lacking = now, len(view.Managers)/2+1
 	for _, manager := range view.Managers {
-		peer := m.peer(manager.Name)
-		call := peer.Call(wire.KindRound, header, buf.Buf{}, nil)
+		peer, sent := m.peer(manager.Name), &parcel{manager: manager.Name}
+		call := peer.Call(wire.KindRound, header, buf.Buf{}, func(code wire.Code, _ []byte, _ buf.Buf) {
+			sent.taken.Store(code == wire.OK)
+		})
+		sent.delivery, p.parcels = peer.Follow(call), append(p.parcels, sent)
 		time.AfterFunc(timing.Retry, func() { peer.Cancel(call) })
 	}
-	next.entries, next.places = nil, nil
+}
+
+// findReadyManagers sends an empty round to each manager that has newly started. It refuses that until it has its state.
+func (r *Rounds) findReadyManagers() {
+	m, view := r.member, r.member.View()
+	if m.cfg.Self.Role != cluster.Server || view.Level < 8 {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, manager := range view.Managers {
+		peer := m.peer(manager.Name)
+		process := peer.Process() // if a later one answers, this one has ended
+		if process == r.posts.ready[manager.Name] {
+			continue
+		}
+		question := wire.Round{Joined: m.joined.Epoch}
+		call := peer.Call(wire.KindRound, question.Append(nil), buf.Buf{}, func(code wire.Code, _ []byte, _ buf.Buf) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			if code == wire.OK {
+				r.posts.ready[manager.Name] = process
+			}
+		})
+		time.AfterFunc(timing.Retry, func() { peer.Cancel(call) })
+	}
 }

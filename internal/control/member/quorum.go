@@ -80,13 +80,13 @@ func (m *Member) managersHeadStart(view *View) time.Duration {
 	case view.Level < 8:
 		return timing.QuorumRead
 	}
-	return serverPatience
+	return m.rounds.patienceNow()
 }
 
 // noteMissedQuorum takes one that the gateways have made. They may only have been the quicker.
 func (m *Member) noteMissedQuorum(view *View, took time.Duration) {
 	m.slowQuorums.noteMissed()
-	if view.Level >= 8 && took >= serverPatience {
+	if view.Level >= 8 && took >= m.rounds.patienceNow() {
 		m.rounds.noteLate()
 	}
 }

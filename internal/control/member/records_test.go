@@ -37,7 +37,7 @@ func TestServerCrossesAGapOnlyByADeltaThatKnewItsEpochs(t *testing.T) {
 		t.Error("only a delta whose manager was shown the partner's epoch may cross the gap")
 	}
 
-	m.view.Store(m.View().after(delta))
+	m.view.Store(m.View().after(delta, nil))
 	if takes(lost+1, 0) || !takes(gapEnd+1, gapEnd) {
 		t.Error("after the gap, only a partner's record from after it may be taken")
 	}

@@ -52,6 +52,7 @@ func (m *Member) report() {
 		m.refresh(&r)
 		report, troubled := m.observe(&r, seq)
 		m.post(report)
+		m.rounds.findReadyManagers()
 		if !troubled {
 			next = wire.ReportEvery
 		}

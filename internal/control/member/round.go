@@ -50,6 +50,8 @@ type waiting struct {
 	entry  int
 	// tells is false for an ask.
 	tells bool
+	// post has its receipt too, if an outage has held it.
+	post *post
 	Terms
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/health"
 )
 
 // Why copies that were reverted, by however little, serve no old data.
@@ -94,6 +95,9 @@ type Rounds struct {
 	refusing map[string]bool
 	// late is set from a round that outlasts the node's patience until one that does not.
 	late bool
+	// jitter's clock counts from origin.
+	jitter health.Jitter
+	origin time.Time
 	// outage is nil unless they are late at a server.
 	outage *outage
 	// recheckAfter is the pause before a round that only finds out whether the managers are still late.
@@ -106,9 +110,10 @@ type Rounds struct {
 }
 
 func newRounds(m *Member) *Rounds {
-	r := &Rounds{member: m, next: new(round), calls: map[string]func(){}, refusing: map[string]bool{}}
+	r := &Rounds{member: m, origin: time.Now(), next: new(round), calls: map[string]func(){}, refusing: map[string]bool{}}
+	r.posts.ready = map[string]string{}
 	r.watch, r.starter = stoppedTimer(r.tick), stoppedTimer(r.start)
-	r.posts.timer = stoppedTimer(r.postWhenDue)
+	r.posts.timer = stoppedTimer(r.tendPosts)
 	return r
 }
 
@@ -133,10 +138,11 @@ func (r *Rounds) Tell(told wire.UnitReceipt, terms Terms, w Waiter) (waits bool)
 	wait := waiting{waiter: w, entry: r.next.add(told), tells: told.Receipt != wire.Receipt{}, Terms: terms}
 	r.next.unawaited = r.next.unawaited || r.late
 	switch {
-	case !r.late || r.outage.holds(wait):
+	case !r.late:
 		r.next.waiting, waits = append(r.next.waiting, wait), true
-	case r.post(told, w):
-		waits = true
+	case r.outage.holds(wait):
+		wait.post = r.post(told)
+		r.next.waiting, waits = append(r.next.waiting, wait), true
 	case terms.Write:
 		waits = r.hold.takes(ended{w, Outcome{Verdict: Late}})
 	}
@@ -231,9 +237,7 @@ func (r *Rounds) end() (over endings) {
 	done := r.present
 	r.present = nil
 	r.watch.Stop()
-	if r.late && time.Since(done.began) < r.patience() {
-		r.late, r.outage, r.recheckAfter = false, nil, 0
-	}
+	r.noteTime(time.Since(done.began))
 	over = r.hold.learn(done.logLag)
 	if weigh := r.member.cfg.Weigh; weigh != nil && done.unawaited {
 		over = append(over, ended{waiter: WaiterFunc(func(Outcome) { done.eachKept(weigh) })})

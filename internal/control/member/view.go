@@ -44,8 +44,8 @@ func (v *View) Named(name string) *cluster.Node { return v.Node(v.byName[name]) 
 // Nodes returns the servers and gateways that have not been removed, in order of ID.
 func (v *View) Nodes() []*cluster.Node { return v.nodes }
 
-// after returns the view that a delta leads to.
-func (v *View) after(d *cluster.Delta) *View {
+// after returns the view that a delta leads to. It shares the records that it can with another view, which may be nil.
+func (v *View) after(d *cluster.Delta, other *View) *View {
 	next := *v
 	next.Epoch, next.gapEnd, next.key, next.Restored = d.Epoch, d.GapEnd, d.Key, d.Restored
 	next.Level = d.Level
@@ -66,20 +66,20 @@ func (v *View) after(d *cluster.Delta) *View {
 		next.nodes, next.byID, next.byName = nil, nil, nil
 	}
 	if len(d.Nodes) > 0 {
-		next.putNodes(d.Nodes)
+		next.putNodes(d.Nodes, other)
 	}
 	return &next
 }
 
 // putNodes takes new records into a view that is being made. It changes nothing that the last view shares.
-func (v *View) putNodes(records []cluster.Node) {
+func (v *View) putNodes(records []cluster.Node, other *View) {
 	v.byID = slices.Clone(v.byID)
 	newNames := map[string]cluster.NodeID{}
 	for _, n := range records {
 		if short := int(n.ID) + 1 - len(v.byID); short > 0 {
 			v.byID = append(v.byID, make([]*cluster.Node, short)...)
 		}
-		v.byID[n.ID] = &n
+		v.byID[n.ID] = other.record(n)
 		if n.ID > max(v.byName[n.Name], newNames[n.Name]) {
 			newNames[n.Name] = n.ID
 		}

@@ -39,6 +39,7 @@ type Allocator struct {
 	partners map[cluster.NodeID]map[cluster.NodeID]int
 	// batch is how many copies the present batch is to have, and placed how many it has.
 	batch, placed int
+	newest        newest
 }
 
 type candidate struct {
@@ -52,6 +53,8 @@ type candidate struct {
 	machine *machine
 	// rounds is how often it, or its machine, has had its share of the present batch.
 	rounds int
+	// newest counts its copies among the newest, and sated is 1 if that is enough. Moves heed neither.
+	newest, sated int
 	// fill is what it would be promised for each free byte, with one more copy of the batch.
 	fill float64
 	// surplus is as in Load.
@@ -171,6 +174,7 @@ func (a *Allocator) candidate(id cluster.NodeID) *candidate {
 // It returns nil if the servers no longer span enough racks.
 func (a *Allocator) newUnits(sizes []int64, copies int) [][]cluster.NodeID {
 	a.batch, a.placed = len(sizes)*copies, 0
+	a.beginNewest()
 	for _, c := range a.servers {
 		c.taken, c.machine.taken = 0, 0
 		a.rank(c, sizes[0])
@@ -188,6 +192,9 @@ func (a *Allocator) newUnits(sizes []int64, copies int) [][]cluster.NodeID {
 			units[i] = append(units[i], partner)
 		}
 		a.pair(units[i])
+		for _, id := range units[i] {
+			a.newest.add(a.candidate(id))
+		}
 	}
 	a.choosePrimaries(units)
 	return units
@@ -285,9 +292,10 @@ func (c *candidate) besides(shared map[cluster.NodeID]int) (units int) {
 }
 
 // beats is the whole of the choice: a server in trouble is the last resort, then one that has had its share of
-// the batch, then too many partners, and then the fill decides.
+// the batch, then too many partners, then one that has had enough of the newest copies, and then the fill decides.
 func (b bid) beats(o bid) bool {
-	return cmp.Or(b.trouble-o.trouble, b.rounds-o.rounds, b.excess-o.excess, cmp.Compare(b.fill, o.fill), cmp.Compare(b.tie, o.tie)) < 0
+	return cmp.Or(b.trouble-o.trouble, b.rounds-o.rounds, b.excess-o.excess, b.sated-o.sated,
+		cmp.Compare(b.fill, o.fill), cmp.Compare(b.tie, o.tie)) < 0
 }
 
 func (a *Allocator) rounds(c *candidate) int {

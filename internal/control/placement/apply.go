@@ -69,10 +69,8 @@ func (s *State) Answered(request cluster.Nonce) (first Result, found bool) {
 	if request == 0 {
 		return Result{}, false
 	}
-	for i := range s.p.Answers {
-		if a := &s.p.Answers[i]; a.Request == request {
-			return s.repeat(a), true
-		}
+	if a := s.answerTo(request); a != nil {
+		return s.repeat(a), true
 	}
 	if slices.Contains(s.p.Spent, request) {
 		return Result{Epoch: s.p.Epoch, Err: errSpent}, true

@@ -112,7 +112,7 @@ func (u *Unit) changesSpare(kind wire.ChangeKind) bool {
 }
 
 func (t *txn) changeGroup(group []*Change, e effect) {
-	if group[0].Kind == wire.SetAside {
+	if group[0].Kind == wire.Quarantine {
 		for _, c := range group {
 			t.takeStrays(c)
 		}
@@ -265,14 +265,14 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 // A server that is Unheard may have dropped all the others in a lost end of the log (gap.go), and written alone. They would
 // show nothing of that if they were off by then, so no number of them goes on without it (journal/design/three-copies-after-a-power-cut.md).
 // Nor is another dropped in its place: that would serve nobody, and leave one copy if the unheard one is then given up.
-func (s *State) MayDrop(u *Unit, asker, dropped cluster.NodeID, cause wire.Cause) bool {
+func (s *State) MayDrop(u *Unit, asker, dropped cluster.NodeID) bool {
 	if !u.Current(asker) || !u.Current(dropped) {
 		return false
 	}
 	if s.isUnheard(dropped) || slices.ContainsFunc(u.OtherCurrent(asker), s.isUnheard) {
 		return false
 	}
-	return u.CanSpareOne() || dropped != asker && cause != wire.Overdue
+	return u.CanSpareOne() || dropped != asker
 }
 
 // degradeOnto makes one of the copies the primary and the only current

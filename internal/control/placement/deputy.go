@@ -24,10 +24,10 @@ import (
 // MayGrant reports whether the log would grant one claim of a Degrade.
 func (s *State) MayGrant(u *Unit, c *Change, claim *wire.Claim) bool {
 	switch {
-	case c.Cause == wire.MissedPing && !u.CanSpareOne() && !s.NamesDeputy(u, c, claim):
+	case c.Cause.Quick() && !u.CanSpareOne() && !s.NamesDeputy(u, c, claim):
 		return false // that is too little evidence for one disk
 	case !u.HasDeputy():
-		return s.MayDrop(u, c.From, c.Partner, c.Cause)
+		return s.MayDrop(u, c.From, c.Partner)
 	case u.relievedBy(c):
 		// A release waits only for the current copies to hear of its fence.
 		return !s.reliefWaitsForPrimary(u) && claim.Fence >= s.Ownership(u.ID.Volume()).Required
@@ -39,7 +39,6 @@ func (s *State) MayGrant(u *Unit, c *Change, claim *wire.Claim) bool {
 
 // reliefWaitsForPrimary holds until the primary has been heard since a gap, or its disk has been given up and its deputy has restarted.
 // The risk is then that of giving up a partner (declared.go): the copy must reach every floor and receipt, and the disk is set aside.
-// The model has no such operator.
 func (s *State) reliefWaitsForPrimary(u *Unit) bool {
 	deputy := s.Node(u.Deputy.Server)
 	restarted := deputy != nil && deputy.Joined != u.Deputy.Joined

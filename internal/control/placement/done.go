@@ -22,10 +22,20 @@ func (a *answer) done() cluster.Done {
 		Volume: v.ID, Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Stripe: v.Stripe, Shared: v.Shared}
 }
 
+// answerTo returns nil if the log has not had a request, or no longer keeps its answer. Answers are large, so it copies none.
+func (s *State) answerTo(request cluster.Nonce) *answer {
+	for i := range s.p.Answers {
+		if a := &s.p.Answers[i]; a.Request == request {
+			return a
+		}
+	}
+	return nil
+}
+
 // noteCompleted lets a request's repeats succeed without asking any node again.
 func (t *txn) noteCompleted(request cluster.Nonce) error {
-	if at := slices.IndexFunc(t.p.Answers, func(a answer) bool { return a.Request == request }); at >= 0 {
-		t.p.Answers[at].Completed = true
+	if a := t.answerTo(request); a != nil {
+		a.Completed = true
 	}
 	return nil
 }

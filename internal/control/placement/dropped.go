@@ -72,15 +72,14 @@ func (s *State) mayBeLastOn(n *Node) []*Unit {
 // MayBeLast is mayBeLastOn for every server, in no order. It takes no time while all the servers work.
 func (s *State) MayBeLast() map[cluster.NodeID][]cluster.UnitID {
 	units := map[cluster.NodeID][]cluster.UnitID{}
+	gone := func(n *Node) bool { return n.Down || n.DiskLost }
+	if !slices.ContainsFunc(s.p.Nodes, gone) {
+		return units
+	}
 	for _, n := range s.p.Nodes {
-		if !n.Down && !n.DiskLost {
-			continue
-		}
-		for _, u := range s.index.server(n.ID).held {
-			for _, id := range u.Dropped {
-				if u.Primary == n.ID && !s.worksWithout(u, id) {
-					units[id] = append(units[id], u.ID)
-				}
+		for _, u := range s.index.server(n.ID).dropped {
+			if gone(s.Node(u.Primary)) && !s.worksWithout(u, n.ID) {
+				units[n.ID] = append(units[n.ID], u.ID)
 			}
 		}
 	}

@@ -26,7 +26,7 @@ func (t *txn) join(j *Join) error {
 		err = t.checkLevel(j)
 	}
 	if err == nil {
-		err = t.checkRack(j)
+		err = cmp.Or(t.checkProcessName(j.From.Name), t.checkRack(j))
 	}
 	if err != nil {
 		t.result.Joined = wire.Joined{Cluster: t.p.Cluster, Refusal: err.Error()}
@@ -74,8 +74,8 @@ func (t *txn) admit(j *Join) (*Node, error) {
 		return nil, errOtherCluster(name)
 	case t.leftOut(j) && !t.removedSinceRestore(j), t.hasUnknownUnits(j):
 		return nil, fmt.Errorf("%s's disk was not seen when the managers were restored, and may hold newer data than they know: restore again with it running, or give it an empty folder", name)
-	case t.namesManager(name):
-		return nil, errManagersName(name)
+	case t.namesManager(cluster.ProcessOf(name)):
+		return nil, errManagersName(cluster.ProcessOf(name))
 	case server && j.Rack == "":
 		return nil, fmt.Errorf("%s names no rack: set its rack", name)
 	case n == nil && len(t.p.Nodes) >= MaxNodes:
@@ -121,7 +121,7 @@ func (s *State) CheckStart(c wire.Check) error {
 	if c.Disk != nil && c.Disk.Cluster != 0 && s.p.Cluster != 0 && c.Disk.Cluster != s.p.Cluster {
 		return errOtherCluster(c.Name)
 	}
-	err := cmp.Or(s.CheckRack(c.Site), s.CheckRoomFor(c.Identity))
+	err := cmp.Or(s.checkProcessName(c.Name), s.CheckRack(c.Site), s.CheckRoomFor(c.Identity))
 	if n := s.named[c.Name]; err == nil && n != nil && n.Role == cluster.Server {
 		return s.checkNewRack(n, c.Rack)
 	}

@@ -105,7 +105,7 @@ func (s *State) staleCopy(u *Unit, copies Copies) *fact.Fact {
 }
 
 // Risks is the dry run of Accept. policy.Planner.Stuck chooses the units, or
-// SetAside does. copies has what the server holds of them.
+// Quarantine does. copies has what the server holds of them.
 func (s *State) Risks(server cluster.NodeID, units []cluster.UnitID, copies Copies) []Risk {
 	return s.risks(server, units, copies, false)
 }
@@ -146,7 +146,9 @@ func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 		default:
 			loss.Kind = fact.RisksEverything
 		}
-		if asked && !h.Empty && s.needsFormerParent(u, server, h) && !s.isReadable(s.Volume(id.Volume()).Flattened.From) {
+		if asked && s.lacksBase(h) {
+			loss = fact.Fact{Kind: fact.RisksLostBase, Cause: new(loss)}
+		} else if asked && !h.Empty && h.Base.Key == 0 && s.needsFormerParent(u, server, h) && !s.isReadable(s.Volume(id.Volume()).Flattened.From) {
 			loss = fact.Fact{Kind: fact.RisksLostParent, Cause: new(loss)}
 		}
 		risks = append(risks, s.risk(u, loss))
@@ -230,6 +232,7 @@ func (t *txn) accept(a *Accept) error {
 	}
 	t.doubtSnapshots(volumes, a)
 	t.rejoinParents(a, n.ID)
+	t.rejoinBases(a.Copies)
 	held := map[cluster.UnitID]wire.Holding{}
 	for _, h := range a.Copies {
 		held[h.Unit] = h

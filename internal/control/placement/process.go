@@ -13,6 +13,7 @@ func (t *txn) recordProcess(n *Node, j *Join) {
 	last := n.Boot
 	n.Reracked = n.Reracked || last != 0 && n.Rack != j.Rack && !t.before(3)
 	n.Address = j.site().Address
+	t.moveProcess(n)
 	n.Joined, n.Boot, n.Capacity, n.DiskLost = t.p.Epoch, j.Boot, max(0, j.Capacity), false
 	n.Failed, n.Unheard, n.Directory = false, false, j.Directory // the leader has checked the epochs on its disk
 	n.Kernel, n.System = j.Kernel, j.System                      // no entry before format 5 has these

@@ -41,6 +41,7 @@ func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
 		r.recordProcess(n, &Join{From: in.From, Join: in.Join})
 		if !in.Blank() {
 			r.listCopies(n, in)
+			r.listLogs(n, in)
 		}
 	}
 	for _, c := range r.copies {

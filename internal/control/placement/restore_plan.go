@@ -47,6 +47,7 @@ type restoration struct {
 	earlyRivals bool
 
 	copies map[cluster.UnitID][]found
+	logs   map[cluster.UnitID]foundLog
 	// deleted has the volumes that the lost log destroyed, and emptied those that only this one did.
 	deleted, emptied map[cluster.VolumeID]bool
 	// redefined has the volumes that this restore renames, shares or takes out of the trash, after others may have cached their names.
@@ -87,7 +88,8 @@ func PlanRestore(snapshot []byte, q RestoreRequest) (*Restored, error) {
 		return nil, err
 	}
 	r := &restoration{txn: t, line: line, gone: t.awaited(line, q.Left), wentOnWithout: map[cluster.UnitID]bool{},
-		copies: map[cluster.UnitID][]found{}, deleted: map[cluster.VolumeID]bool{}, emptied: map[cluster.VolumeID]bool{},
+		copies: map[cluster.UnitID][]found{}, logs: map[cluster.UnitID]foundLog{},
+		deleted: map[cluster.VolumeID]bool{}, emptied: map[cluster.VolumeID]bool{},
 		accounted: map[cluster.VolumeID]cluster.Generation{}, describedAt: map[cluster.VolumeID]cluster.Epoch{},
 		sharing: map[cluster.VolumeID]cluster.Description{}, redefined: map[cluster.VolumeID]bool{}}
 	servers, err := r.checkServers(q.Gone)

@@ -90,6 +90,7 @@ func (r *restoration) placeUnits() {
 			}
 		default:
 			r.replace(u, copies, present, false)
+			r.keepDeputy(u, copies[0])
 		}
 		keepUnplaced(u, copies)
 		r.dateQuarantined(u)
@@ -209,7 +210,7 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 	unfilled := best.Head == cluster.Head{} && (!best.Empty || r.emptied[u.ID.Volume()])
 	stillLost := u.Lost && best.Head.Epoch < u.Epoch
 	switch {
-	case unfilled, stillLost, best.Head.Compare(u.Floor) < 0, r.deleted[u.ID.Volume()]:
+	case unfilled, stillLost, best.Head.Compare(u.Floor) < 0, r.deleted[u.ID.Volume()], r.isBehindOwnLog(u, best):
 		return true
 	case r.anyOld && !slices.ContainsFunc(copies, func(c found) bool { return c.inTouch() && c.heard() >= best.heard() }):
 		return true

@@ -22,11 +22,11 @@ type Saving struct {
 
 // Saving returns nil if the log has not had the request, or no server takes word from it.
 func (s *State) Saving(request cluster.Nonce) *Saving {
-	at := slices.IndexFunc(s.p.Answers, func(a answer) bool { return a.Request == request })
-	if at < 0 || s.p.Restoring {
+	a := s.answerTo(request)
+	if a == nil || s.p.Restoring {
 		return nil
 	}
-	saving := &Saving{Save: wire.Save{Done: s.p.Answers[at].done()}, Epoch: s.p.Answers[at].Epoch}
+	saving := &Saving{Save: wire.Save{Done: a.done()}, Epoch: a.Epoch}
 	if saving.Done.Refused {
 		return saving
 	}

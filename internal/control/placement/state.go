@@ -212,6 +212,11 @@ func (s *State) Units() iter.Seq[*Unit] {
 // Held returns the units of which a server keeps any copy, in the order of their IDs.
 func (s *State) Held(id cluster.NodeID) []*Unit { return s.index.server(id).held.sorted() }
 
+// EachHeld is Held in no order, which is much quicker.
+func (s *State) EachHeld(id cluster.NodeID) iter.Seq[*Unit] {
+	return maps.Values(s.index.server(id).held)
+}
+
 // Moves returns the units that have a Target, paused or not, in the order of their IDs.
 func (s *State) Moves() []*Unit { return s.index.moves.sorted() }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
-	"causeway/internal/control/placement"
 )
 
 // Absentees are the absent nodes that keep restarted copies from serving.
@@ -84,15 +83,12 @@ func (b *Planner) canMoveOff(server cluster.NodeID, waiting map[cluster.UnitID]b
 			racks[n.Rack] = true
 		}
 	}
-	return slices.ContainsFunc(b.state.Held(server), func(u *placement.Unit) bool {
-		if waiting[u.ID] {
-			return false
-		}
+	for u := range b.state.EachHeld(server) {
 		for rack := range racks {
-			if !b.state.InRack(u.OtherCopies(server), rack) {
+			if !waiting[u.ID] && !b.state.InRack(u.OtherCopies(server), rack) {
 				return true
 			}
 		}
-		return false
-	})
+	}
+	return false
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"causeway/internal/cluster"
@@ -88,6 +89,22 @@ func lostTwo(u *placement.Unit, server cluster.NodeID) bool {
 	return u.Degraded && u.CopyCount() > cluster.MinCopies && u.Stale(server)
 }
 
+// thoseThatLostTwo returns them in order, under each of their stale copies.
+func (b *Planner) thoseThatLostTwo() map[cluster.NodeID][]*placement.Unit {
+	byStale := map[cluster.NodeID][]*placement.Unit{}
+	for u := range b.state.EachDegraded() {
+		if u.CopyCount() > cluster.MinCopies {
+			for _, id := range u.StaleCopies() {
+				byStale[id] = append(byStale[id], u)
+			}
+		}
+	}
+	for _, units := range byStale {
+		slices.SortFunc(units, func(x, y *placement.Unit) int { return cmp.Compare(x.ID, y.ID) })
+	}
+	return byStale
+}
+
 // stillDeclared reports whether the rebuild that a server's lost disk called for is unfinished. A start ends the declaration, however brief.
 // A new leader knows only of the units that are as that left them.
 func (b *Planner) stillDeclared(n *placement.Node) bool {
@@ -101,6 +118,7 @@ func (b *Planner) departures() []*departure {
 	servers, approved, holds := b.nodes(cluster.Server), b.approved, b.brakes(blamed)
 	// A slow server waits for the others, but does not hold back a dead one's rebuild.
 	holdsSlow := b.brakes(blamedOrSlow)
+	leftWithOne := sync.OnceValue(b.thoseThatLostTwo)
 	var all []*departure
 	var braked, doubted []cluster.NodeID
 	what := "Nothing moves"
@@ -152,7 +170,7 @@ func (b *Planner) departures() []*departure {
 			} else if holds(n) || key.Kind == cluster.VerdictSlow && holdsSlow(n) {
 				braked, handled[n.ID] = append(braked, n.ID), true
 				d.braked = true
-				d.units = slices.DeleteFunc(slices.Clone(b.state.Held(n.ID)), func(u *placement.Unit) bool { return !lostTwo(u, n.ID) })
+				d.units = leftWithOne()[n.ID]
 				if !n.Down || len(d.units) == 0 {
 					continue
 				}

@@ -137,8 +137,8 @@ func (s *Service) HasOneInReach(u *placement.Unit) bool {
 
 func (e *serviceEvidence) hasOneInReach(u *placement.Unit) bool {
 	inReach := 0
-	for _, id := range u.CurrentCopies() {
-		if e.copies[id] != noRoute {
+	for i := range u.CurrentCount() {
+		if e.copies[copyAt(u, i)] != noRoute {
 			inReach++
 		}
 	}
@@ -161,13 +161,15 @@ func (b *Planner) service(waits []Wait) Service {
 		return everyUnit(b.state, restoring)
 	}
 	e := b.gatherEvidence(waits)
-	if !e.troubled {
+	if e.findUnsized(); !e.troubled {
 		return Service{}
 	}
 	var units [causes]int
 	var oneInReach int
 	var copiesOf [causes]map[cluster.NodeID]bool
-	for u := range b.state.Units() {
+	others := b.state.Counts().Units
+	for u := range e.concerned() {
+		others--
 		if e.hasOneInReach(u) {
 			oneInReach++
 		}
@@ -184,6 +186,7 @@ func (b *Planner) service(waits []Wait) Service {
 			}
 		}
 	}
+	units[e.everywhere] += others
 	service := Service{evidence: e, OneInReach: oneInReach}
 	for c := served + 1; c < causes; c++ {
 		named := slices.AppendSeq(e.gateways[c], maps.Keys(copiesOf[c]))

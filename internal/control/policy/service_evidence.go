@@ -25,12 +25,12 @@ type serviceEvidence struct {
 }
 
 func (e *serviceEvidence) cause(u *placement.Unit) cause {
-	return firstCause(e.ofData(u), e.volumes[u.ID.Volume()])
+	return firstCause(e.ofData(u), e.ofVolume(u.ID.Volume()))
 }
 
 // ofData leaves out what befalls only the volume's own clients, since its clones do not depend on those.
 func (e *serviceEvidence) ofData(u *placement.Unit) cause {
-	ofVolume := e.volumes[u.ID.Volume()]
+	ofVolume := e.ofVolume(u.ID.Volume())
 	if ofVolume == strandedClient {
 		ofVolume = served
 	}
@@ -57,9 +57,9 @@ func (e *serviceEvidence) ofCopies(u *placement.Unit) cause {
 	if e.copies[u.Primary] == served {
 		return served
 	}
-	var all []cause
-	for _, id := range u.CurrentCopies() {
-		all = append(all, e.copies[id])
+	all := make([]cause, 0, cluster.MaxCopies)
+	for i := range u.CurrentCount() {
+		all = append(all, e.copies[copyAt(u, i)])
 	}
 	for _, best := range [...]cause{served, silentServers, smallPackets} {
 		if slices.Contains(all, best) {
@@ -117,13 +117,24 @@ func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 		}
 	}
 	b.findStranded(e)
-	for v := range b.state.EachVolume() {
-		if v.SizesUnknown {
-			e.volumes[v.ID] = waiting
-		}
-	}
 	e.troubled = e.troubled || e.everywhere != served || len(e.units)+len(e.volumes) > 0
 	return e
+}
+
+// findUnsized looks at every volume, so it is only for those who count units. Others ask ofVolume.
+func (e *serviceEvidence) findUnsized() {
+	for v := range e.state.EachVolume() {
+		if v.SizesUnknown {
+			e.volumes[v.ID], e.troubled = waiting, true
+		}
+	}
+}
+
+func (e *serviceEvidence) ofVolume(id cluster.VolumeID) cause {
+	if v := e.state.Volume(id); v != nil && v.SizesUnknown {
+		return waiting
+	}
+	return e.volumes[id]
 }
 
 // findSmallOnly finds the servers that some gateway is not known to reach with packets as large as a request's.

@@ -2,11 +2,14 @@ package policy
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/control/snapshots"
 )
 
 func TestServiceFollowsTheGatewaysSurveys(t *testing.T) {
@@ -70,4 +73,77 @@ func BenchmarkService(b *testing.B) {
 		}
 	}
 	b.Run("every survey full", count)
+	for _, g := range w.gateways {
+		w.nodes[g].status.Reachability.Stuck = nil
+	}
+	for _, id := range w.servers {
+		w.nodes[id].dead = w.state.Node(id).Rack == w.state.Node(w.servers[0]).Rack
+	}
+	w.run(5 * time.Second)
+	b.Run("a rack is down", count)
+	b.Run("a rack is down, all of the status", func(b *testing.B) {
+		for b.Loop() {
+			w.planner.Status()
+		}
+	})
+	b.Run("a rack is down, one step", func(b *testing.B) {
+		for b.Loop() {
+			w.planner.Step(w.now)
+		}
+	})
+}
+
+// clone makes one from a new snapshot.
+func (w *world) clone(name, of string) {
+	v, q := w.state.VolumeNamed(of), snapshots.Request{Name: name}
+	w.must(&placement.Command{Snapshots: &snapshots.Command{Volume: v.ID, Begin: &q}})
+	id := w.state.SnapshotsOf(v.ID).IDs(cluster.SnapshotPending)[0]
+	w.must(&placement.Command{Snapshots: &snapshots.Command{Volume: v.ID, Ready: &snapshots.Ready{Request: q, ID: id}}})
+	w.must(&placement.Command{CreateVolume: &placement.CreateVolume{Name: name, Size: v.Size, UnitSize: v.UnitSize,
+		Parent: cluster.Parent{Volume: v.ID, Snapshot: id}}})
+}
+
+func TestTheCountOfUnitsIsThatOfALookAtEach(t *testing.T) {
+	troubled := 0
+	for seed := range uint64(40) {
+		w := newWorld(t, seed, 4, 8, 3)
+		w.volume("a", 12)
+		w.volume("b", 12)
+		w.clone("child", "a")
+		w.clone("grandchild", "child")
+		units := slices.Collect(w.state.Units())
+		for _, g := range w.gateways {
+			r, some := &w.nodes[g].status.Reachability, units[w.rand.IntN(len(units))].ID
+			if r.Users = []wire.User{{Volume: some.Volume(), Client: 1}}; w.rand.IntN(3) == 0 {
+				r.Stuck = []cluster.UnitID{some}
+			}
+			w.nodes[g].status.Clients = 1
+		}
+		w.run(2 * time.Second)
+		for _, id := range slices.Concat(w.servers, w.gateways) {
+			w.nodes[id].dead, w.nodes[id].muted = w.rand.IntN(5) == 0, w.rand.IntN(10) == 0
+		}
+		for range 8 {
+			w.run(time.Second)
+			var want [3]int
+			byUnit := w.planner.ServiceByUnit()
+			for u := range w.state.Units() {
+				unavailable, unknown := byUnit.Of(u)
+				for i, counts := range []bool{unavailable, unknown, byUnit.evidence.hasOneInReach(u)} {
+					if counts {
+						want[i]++
+					}
+				}
+			}
+			if got := w.planner.Service(); want != [3]int{got.Unavailable, got.Unknown, got.OneInReach} {
+				t.Fatalf("seed %d at %v: want %v unavailable, unknown and with one in reach: %+v", seed, w.now, want, got)
+			}
+			if want[0] > 0 && want[0] < len(units) {
+				troubled++
+			}
+		}
+	}
+	if troubled < 100 {
+		t.Errorf("only %d looks found some units served and others not", troubled)
+	}
 }

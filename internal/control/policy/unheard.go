@@ -3,7 +3,6 @@ package policy
 import (
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
-	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
 )
 
@@ -24,7 +23,7 @@ func (b *Planner) waitsForUnheard(groups waitGroups, n *placement.Node, out func
 	for _, u := range b.state.Held(n.ID) {
 		other := b.survivor(u, n.ID)
 		switch {
-		case u.Degraded || !u.Current(n.ID) || b.state.MayDrop(u, other, n.ID, wire.Unreachable) || out(other) || !out(n.ID) && !b.matrix.NoRoute(other, n.ID):
+		case u.Degraded || !u.Current(n.ID) || b.state.MayDrop(u, other, n.ID) || out(other) || !out(n.ID) && !b.matrix.NoRoute(other, n.ID):
 		case b.addForAbsent(groups, u, n):
 		case b.inTouch(n, other):
 			groups.addWhileHeard(u, b.state.Node(other), n)

@@ -166,9 +166,9 @@ func (b *Planner) ProbedDown(down cluster.NodeID, askers, probers []cluster.Node
 	return b.downOnRequest(down, down, askers, fmt.Sprintf("%s, asked on the spot, could not reach it either.", b.state.List(probers)))
 }
 
-// Ended is like Witnessed, for a node whose port has refused everybody.
-func (b *Planner) Ended(down cluster.NodeID, askers []cluster.NodeID) placement.Reaction {
-	return b.downOnRequest(down, down, askers, "Its port refused every node that tried it, so its process has ended or a firewall shuts it off.")
+// Ended is like ProbedDown, for a node whose port has refused everybody. Another of its rack may have been the one accused.
+func (b *Planner) Ended(down, accused cluster.NodeID, askers []cluster.NodeID) placement.Reaction {
+	return b.downOnRequest(down, accused, askers, "Its port refused every node that tried it, so its process has ended or a firewall shuts it off.")
 }
 
 // RackDown is like ProbedDown, for each server of a rack that is given up as one. Only one of them was accused.

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,12 +35,13 @@ type Wait struct {
 // waitGroups holds waits by their sentences.
 type waitGroups map[string]*Wait
 
-func (g waitGroups) add(u *placement.Unit, w Wait, format string, args ...any) {
+func (g waitGroups) add(u *placement.Unit, w Wait, format string, args ...any) *Wait {
 	w.Sentence = fmt.Sprintf(format, args...)
 	if g[w.Sentence] == nil {
 		g[w.Sentence] = &w
 	}
 	g[w.Sentence].Units = append(g[w.Sentence].Units, u.ID)
+	return g[w.Sentence]
 }
 
 // Absent reports whether a server cannot compare its copies with its partners': it is silent, or its disk has failed.
@@ -80,6 +82,25 @@ func (b *Planner) addForAbsent(g waitGroups, u *placement.Unit, absent *placemen
 	return true
 }
 
+// reliefAwaitsOperator reports whether a deputy's log is at hand, and counts only once the primary's disk is given up.
+func (b *Planner) reliefAwaitsOperator(u *placement.Unit) bool {
+	d := u.Deputy
+	if d == nil || d.GivenUp || d.PrimaryGivenUp {
+		return false
+	}
+	deputy := b.state.Node(d.Server)
+	return deputy.Joined != d.Joined && !deputy.Removed && !b.Absent(deputy)
+}
+
+// DeputyMayAnswer is false only of a deputy that is known to be gone. A new leader has yet to hear from any.
+func (b *Planner) DeputyMayAnswer(u *placement.Unit) bool {
+	if !u.HasDeputy() || u.Deputy.GivenUp {
+		return false
+	}
+	deputy := b.state.Node(u.Deputy.Server)
+	return !deputy.Removed && !deputy.Failed && (!deputy.Down || b.matrix.Fresh(deputy.ID))
+}
+
 // addForDeputy adds a unit whose only current copy has restarted, and has yet to take its deputy's log.
 func (b *Planner) addForDeputy(g waitGroups, u *placement.Unit, primary *placement.Node) {
 	switch deputy := b.state.Node(u.Deputy.Server); {
@@ -98,9 +119,9 @@ func (g waitGroups) addWhileHeard(u *placement.Unit, server, awaited *placement.
 	g.add(u, Wait{Server: server.ID, For: awaited.ID}, endsByItself, server.Name, awaited.Name)
 }
 
-// addWhileComparing is the same for a partner.
-func (g waitGroups) addWhileComparing(u *placement.Unit, server, partner *placement.Node) {
-	g.add(u, Wait{Server: server.ID, For: partner.ID, Comparing: true}, endsByItself, server.Name, partner.Name)
+// addWhileComparing is the same for a partner. It returns the group.
+func (g waitGroups) addWhileComparing(u *placement.Unit, server, partner *placement.Node) *Wait {
+	return g.add(u, Wait{Server: server.ID, For: partner.ID, Comparing: true}, endsByItself, server.Name, partner.Name)
 }
 
 const endsByItself = "After a restart, %s waits for %s, which is running and has yet to answer for every unit: this ends by itself."
@@ -116,6 +137,17 @@ func (b *Planner) heardSinceDown(id cluster.NodeID) bool {
 	_, at := b.matrix.Latest(id)
 	f := b.standing(verdict.Key{Kind: cluster.VerdictDown, Server: id})
 	return b.matrix.Fresh(id) && (b.now-at < 2*wire.ReportEvery || f != nil && at >= f.since)
+}
+
+// ledAndMayWait returns, in order, the units that a server leads. It leaves out the lost ones, and those that plainly can go on without it.
+func (b *Planner) ledAndMayWait(server cluster.NodeID, out func(cluster.NodeID) bool) (units []*placement.Unit) {
+	for u := range b.state.EachHeld(server) {
+		if u.Primary == server && !u.Lost && (u.Degraded || out(u.Secondary) || len(u.Quarantined) > 0) {
+			units = append(units, u)
+		}
+	}
+	slices.SortFunc(units, func(x, y *placement.Unit) int { return cmp.Compare(x.ID, y.ID) })
+	return units
 }
 
 // waits groups the units that cannot be served by what they wait for.
@@ -147,6 +179,9 @@ func (b *Planner) waits() []Wait {
 	}
 
 	for _, n := range b.nodes(cluster.Server) {
+		// A restarted rack has 30,000 units that compare their copies, and no failover commits while they are counted.
+		// So what is found for one unit of a pair is used for the rest.
+		comparing := map[cluster.NodeID]*Wait{}
 		for _, w := range b.said(n).Waits {
 			switch u := b.state.Unit(w.Unit); {
 			case u == nil || !u.Current(n.ID) || u.Contested():
@@ -175,9 +210,13 @@ func (b *Planner) waits() []Wait {
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept the loss.", n.Name)
 			case u.DeputyIs(w.For):
 				b.addForDeputy(groups, u, n)
-			case u.Degraded, b.addForAbsent(groups, u, b.state.Node(b.awaited(u, n.ID, w))):
+			case u.Degraded:
+			case comparing[w.For] != nil && u.CurrentCount() == cluster.MinCopies && u.Current(w.For):
+				comparing[w.For].Units = append(comparing[w.For].Units, u.ID)
+			case b.addForAbsent(groups, u, b.state.Node(b.awaited(u, n.ID, w))):
 			case b.inTouch(b.state.Node(b.awaited(u, n.ID, w)), n.ID):
-				groups.addWhileComparing(u, n, b.state.Node(b.awaited(u, n.ID, w)))
+				partner := b.state.Node(b.awaited(u, n.ID, w))
+				comparing[partner.ID] = groups.addWhileComparing(u, n, partner)
 			default:
 				groups.add(u, Wait{Server: n.ID, For: w.For, Offer: n.ID},
 					"%s has restarted, and waits for %s to confirm that its disk is not old: bring %[2]s back, or accept %[1]s's copy.", n.Name, name(w.For))
@@ -188,13 +227,19 @@ func (b *Planner) waits() []Wait {
 		if !out(n.ID) {
 			continue
 		}
-		for _, u := range b.state.Held(n.ID) {
+		for _, u := range b.ledAndMayWait(n.ID, out) {
 			switch w := (Wait{Server: stale(u), For: n.ID}); {
-			case u.Primary != n.ID || u.Lost:
 			case u.Degraded && n.Down && b.heardSinceDown(n.ID):
 				// The verdict outlasts the fault by some seconds, in which no loss is worth accepting.
 				groups.add(u, w, "%s has the only current copy, and is marked down but has just been heard from: look again in a few seconds.", n.Name)
 			case addForSpare(u, stale(u)):
+			case u.Degraded && staleCopyServes(u) && b.reliefAwaitsOperator(u):
+				groups.add(u, w, "%s has the only current copy and is out of reach, and its deputy has restarted: bring %[1]s back, "+
+					"or run `causeway node disk-lost %[1]s`, and %s takes the writes that it lacks from the deputy's log.", n.Name, name(stale(u)))
+			case u.Degraded && staleCopyServes(u) && u.MayRelieve(stale(u)) && b.DeputyMayAnswer(u):
+				w.Offer = stale(u)
+				groups.add(u, w, "%s has the only current copy and is out of reach: wait while %s takes the writes that it lacks from its deputy's log. "+
+					"If the unit still waits then, bring %[1]s back, or accept %[2]s's stale copy, which may lack writes and older data.", n.Name, name(stale(u)))
 			case u.Degraded && staleCopyServes(u):
 				w.Offer = stale(u)
 				groups.add(u, w, "%s has the only current copy and is out of reach: bring it back, or accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", n.Name, name(stale(u)))

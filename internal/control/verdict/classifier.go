@@ -201,14 +201,19 @@ func (r *round) blame(s *shape, n *matrix.Node) cluster.Verdict {
 	return verdictOn(blameKind[n.Side], nodes...)
 }
 
-// hold returns the ambiguous verdict of s.
-func (r *round) hold(s *shape) cluster.Verdict {
-	var nodes []*matrix.Node
+// members lists a set's nodes, the servers first.
+func (r *round) members(set nodeSet) (nodes []*matrix.Node) {
 	for _, side := range sides {
-		for i := range s.held[side].All() {
+		for i := range set[side].All() {
 			nodes = append(nodes, r.nodes[side][i])
 		}
 	}
+	return nodes
+}
+
+// hold returns the ambiguous verdict of s.
+func (r *round) hold(s *shape) cluster.Verdict {
+	nodes := r.members(s.held)
 	v := verdictOn(cluster.VerdictAmbiguous, nodes...)
 	if r.size(s.held, servers) > 1 {
 		racks := r.byRack(s.held)

@@ -96,7 +96,7 @@ func (r *round) findHold(wait func(cluster.Verdict)) nodeSet {
 	switch {
 	case settled && stands:
 		var changed bool
-		if v, changed = r.revise(v, r.hold(r.sure), r.hold(r.seen), r.hold(r.possible)); changed {
+		if v, changed = r.revise(v, r.hold(r.sure), r.hold(r.seen)); changed {
 			r.settle(r.explainHold(v))
 		}
 	case settled:
@@ -138,7 +138,7 @@ func (r *round) findBlame(n *matrix.Node, wait func(cluster.Verdict)) bool {
 		r.alone(n.Side, r.activeCuts(n, r.wellConnected(r.possible)), r.possible.shared[n.Side][n.Index]) && !r.remnant(v)
 	switch {
 	case settled && stands:
-		if v, changed := r.revise(r.standing[at], r.blame(r.sure, n), v, r.blame(r.possible, n)); changed {
+		if v, changed := r.revise(r.standing[at], r.blame(r.sure, n), v); changed {
 			r.settle(r.explainBlame(v, n))
 		}
 	case settled:
@@ -159,9 +159,10 @@ func (r *round) bad(a, b *matrix.Node) bool {
 // revise returns the nodes that a committed verdict should now name, and whether to commit it again. It gains
 // nodes at most twice a window, so a storm adds few entries to the log. It loses a node only once even the
 // possible reading has left that out for Settings.Calm, so missing reports release nobody.
-func (r *round) revise(v, sure, seen, possible cluster.Verdict) (cluster.Verdict, bool) {
+func (r *round) revise(v, sure, seen cluster.Verdict) (cluster.Verdict, bool) {
 	rec := r.records[KeyOf(v)]
-	shrink := r.now-rec.wholeAt >= r.settings.Calm
+	left := func(id cluster.NodeID) bool { return r.now-rec.partAt[id] >= r.settings.Calm }
+	shrink := slices.ContainsFunc(v.Servers, left) || slices.ContainsFunc(v.Gateways, left)
 	if !shrink && (within(sure, v) || r.now-rec.changedAt < r.settings.Window/2) {
 		// The caller may keep a cleared verdict for a while. If the fault comes
 		// back then, it takes back the narrower verdicts given in between.
@@ -172,13 +173,12 @@ func (r *round) revise(v, sure, seen, possible cluster.Verdict) (cluster.Verdict
 		}
 		return v, false
 	}
-	merge := func(old, seen, possible []cluster.NodeID) []cluster.NodeID {
-		kept := slices.DeleteFunc(slices.Clone(old), func(id cluster.NodeID) bool { return shrink && !names(possible, id) })
-		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(kept, seen))))
+	merge := func(old, seen []cluster.NodeID) []cluster.NodeID {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.DeleteFunc(slices.Clone(old), left), seen))))
 	}
 	next := seen
-	next.Servers = merge(v.Servers, seen.Servers, possible.Servers)
-	next.Gateways = merge(v.Gateways, seen.Gateways, possible.Gateways)
+	next.Servers = merge(v.Servers, seen.Servers)
+	next.Gateways = merge(v.Gateways, seen.Gateways)
 	if len(next.Servers) != len(seen.Servers) {
 		next.Rack = ""
 	}

@@ -28,9 +28,11 @@ type record struct {
 	// rested on new or unknown cells. A settled cell clears only after a calm time, but
 	// those clear at once, so the calm time runs from doubtAt.
 	possibleAt, doubtAt time.Duration
-	// wholeAt is when all the nodes that it names were last still part of it.
-	wholeAt time.Duration
-	cleared bool // in the last round
+	// partAt is when each node that it names may last have been part of it.
+	partAt map[cluster.NodeID]time.Duration
+	// inherited is set if an earlier term gave the verdict.
+	inherited bool
+	cleared   bool // in the last round
 }
 
 func sameNodes(a, b cluster.Verdict) bool {
@@ -40,14 +42,22 @@ func sameNodes(a, b cluster.Verdict) bool {
 func (r *round) record(key Key, v cluster.Verdict) *record {
 	rec := r.records[key]
 	if rec == nil {
-		rec = &record{possibleAt: r.now, doubtAt: r.now}
+		rec = &record{possibleAt: r.now, doubtAt: r.now, partAt: map[cluster.NodeID]time.Duration{}, inherited: !r.Ready}
 		r.records[key] = rec
 	}
 	if !sameNodes(rec.verdict, v) {
 		rec.verdict.Servers, rec.verdict.Gateways = slices.Clone(v.Servers), slices.Clone(v.Gateways)
-		rec.changedAt, rec.wholeAt = r.now, r.now
+		rec.changedAt = r.now
+		rec.includes(v, r.now)
 	}
 	return rec
+}
+
+// includes notes that the nodes which a verdict names may be part of the fault now.
+func (rec *record) includes(v cluster.Verdict, now time.Duration) {
+	for _, id := range slices.Concat(v.Servers, v.Gateways) {
+		rec.partAt[id] = now
+	}
 }
 
 // review says what has become of each committed verdict that is about cuts.
@@ -81,14 +91,14 @@ func (r *round) review() {
 				rec.doubtAt = r.now
 			}
 		}
-		if !sure || r.whole(v, server, gateway) {
-			rec.wholeAt = r.now
-		}
+		rec.includes(r.extent(v, sure, server, gateway), r.now)
 		var linger time.Duration
 		if v.Kind == cluster.VerdictLink {
 			linger = min(time.Duration(links-1)*lingerPerLink, maxLinger*r.settings.Calm)
 		}
-		switch {
+		switch dead := r.explainedByDeath(v, rec, server, gateway); {
+		case dead != nil:
+			review.State, review.Reason = Cleared, dead.Name+" went down as the link failed, which accounts for that."
 		case sure && (v.Kind == cluster.VerdictAmbiguous || r.isActive(server, gateway)):
 			review.State = Holds
 		case !sure && !possible && r.Ready && r.now-rec.doubtAt >= r.settings.Calm && r.now-rec.possibleAt >= linger:
@@ -115,15 +125,33 @@ func (r *round) bears(s *shape, v cluster.Verdict, server, gateway *matrix.Node)
 	return slices.ContainsFunc(v.Servers, held) || slices.ContainsFunc(v.Gateways, held)
 }
 
-// whole reports whether every node that a verdict names may still be part of it.
-func (r *round) whole(v cluster.Verdict, server, gateway *matrix.Node) bool {
-	switch v.Kind {
-	case cluster.VerdictAmbiguous:
-		return within(v, r.hold(r.possible))
-	case cluster.VerdictServer, cluster.VerdictGateway:
-		return within(v, r.blame(r.possible, cmp.Or(server, gateway)))
+// extent returns the nodes that may still be part of a verdict's fault. While the fault is in doubt, all of its own may.
+func (r *round) extent(v cluster.Verdict, sure bool, server, gateway *matrix.Node) cluster.Verdict {
+	switch {
+	case !sure || v.Kind == cluster.VerdictLink:
+		return v
+	case v.Kind == cluster.VerdictAmbiguous:
+		// Of outages too brief for a sweep, a node shows only the few on its busy links. One to a held node keeps it.
+		held, misses := r.possible.held, r.possible.count(r.possible.held)
+		return verdictOn(v.Kind, r.members(r.live.where(func(side matrix.Side, i int) bool {
+			return held[side].Has(i) || misses[side][i] > 0 && !r.possible.blamed[side].Has(i)
+		}))...)
 	}
-	return true
+	return r.blame(r.possible, cmp.Or(server, gateway))
+}
+
+// explainedByDeath returns the end of a link that is down, if it did not outlive the link's verdict by a
+// window. A blip and then that death look like one long fault, and no report could correct it until the node's return.
+func (r *round) explainedByDeath(v cluster.Verdict, rec *record, server, gateway *matrix.Node) *matrix.Node {
+	if v.Kind != cluster.VerdictLink || rec.inherited {
+		return nil
+	}
+	for _, n := range []*matrix.Node{server, gateway} {
+		if r.down.has(n) && r.silent(n) && n.At < rec.changedAt+r.settings.Window {
+			return n
+		}
+	}
+	return nil
 }
 
 // isActive reports whether a link is bad at this moment, or a node misses many.

@@ -15,11 +15,14 @@ const lookForDisconnectEvery = time.Second
 
 // lookAhead returns what a connection does now and then while it waits for room, and so reads nothing.
 func (c *conn) lookAhead(payload int64) func() error {
-	looked := time.Now()
+	looked, seen := time.Now(), 0
 	return func() error {
 		if time.Since(looked) >= lookForDisconnectEvery {
 			looked = time.Now()
-			c.lookForDisconnect(payload)
+			if arrived := c.In.Arrived(nil); arrived != seen || !c.In.Plain() { // a full socket has nothing new
+				seen = arrived
+				c.lookForDisconnect(payload)
+			}
 		}
 		return c.checkEnd(payload)
 	}
@@ -45,7 +48,9 @@ func (c *conn) checkEnd(payload int64) error {
 // of the requests before it. Whether they may start is still for checkEnd to say.
 func (c *conn) lookForDisconnect(payload int64) {
 	if !c.parting {
-		c.findDisconnect(c.peek(), payload)
+		ahead := c.peek()
+		defer ahead.Release()
+		c.findDisconnect(ahead.B, payload)
 	}
 }
 

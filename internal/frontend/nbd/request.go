@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/spent"
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/nbd/proto"
@@ -23,6 +24,7 @@ type request struct {
 	grant  core.Grant
 	series *series  // set if this is one piece of the client's request
 	joined *request // the next of the writes that share one Request
+	trace  *spent.Trace
 }
 
 // series joins the pieces of one client request. Its connection's lock guards it.
@@ -42,6 +44,9 @@ func (r *request) Failed() bool {
 	defer r.conn.mu.Unlock()
 	return r.series.errno != OK
 }
+
+// EndOnceSent implements frontend.Traced.
+func (r *request) EndOnceSent(trace *spent.Trace) { r.trace = trace }
 
 // Done implements frontend.Reply.
 func (r *request) Done(result frontend.Result) { r.answer(errnos[result]) }
@@ -143,6 +148,7 @@ func (r *request) finish(head []byte, body []buf.Buf) {
 			head = r.resume(head)
 		}
 		out.Copy(head)
+		out.EndOnceSent(r.trace)
 		for _, part := range body {
 			out.Add(part)
 		}

@@ -1,6 +1,7 @@
 package nbd
 
 import (
+	"causeway/internal/base/buf"
 	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/stream"
 )
@@ -10,15 +11,16 @@ import (
 // The memory is set aside only while spillSpare is left.
 const mostSpilled, spillSpare = 32 << 20, core.StagingBytes * 3 / 8
 
-// peek returns a copy of what has arrived.
-func (c *conn) peek() []byte {
+// peek returns a copy of what has arrived, which the caller releases.
+func (c *conn) peek() buf.Buf {
 	for {
 		room := stream.SocketBuffer + c.spilled
 		ahead := c.In.Peek(int(room))
-		mayBeMore := c.In.Encrypted() && int64(len(ahead)) >= room
+		mayBeMore := c.In.Encrypted() && int64(len(ahead.B)) >= room
 		if !mayBeMore || room >= mostSpilled || !c.budget.Stage(room, spillSpare) {
 			return ahead
 		}
+		ahead.Release()
 		c.spilled += room
 	}
 }

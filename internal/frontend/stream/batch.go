@@ -4,6 +4,7 @@ package stream
 import (
 	"causeway/internal/base/buf"
 	"causeway/internal/base/procs"
+	"causeway/internal/base/spent"
 )
 
 const (
@@ -18,9 +19,10 @@ const (
 
 // Batch gathers outgoing messages for one writev. The zero Batch is empty.
 type Batch struct {
-	parts []buf.Buf // each holds a reference
-	stage buf.Buf   // the unused end of the buffer that small data is copied to; holds a reference
-	open  bool      // the last part ends where stage begins
+	parts  []buf.Buf // each holds a reference
+	stage  buf.Buf   // the unused end of the buffer that small data is copied to; holds a reference
+	open   bool      // the last part ends where stage begins
+	traces []*spent.Trace
 }
 
 // Empty reports whether there is nothing to send.
@@ -55,6 +57,13 @@ func (b *Batch) Add(data buf.Buf) {
 	}
 }
 
+// EndOnceSent has Reset end a trace, which may be nil.
+func (b *Batch) EndOnceSent(trace *spent.Trace) {
+	if trace != nil {
+		b.traces = append(b.traces, trace)
+	}
+}
+
 // Send writes the batch in steps, and calls step, unless nil, before each.
 // While small requests are about, the steps are short and give way to them.
 func (b *Batch) Send(to *Writer, step func()) error {
@@ -86,6 +95,10 @@ func (b *Batch) Reset() {
 		part.Release()
 	}
 	b.stage.Release()
+	for _, trace := range b.traces {
+		trace.End()
+	}
+	b.traces = b.traces[:0]
 	clear(b.parts)
 	b.parts, b.stage, b.open = b.parts[:0], buf.Buf{}, false
 }

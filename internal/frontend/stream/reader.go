@@ -90,17 +90,17 @@ func (r *Reader) ReadAhead() []byte {
 	return rest
 }
 
-// Peek returns a copy of what has arrived, and leaves it to be read. Through TLS it sees only as much as it has room to decrypt.
-func (r *Reader) Peek(room int) []byte {
+// Peek returns a copy of what has arrived, which the caller releases, and leaves it to be read.
+// Through TLS it sees only as much as it has room to decrypt.
+func (r *Reader) Peek(room int) buf.Buf {
 	if r.Encrypted() {
 		r.decryptAhead(room)
 	}
-	ahead := slices.Clone(r.unread)
 	if simulated, ok := r.conn.(interface{ Peek() []byte }); ok {
-		return append(ahead, simulated.Peek()...)
+		return buf.Buf{B: slices.Concat(r.unread, simulated.Peek())}
 	}
-	queued := make([]byte, r.queued(nil))
-	return append(ahead, queued[:min(r.queued(queued), len(queued))]...)
+	ahead := buf.Get(r.Arrived(nil))
+	return ahead.Slice(0, min(r.Arrived(ahead.B), len(ahead.B)))
 }
 
 // Encrypted reports whether it reads through TLS.

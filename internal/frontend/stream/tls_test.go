@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"testing"
 
@@ -104,12 +105,40 @@ func TestReadingGoesOnAfterALookAheadTimesOut(t *testing.T) {
 	server, client := securedPair(t, unwrapped)
 	in := NewReader(server)
 	defer in.Release()
-	if ahead := in.Peek(SocketBuffer); len(ahead) > 0 {
+	if ahead := in.Peek(SocketBuffer).B; len(ahead) > 0 {
 		t.Fatalf("saw %q before anything was sent", ahead)
 	}
 	succeeded(client.Write([]byte("later")))
 	got := make([]byte, 5)
 	if _, err := io.ReadFull(in, got); err != nil || string(got) != "later" {
 		t.Errorf("read %q, %v", got, err)
+	}
+}
+
+func TestLookingAheadAgainAndAgainMakesLittleGarbage(t *testing.T) {
+	l := succeeded(net.Listen("tcp", "127.0.0.1:0"))
+	client, server := succeeded(net.Dial("tcp", l.Addr().String())), succeeded(l.Accept())
+	defer func() { _, _, _ = l.Close(), client.Close(), server.Close() }()
+	sent := bytes.Repeat([]byte("request "), 4<<10)
+	succeeded(client.Write(sent))
+	in := NewReader(server)
+	defer in.Release()
+	succeeded(io.ReadFull(in, make([]byte, 8)))
+	for in.Arrived(nil) < len(sent)-8 {
+		runtime.Gosched()
+	}
+	const looks = 1000
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range looks {
+		ahead := in.Peek(SocketBuffer)
+		if !bytes.Equal(ahead.B, sent[8:]) {
+			t.Fatalf("saw %d bytes that are not the %d unread ones", len(ahead.B), len(sent)-8)
+		}
+		ahead.Release()
+	}
+	runtime.ReadMemStats(&after)
+	if each := int(after.TotalAlloc-before.TotalAlloc) / looks; each > len(sent)/2 { // the race detector has pools drop a quarter
+		t.Errorf("each look at %d bytes allocated %d", len(sent), each)
 	}
 }

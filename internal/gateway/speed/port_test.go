@@ -23,7 +23,8 @@ func TestAWatchThatMeetsATrialForAnotherGatewayShowsNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				j := &Judge{link: &link.Node{}}
+				j := &Judge{link: link.New(link.Config{})}
+				defer j.link.Close()
 				go func() {
 					for wait.Sleep(t.Context(), lookEvery/4) {
 						j.NoteLate()

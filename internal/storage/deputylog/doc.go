@@ -2,5 +2,5 @@
 //
 // A log is a mark, and then changes, each with the mark that follows it. All logs share one run of files, so that one sync
 // covers every unit's changes. A file is removed once no log that is still wanted has an entry in it.
-// The package knows nothing of what a change means: replica.Deputy has the rules. format.go has the bytes.
+// The package knows only which blocks a change replaces (blocks.go): replica.Deputy has the rules. format.go has the bytes.
 package deputylog

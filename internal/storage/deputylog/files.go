@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -67,23 +69,17 @@ func Open(cfg Config) (*Files, error) {
 	if err != nil {
 		return nil, err
 	}
-	var unreadable bool
 	for _, name := range names {
 		if number, is := segmentNumber(name); is {
 			f.nextNumber = number + 1
+			s := &segment{number: number, users: 1}
 			data, readErr := disk.ReadFile(cfg.FS, name)
 			if readErr != nil {
 				cfg.Log.Warn("cannot read a deputy's log, and goes on without it", "file", name, "error", readErr)
-				data, unreadable = nil, true
+				data = nil
+				f.doubtAll(s)
 			}
-			err = errors.Join(err, f.load(&segment{number: number}, data))
-		}
-	}
-	// A log that may lack acknowledged changes would pass for a whole one, and a relief from it would serve old data.
-	for name, l := range f.found {
-		if unreadable || l.failed {
-			l.drop()
-			delete(f.found, name)
+			err = errors.Join(err, f.load(s, data))
 		}
 	}
 	cfg.Resized(f.bytes)
@@ -91,39 +87,67 @@ func Open(cfg Config) (*Files, error) {
 }
 
 // load adds a file's entries to the logs that they continue. So a log ends before its first damaged entry.
-// It has failed if a later entry shows that the damaged one had been durable, and so was not just torn.
+//
+// That entry may have been acknowledged, and a relief from the shorter log would then serve old data. So every log to which
+// damaged bytes may belong is in doubt, until its next entry turns up. Nothing is sought behind a damaged header: clients' data lies there,
+// and could pass for an entry.
 func (f *Files) load(s *segment, data []byte) error {
-	s.size, s.users = int64(len(data)), 1
+	s.size = int64(len(data))
 	f.bytes += s.size
+	defer f.release(s)
 	for offset := 0; ; {
-		e, version, sound := parseEntry(data[offset:])
-		if !sound {
-			size, known := sizeOfDamaged(data[offset:])
-			if !known {
-				break
-			}
-			offset += size
-			continue
+		e, found := parseEntry(data[offset:])
+		if found == damagedChange || found == damagedHeader {
+			f.cfg.Log.Warn("a deputy's log is torn or damaged", "file", segmentName(s.number), "offset", offset)
 		}
-		if version != FormatVersion {
-			return errVersion(segmentName(s.number), int(version))
+		switch {
+		case found == unfinished:
+			return nil
+		case found == damagedHeader:
+			f.doubtAll(s)
+			return nil
+		case e.version != FormatVersion:
+			return errVersion(segmentName(s.number), int(e.version))
 		}
-		size := headerSize + len(e.change)
-		l := f.found[e.Name]
-		if l == nil && len(e.change) == 0 {
-			l = &Log{files: f, name: e.Name, closed: true}
-			f.found[e.Name] = l
-		}
-		if l != nil && (len(l.places) == 0 || e.mark.Head.Seq == l.end.Head.Seq+1) {
-			l.add(place{s, uint32(offset), uint32(size)}, e.mark)
-			l.durable, l.durableEnd = len(l.places), l.end
-		} else if l != nil && e.lastAgreed() > l.end.Head.Seq {
-			l.failed = true
-		}
-		offset += size
+		f.loadEntry(&e, found, place{segment: s, offset: uint32(offset), size: uint32(e.size)})
+		offset += e.size
 	}
-	f.release(s)
-	return nil
+}
+
+func (f *Files) loadEntry(e *entry, found condition, at place) {
+	l := f.found[e.Name]
+	if l == nil {
+		if len(e.change) > 0 {
+			return // its log was dropped, or its beginning is lost
+		}
+		l = &Log{files: f, name: e.Name, closed: true}
+		f.found[e.Name] = l
+	}
+	follows := len(l.places) == 0 || e.mark.Head.Seq == l.end.Head.Seq+1
+	if found != sound || !follows {
+		l.doubt(at.segment)
+		return
+	}
+	var change wire.LoggedChange
+	if _, code := change.Cut(e.change); code == wire.OK { // a log's beginning has none
+		at.extent = extentOf(&change)
+	}
+	l.add(at, e.mark)
+	l.durable, l.durableEnd, l.inDoubt = len(l.places), l.end, false
+}
+
+func (f *Files) doubtAll(cause *segment) {
+	for _, l := range f.found {
+		l.doubt(cause)
+	}
+}
+
+// doubt keeps the file that is its cause. Without that, the next process would find a log that ends well.
+func (l *Log) doubt(cause *segment) {
+	if l.inDoubt = true; !slices.Contains(l.causes, cause) {
+		l.causes = append(l.causes, cause)
+		cause.users++
+	}
 }
 
 func errVersion(file string, version int) error {
@@ -189,14 +213,22 @@ func (f *Files) Claim(name Name) *Log {
 	return l
 }
 
-// ForgetUnclaimed drops the logs of earlier processes that nobody has claimed.
-func (f *Files) ForgetUnclaimed() {
+// ClaimRest returns the logs of earlier processes that nobody has claimed.
+func (f *Files) ClaimRest() []*Log {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, l := range f.found {
-		l.drop()
+	defer clear(f.found)
+	return slices.Collect(maps.Values(f.found))
+}
+
+// Unclaimed returns the ends of the logs that ClaimRest would return.
+func (f *Files) Unclaimed() (ends []wire.LogEnd) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for name, l := range f.found {
+		ends = append(ends, wire.LogEnd{Unit: name.Unit, Named: name.Named, End: l.end})
 	}
-	clear(f.found)
+	return ends
 }
 
 // Bytes returns what the files take.

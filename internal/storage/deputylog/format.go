@@ -18,9 +18,9 @@ const (
 	filePrefix = "deputy-"
 	// reliefsFile has the highest epoch in which this server has given a relief.
 	reliefsFile = filePrefix + "reliefs"
-	// headerSize is the length of an entry before its change: a checksum of all the rest, the
-	// version, the change's length, the log's unit and epoch, and the mark.
-	headerSize = 4 + 4 + 4 + 8 + 8 + wire.ReceiptSize
+	// headerSize is the length of an entry before its change: a checksum of the rest of the header,
+	// the version, the change's length and checksum, the log's unit and epoch, and the mark.
+	headerSize = 4 + 4 + 4 + 4 + 8 + 8 + wire.ReceiptSize
 )
 
 var (
@@ -50,50 +50,52 @@ type Name struct {
 // entry is a change, or with none, the beginning of a log.
 type entry struct {
 	Name
-	mark   wire.Receipt
-	change []byte
+	mark    wire.Receipt
+	version uint32
+	size    int
+	change  []byte
 }
+
+// condition is what parseEntry has found.
+type condition uint8
+
+const (
+	sound condition = iota
+	// unfinished means that the file ends before the entry does. Rot does not shorten a file, so the entry never was durable.
+	unfinished
+	// A damaged change or header is torn, or has rotted since it was durable. Nothing tells which.
+	damagedChange
+	damagedHeader
+)
 
 // appendEntry encodes an entry whose change is in two parts.
 func appendEntry(b []byte, name Name, mark wire.Receipt, header, data []byte) []byte {
 	start := len(b)
 	b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, 0), FormatVersion), uint32(len(header)+len(data)))
+	b = le.AppendUint32(b, crc32.Update(crc32.Checksum(header, castagnoli), castagnoli, data))
 	b = mark.Append(le.AppendUint64(le.AppendUint64(b, uint64(name.Unit)), uint64(name.Named)))
-	b = append(append(b, header...), data...)
 	le.PutUint32(b[start:], crc32.Checksum(b[start+4:], castagnoli))
-	return b
+	return append(append(b, header...), data...)
 }
 
-// parseEntry decodes the entry at the start of b. It reports false if that is torn or damaged.
-func parseEntry(b []byte) (e entry, version uint32, sound bool) {
+// parseEntry decodes the entry at the start of b. Of one whose change is damaged, all else can be believed.
+func parseEntry(b []byte) (e entry, _ condition) {
 	if len(b) < headerSize {
-		return e, 0, false
+		return e, unfinished
 	}
-	size := headerSize + int64(le.Uint32(b[8:]))
-	if size > int64(len(b)) || le.Uint32(b) != crc32.Checksum(b[4:size], castagnoli) {
-		return e, 0, false
+	if le.Uint32(b) != crc32.Checksum(b[4:headerSize], castagnoli) {
+		return e, damagedHeader
 	}
-	e.Name = Name{cluster.UnitID(le.Uint64(b[12:])), cluster.Epoch(le.Uint64(b[20:]))}
-	e.mark, e.change = wire.ParseReceipt(b[:headerSize]), b[headerSize:size]
-	return e, le.Uint32(b[4:]), true
-}
-
-// sizeOfDamaged returns the length of an entry that is not sound, if its header still looks like one.
-func sizeOfDamaged(b []byte) (size int, known bool) {
-	if len(b) < headerSize || le.Uint32(b[4:]) != FormatVersion {
-		return 0, false
+	e.version, e.size = le.Uint32(b[4:]), headerSize+int(le.Uint32(b[8:]))
+	if e.size > len(b) {
+		return e, unfinished
 	}
-	size = headerSize + int(le.Uint32(b[8:]))
-	return size, size <= len(b)
-}
-
-// lastAgreed returns the number of the last change that the primary knew to be durable everywhere, as it ordered this one.
-func (e *entry) lastAgreed() uint64 {
-	var c wire.LoggedChange
-	if _, code := c.Cut(e.change); code != wire.OK {
-		return 0
+	e.Name = Name{cluster.UnitID(le.Uint64(b[16:])), cluster.Epoch(le.Uint64(b[24:]))}
+	e.mark, e.change = wire.ParseReceipt(b[:headerSize]), b[headerSize:e.size]
+	if le.Uint32(b[12:]) != crc32.Checksum(e.change, castagnoli) {
+		return e, damagedChange
 	}
-	return c.Head.Seq - min(c.Head.Seq, uint64(c.Unagreed)+1)
+	return e, sound
 }
 
 // reliefs is the content of reliefsFile.

@@ -22,12 +22,17 @@ type Log struct {
 	durableEnd wire.Receipt
 	// closed is set once it takes no more: it is an earlier process's, has found no space, has failed, or is dropped.
 	closed, failed bool
+	// inDoubt is set, before the log is claimed, if changes that were durable may follow its end.
+	inDoubt bool
+	// causes are the files that have put it in doubt.
+	causes []*segment
 }
 
-// place is where an entry is.
+// place is where an entry is, and what it changes.
 type place struct {
 	segment      *segment
 	offset, size uint32
+	extent
 }
 
 func (l *Log) add(p place, mark wire.Receipt) {
@@ -47,6 +52,9 @@ func (l *Log) End() (mark wire.Receipt, begun bool) {
 	return l.end, len(l.places) > 0
 }
 
+// InDoubt reports whether damage may have cut acknowledged changes from its end. What it has is sound all the same.
+func (l *Log) InDoubt() bool { return l.inDoubt }
+
 // Closed reports whether the log takes no more.
 func (l *Log) Closed() bool {
 	l.files.mu.Lock()
@@ -58,9 +66,10 @@ func (l *Log) Closed() bool {
 // Once it has reported false, it always does.
 func (l *Log) Append(mark wire.Receipt, change *wire.LoggedChange) bool {
 	var header, data []byte
+	var changes extent
 	if change != nil {
 		var space [256]byte
-		header, data = change.AppendHeader(space[:0]), change.Data
+		header, data, changes = change.AppendHeader(space[:0]), change.Data, extentOf(change)
 	}
 	f, size := l.files, headerSize+len(header)+len(data)
 	f.mu.Lock()
@@ -69,7 +78,7 @@ func (l *Log) Append(mark wire.Receipt, change *wire.LoggedChange) bool {
 		return false
 	}
 	w := f.nextWrite()
-	l.add(place{w.segment, uint32(w.segment.size), uint32(size)}, mark)
+	l.add(place{w.segment, uint32(w.segment.size), uint32(size), changes}, mark)
 	w.data = appendEntry(w.data, l.name, mark, header, data)
 	w.entries = append(w.entries, written{l, mark})
 	w.segment.size += int64(size)
@@ -88,25 +97,36 @@ func (l *Log) Sync(done func(durable bool)) {
 	f.signal()
 }
 
-// Read returns the durable changes that follow a head's place in the order, up to about so many bytes, and the mark after
-// the last that is durable. There are none if the log does not have the first of them. It waits for the disk.
+// Read returns the durable changes that follow a head's place in the order, and the mark after the last that is durable.
+// They begin with the log's first, if that is later. They take at most so many bytes, unless they are a single change. It waits for the disk.
 func (l *Log) Read(after cluster.Head, most int) (changes []byte, end wire.Receipt, err error) {
 	l.files.mu.Lock()
 	places, end := l.places[:l.durable], l.durableEnd
 	l.files.mu.Unlock()
-	behind := end.Head.Seq - min(after.Seq, end.Head.Seq)
-	if behind >= uint64(len(places)) {
+	if len(places) == 0 {
 		return nil, end, nil
 	}
-	for places = places[len(places)-int(behind):]; len(places) > 0 && len(changes) < most && err == nil; {
-		n, size := 0, 0
-		for n < len(places) && places[n].segment == places[0].segment && len(changes)+size < most {
-			n, size = n+1, size+int(places[n].size)
+	behind := min(end.Head.Seq-min(after.Seq, end.Head.Seq), uint64(len(places)-1))
+	for places = firstPage(places[len(places)-int(behind):], most); len(places) > 0 && err == nil; {
+		n := 1
+		for n < len(places) && places[n].segment == places[0].segment {
+			n++
 		}
 		changes, err = l.readFrom(places[:n], changes)
 		places = places[n:]
 	}
 	return changes, end, err
+}
+
+// firstPage returns as many places as fit into so many bytes, but at least one.
+func firstPage(places []place, most int) []place {
+	size := 0
+	for i, p := range places {
+		if size += int(p.size); size > most && i > 0 {
+			return places[:i]
+		}
+	}
+	return places
 }
 
 // readFrom adds the changes at some places of one file.
@@ -122,8 +142,8 @@ func (l *Log) readFrom(places []place, changes []byte) ([]byte, error) {
 		return nil, err
 	}
 	for _, p := range places {
-		e, _, sound := parseEntry(span[p.offset-first.offset:])
-		if !sound || e.Name != l.name {
+		e, found := parseEntry(span[p.offset-first.offset:])
+		if found != sound || e.Name != l.name {
 			return nil, ErrDamaged
 		}
 		changes = append(changes, e.change...)
@@ -145,5 +165,8 @@ func (l *Log) drop() {
 			l.files.release(p.segment)
 		}
 	}
-	l.places, l.durable, l.closed = nil, 0, true
+	for _, s := range l.causes {
+		l.files.release(s)
+	}
+	l.places, l.causes, l.durable, l.closed = nil, nil, 0, true
 }

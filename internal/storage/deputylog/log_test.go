@@ -94,6 +94,12 @@ func (p process) readAll(l *deputylog.Log, seq uint64) uint64 {
 	}
 }
 
+func (p process) ForgetUnclaimed() {
+	for _, l := range p.ClaimRest() {
+		l.Drop()
+	}
+}
+
 func (p process) expectNoFiles() {
 	p.Helper()
 	synctest.Wait()
@@ -148,8 +154,9 @@ func TestALogThatFindsNoSpaceTakesNoMoreAndKeepsWhatItHas(t *testing.T) {
 		if got := p.readAll(l, first+2); got != end.Head.Seq {
 			t.Errorf("read up to %d of %d", got, end.Head.Seq)
 		}
-		if changes, _, _ := l.Read(cluster.Head{Seq: first - 1}, 1<<20); len(changes) > 0 {
-			t.Error("a head from before the log got changes")
+		all, _, _ := l.Read(cluster.Head{Seq: first}, 1<<20)
+		if changes, _, _ := l.Read(cluster.Head{Seq: first - 1}, 1<<20); len(all) == 0 || string(changes) != string(all) {
+			t.Error("a head from before the log did not get its first changes")
 		}
 		l.Drop()
 		p.expectNoFiles()
@@ -191,9 +198,74 @@ func TestADamagedChangeIsNeverGiven(t *testing.T) {
 			t.Errorf("the read gave %v", err)
 		}
 		next := start(t, p.disk.Crash(), 1<<30)
-		changes, end, err := next.Claim(l.Name()).Read(cluster.Head{Seq: first}, 1<<30)
-		if len(names) < 2 || len(changes) > 0 || end != (wire.Receipt{}) || err != nil { // a shorter log would pass for a whole one
-			t.Errorf("after a restart, the log in %v gives %d bytes, and ends at %v (%v)", names, len(changes), end, err)
+		found := next.Claim(l.Name()) // a shorter log must not pass for a whole one
+		if end := next.readAll(found, first); len(names) < 2 || end >= first+30 || !found.InDoubt() {
+			t.Errorf("after a restart, the log in %v ends at %d, and is in doubt: %v", names, end, found.InDoubt())
+		}
+	})
+}
+
+// smallLogs leaves two logs of three small changes each, interleaved in one file.
+func smallLogs(t *testing.T) (p process, logs []*deputylog.Log, file string, data []byte) {
+	p = start(t, disk.NewMem(1), 1<<30)
+	logs = []*deputylog.Log{p.begin(1), p.begin(2)}
+	for seq := uint64(first + 1); seq <= first+3; seq++ {
+		for _, l := range logs {
+			l.Append(markAt(seq), &wire.LoggedChange{Data: []byte("data")})
+			synced(l)
+		}
+	}
+	names, _ := p.disk.List()
+	data, err := disk.ReadFile(p.disk, names[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p, logs, names[0], data
+}
+
+func (p process) restartWith(file string, data []byte) process {
+	crashed := p.disk.Crash()
+	if err := disk.WriteFile(crashed, file, data); err != nil {
+		p.Fatal(err)
+	}
+	return start(p.T, crashed, 1<<30)
+}
+
+func TestNoRottenByteLetsAShorterLogPassForAWholeOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, logs, file, data := smallLogs(t)
+		whole := 0
+		for at := range data {
+			flipped, zeroed := slices.Clone(data), slices.Clone(data)
+			flipped[at] ^= 1 << (at % 8)
+			clear(zeroed[at:])
+			for _, rotten := range [][]byte{flipped, zeroed} {
+				next := p.restartWith(file, rotten)
+				for _, l := range logs {
+					found := next.Claim(l.Name())
+					if end, begun := found.End(); begun && !found.InDoubt() {
+						if whole++; end != markAt(first+3) {
+							t.Fatalf("with rot at byte %d, a log passes for whole at %v", at, end)
+						}
+					}
+				}
+			}
+		}
+		if whole == 0 {
+			t.Error("damage to one log's change put the other in doubt")
+		}
+	})
+}
+
+// That is what a power cut leaves on a file system that extends a file only over data that it has written.
+func TestAFileThatEndsWithinAnEntryLeavesNoDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, logs, file, data := smallLogs(t)
+		for size := range data {
+			next := p.restartWith(file, data[:size])
+			if slices.ContainsFunc(logs, func(l *deputylog.Log) bool { return next.Claim(l.Name()).InDoubt() }) {
+				t.Fatalf("a file of %d bytes leaves a log in doubt", size)
+			}
 		}
 	})
 }

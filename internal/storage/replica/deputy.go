@@ -160,3 +160,12 @@ func (d *Deputy) Give(from cluster.NodeID, q *wire.TakeLog) wire.Code {
 	}
 	return wire.OK
 }
+
+// StandsBy reports whether a server is the unit's primary.
+func (d *Deputy) StandsBy(id cluster.NodeID) bool { return d.rec.Primary == id }
+
+// Bypassed reports whether the primary has restarted, and has not asked for the log since.
+func (d *Deputy) Bypassed() bool {
+	n := d.node(d.rec.Primary)
+	return n != nil && n.Joined > max(d.rec.Deputy.Named, d.leastJoined)
+}

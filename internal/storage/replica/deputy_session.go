@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -27,6 +28,8 @@ type deputyState struct {
 	// enteredAt is an op by which the head had reached that epoch. levelAt is the last that the first
 	// session's replay covered, and until then is never reached: a write that is repeated has no op of its own.
 	enteredAt, levelAt opNumber
+	// refillAt is the last op that had been ordered when the dropped copy's refill became due, or zero.
+	refillAt opNumber
 	// mayBeRelieved is set while the dropped copy is not known to have stayed stale in a lost end of the log.
 	mayBeRelieved bool
 	// unfit is set once the deputy can take no more changes.
@@ -136,6 +139,12 @@ func (p *primary) bringLevel(f *follower, end wire.Receipt) bool {
 		f.acked = p.local.submitted
 	}
 	f.sendTerm(p.since, p.local.submitted)
+	if mayHaveGivenRelief := p.alone && f.openedIn > f.deputy.named; mayHaveGivenRelief { // see surplus.go
+		if !p.enterEpoch() {
+			return false
+		}
+		f.deputy.enteredAt = p.lastOrdered
+	}
 	if f.confirmed < p.lastRead {
 		f.confirm(p.lastRead)
 	}
@@ -152,6 +161,21 @@ func (f *follower) mayOpenLater() bool {
 func (p *primary) awaitsEntry() bool {
 	f := p.deputy()
 	return f != nil && f.acked < max(f.deputy.enteredAt, f.deputy.levelAt)
+}
+
+// mayRefill reports whether a copy may be made to give up its head. The one that may relieve gets a head back only from
+// the deputy's log. So it waits until the log has all that was ordered when it became due, which shows that this primary can write.
+func (p *primary) mayRefill(id cluster.NodeID) bool {
+	f := p.deputy()
+	if f == nil || !p.rec.MayRelieve(id) || p.isUnfit(f) {
+		return true
+	}
+	d := f.deputy
+	if d.refillAt = cmp.Or(d.refillAt, p.lastOrdered); p.awaitsEntry() || f.acked < d.refillAt {
+		return false
+	}
+	d.refillAt = 0
+	return true
 }
 
 // isUnfit reports whether the deputy will take no more changes.

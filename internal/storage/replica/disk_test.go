@@ -41,6 +41,8 @@ type content struct {
 	values          map[int]value // holes are absent
 	bad             [blocks]bool
 	changes         store.ChangeLog
+	// lastVersion is that of the write at head, or zero.
+	lastVersion store.Version
 }
 
 func (c content) clone() content {
@@ -118,6 +120,9 @@ func (d *disk) sync() store.Op {
 		}
 	}
 	if op.Kind == store.Write || op.Kind == store.Zero || op.Kind == store.SetState {
+		if op.Head != d.head {
+			d.lastVersion = op.Version
+		}
 		d.head, d.reached = op.Head, cluster.MaxHead(d.reached, op.Head)
 		if d.writers.Record(op.Writer); op.Writers != nil {
 			d.writers = *op.Writers
@@ -137,7 +142,7 @@ func (d *disk) sync() store.Op {
 
 func (d *disk) Usage() store.Usage                                      { return d.usage }
 func (d *disk) State(cluster.UnitID) (cluster.Head, writers.Table)      { return d.head, d.writers.Clone() }
-func (d *disk) LastVersions(cluster.UnitID) []store.Version             { return nil }
+func (d *disk) LastVersions(cluster.UnitID) []store.Version             { return []store.Version{d.lastVersion} }
 func (d *disk) Terms(cluster.UnitID) cluster.Terms                      { return d.terms }
 func (d *disk) PendingReplicas(cluster.UnitID) cluster.PendingReplicas  { return d.pendingReplicas }
 func (d *disk) Layers(cluster.UnitID) cluster.LayerTable                { return d.layers }

@@ -43,6 +43,10 @@ type Host interface {
 	HoldTail(bytes int) (tooMany bool)
 	// TailsAreLarge comes well before that. No changes are then kept for a copy that has been dropped.
 	TailsAreLarge() bool
+	// WrittenLately reports whether the copy has taken a client's write in the last second or two.
+	WrittenLately() bool
+	// ToldOfSilence reports whether a gateway has just said that the primary of any of this server's units is silent.
+	ToldOfSilence() bool
 	// NoteReplay tells of the bytes that such a copy is sent from a tail.
 	NoteReplay(bytes int)
 	// DiskStalled reports whether this server's disk has work and has stopped finishing it.
@@ -84,7 +88,7 @@ type Peer interface {
 	// Overdue comes sooner, and is enough to drop one of three copies. The units that clients wait for
 	// are stepped while it lasts, and the others too when the server then answers.
 	Overdue() bool
-	// Wavers reports whether it has lately been far later than this more than once, as behind a full port.
+	// Wavers reports whether it has lately been far later than this more than once, and full ports may be the cause.
 	Wavers() bool
 	// Gone comes later: it has been silent for about as long as a verdict takes.
 	Gone() bool
@@ -105,6 +109,8 @@ type Peer interface {
 	SaysSlow() bool
 	// Space is what it last said of its space.
 	Space() Space
+	// Tolerate says that a copy is about to count though its answers take so long. Races then allow for that.
+	Tolerate(lag time.Duration)
 	// Deputy returns a server that answers, and could be named if this one's copies were dropped. It is zero if there is none.
 	Deputy() cluster.NodeID
 }

@@ -15,7 +15,7 @@ import (
 // # Why a copy that relieves has every acknowledged write
 //
 // It applies a change only if its own mark is the one that the change follows: head, term and salt. So it stays a prefix of the
-// primary's history, as in a catch-up (catchup.go), and a copy that has forked gets nothing. Once the deputy has shut the primary
+// primary's history, as in a catch-up (catchup.go), and any other copy must first mend itself (mend.go). Once the deputy has shut the primary
 // out, the log's end is final in this epoch. The copy is whole if it has reached that end. It is also whole if it is
 // trusted and the log has no change from the epoch that named the deputy, since the primary has then answered nothing.
 //
@@ -23,7 +23,8 @@ import (
 // It obeys the rules of any drop too: see limit.go.
 //
 // A deputy that has restarted may be on an old disk. Its log counts only once an operator has given the primary's disk
-// up, and the copy then checks itself like any restarted one (trust.go).
+// up, and the copy then checks itself like any restarted one (trust.go). A log whose end is in doubt gives no relief at all.
+// The copy still applies what that log has, so that an operator who accepts the copy loses no more than the rest.
 
 // TakeLog is an Output. The caller asks the deputy, and gives the answer to LogTaken, however that ends.
 type TakeLog struct {
@@ -59,6 +60,8 @@ type relief struct {
 	receiver *receiver
 
 	state taking
+	// mending is nil unless one is under way.
+	mending *mending
 	// asking is set while the answer to the last attempt is awaited.
 	asking  bool
 	attempt int
@@ -72,7 +75,7 @@ type relief struct {
 
 // forget runs when the copy takes a newer record, or a session.
 func (t *relief) forget() {
-	t.state, t.asking, t.notBefore = behindLog, false, time.Time{}
+	t.state, t.mending, t.asking, t.notBefore = behindLog, nil, false, time.Time{}
 	if !t.rec.MayRelieve(t.Self) {
 		t.pause = 0
 	} else if t.shut {
@@ -83,10 +86,14 @@ func (t *relief) forget() {
 }
 
 // takeToRelieve runs at each step while there is cause to relieve the primary. It reports whether the log may be asked.
-func (t *relief) takeToRelieve() bool {
-	mayBeHalfFilled := !t.trust.trusted && t.local.head == cluster.Head{}
+// mayBeHiccup says that the primary may well be back in a moment.
+func (t *relief) takeToRelieve(mayBeHiccup bool) bool {
+	mayBeHalfFilled := t.mayBeHalfFilled()
+	if o := t.local.origin; mayBeHalfFilled && t.mending == nil && o != nil && (!mayBeHiccup || o.refillIsBrief()) {
+		t.beginMending()
+	}
 	switch {
-	case mayBeHalfFilled:
+	case mayBeHalfFilled && t.mending == nil:
 	case t.state == behindLog:
 		t.ask(false)
 	case t.state == levelWithLog && t.restarted && !t.rec.Deputy.PrimaryGivenUp:
@@ -95,9 +102,32 @@ func (t *relief) takeToRelieve() bool {
 	case t.state == levelWithLog:
 		t.ask(true)
 	case t.state == whole:
-		return t.stored()
+		return t.stored() && !t.surplusIsFenced()
 	}
 	return false
+}
+
+func (t *relief) mayBeHalfFilled() bool { return !t.trust.trusted && t.local.head == cluster.Head{} }
+
+// TakesLog reports whether the copy may yet gain writes from the deputy's log, if it is left to relieve the primary.
+func (r *Replica) TakesLog() bool {
+	t := &r.relief
+	switch {
+	case !t.rec.MayRelieve(t.Self) || t.Store.Usage().Failed:
+		return false
+	case t.state == behindLog:
+		return !t.mayBeHalfFilled() || t.mending != nil || t.local.newMending() != nil
+	}
+	mayGrow := t.state == levelWithLog && !t.restarted // until the primary is shut out
+	return mayGrow || t.local.durable < t.local.submitted
+}
+
+// beginMending may find that the copy cannot. An answer that is on its way is from another place in the log.
+func (t *relief) beginMending() {
+	if t.mending = t.local.newMending(); t.mending != nil {
+		t.receiver.close()
+		t.asking = false
+	}
 }
 
 // takeToLead runs at each step of a primary that has yet to lead, and reports whether it may.
@@ -128,9 +158,13 @@ func (t *relief) ask(shut bool) {
 		return
 	}
 	t.receiver.close()
+	after := t.local.head
+	if t.mending != nil {
+		after = t.mending.at.Head
+	}
 	t.asking, t.attempt, t.shut = true, t.attempt+1, t.shut || shut
 	t.out.push(TakeLog{deputy.ID, wire.TakeLog{Unit: t.rec.ID, Epoch: t.rec.Epoch, Record: t.rec.Signed, Joined: t.Joined,
-		After: t.local.head, Shut: shut}, t.attempt})
+		After: after, Shut: shut}, t.attempt})
 }
 
 // LogTaken ends a TakeLog.
@@ -164,10 +198,13 @@ func (t *relief) applyAll(changes []byte) (applied int, code wire.Code) {
 		if rest, code = c.Cut(rest); code != wire.OK || !isOrdered(c.Op) {
 			return applied, wire.Corrupt
 		}
-		if !sameMark(c.Before, t.local.mark()) {
+		if t.mending != nil {
+			code = t.mend(&c)
+		} else if sameMark(c.Before, t.local.mark()) {
+			code = t.apply(&c)
+		} else {
 			break
 		}
-		code = t.apply(&c)
 	}
 	if applied > 0 {
 		_ = t.local.barrier(then{out: WantStep{}}) // if refused, a tick does as well
@@ -175,11 +212,36 @@ func (t *relief) applyAll(changes []byte) (applied int, code wire.Code) {
 	return applied, code
 }
 
-// apply copies the data, so that the tail does not keep a whole page for one change.
-func (t *relief) apply(logged *wire.LoggedChange) wire.Code {
+// changeOf copies the data, so that the tail does not keep a whole page for one change.
+func (t *relief) changeOf(logged *wire.LoggedChange) Change {
 	c := Change{Apply: logged.Apply, Data: buf.Get(len(logged.Data))}
 	copy(c.Data.B, logged.Data)
 	t.out.release(c.Data)
+	return c
+}
+
+// mend gives the mending a change.
+func (t *relief) mend(logged *wire.LoggedChange) wire.Code {
+	m := t.mending
+	if !m.begun {
+		if code := m.seek(logged); !m.begun {
+			return code
+		}
+		t.trust.trusted = false
+	}
+	var op store.Op
+	code := t.receiver.toOp(new(t.changeOf(logged)), &op)
+	if code == wire.OK {
+		code = m.redo(logged, &op)
+	}
+	if code == wire.OK && m.isCovered() {
+		code, t.mending = m.end(), nil
+	}
+	return code
+}
+
+func (t *relief) apply(logged *wire.LoggedChange) wire.Code {
+	c := t.changeOf(logged)
 	var op store.Op
 	before := t.local.head
 	t.local.writingTerm, t.local.tookLast = logged.Term, false // writes were acknowledged without this copy
@@ -197,8 +259,19 @@ func (t *relief) apply(logged *wire.LoggedChange) wire.Code {
 // weigh takes what the deputy has said of its log, once the page's changes have been applied.
 func (t *relief) weigh(page wire.LogPage, shut, advanced bool) {
 	t.restarted = page.Joined != t.rec.Deputy.Joined
+	mayRepeat := t.lacksOnlyRepeats(page)
+	if mayRepeat && shut {
+		t.repeatSurplus()
+	}
 	answered := page.End.Head.Epoch >= t.rec.Deputy.Named // the primary may have
-	level := answered && t.local.includes(page.End) || !answered && t.trust.trusted && !t.restarted
+	hasAll := answered && t.local.includes(page.End) || !answered && t.trust.trusted && !t.restarted
+	level := hasAll && !page.InDoubt && t.mending == nil || mayRepeat && !shut
+	mayHaveForked := !hasAll && !advanced && answered && !t.isPrimary() && t.mending == nil && t.local.tail.changes.Len() > 0
+	if mayHaveForked && t.receiver.caughtUpIn != t.rec.Epoch {
+		t.local.noteOrigin()
+		t.beginMending()
+		advanced = t.mending != nil
+	}
 	switch {
 	case level && shut:
 		t.becomeWhole()
@@ -218,7 +291,8 @@ func (t *relief) becomeWhole() {
 		return
 	}
 	t.state, t.local.tookLast = whole, false
-	t.trust.trusted, t.trust.gateways = !t.restarted, unasked
+	// The log lets it pass an unheard primary once that is given up and the deputy has restarted, which may be after this answer.
+	t.trust.trusted, t.trust.gateways = !t.rec.Deputy.PrimaryGivenUp, unasked
 }
 
 // includes reports whether the copy's history has passed through a mark. One term follows one history.
@@ -241,7 +315,11 @@ func (t *trust) awaitsDeputy() bool {
 func (v *failover) watchToRelieve() {
 	id := v.rec.Primary
 	quick, slow := v.causesToRelieve(id)
-	if quick == 0 && slow == 0 || v.ails() || !v.relief.takeToRelieve() {
+	if quick == 0 && slow == 0 || v.ails() {
+		return
+	}
+	mayBeHiccup := (slow == 0 || slow == wire.Unreachable) && !v.Host.Node(id).Down && !v.Host.Peer(id).Gone()
+	if !v.relief.takeToRelieve(mayBeHiccup) {
 		return
 	}
 	for _, cause := range []wire.Cause{quick, slow} {
@@ -256,6 +334,10 @@ func (v *failover) watchToRelieve() {
 // causesToRelieve returns a cause that needs no probers, and one that may. A primary that is only slow is left alone.
 func (v *failover) causesToRelieve(id cluster.NodeID) (quick, slow wire.Cause) {
 	node, awaited := v.Host.Node(id), !v.due(v.silentUntil)
+	// A copy that returns from a cut finds the primary silent until their link has healed, so its own word is not enough.
+	if node != nil && !awaited && v.expectsWrites() && v.Host.ToldOfSilence() {
+		awaited = v.Host.Peer(id).Overdue()
+	}
 	switch {
 	case node == nil:
 		return 0, 0

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -37,7 +38,7 @@ func (r *Replica) mayBeAheadOf(primary *wire.Open) bool {
 }
 
 func (r *Replica) askToBeQuarantined() {
-	r.log.propose(Topic{Kind: wire.SetAside}, wire.Claim{Head: r.local.head, Lacks: r.env.rec.Incomplete})
+	r.log.propose(Topic{Kind: wire.Quarantine}, wire.Claim{Head: r.local.head, Lacks: r.env.rec.Incomplete})
 }
 
 // MayLack reports whether this copy may lack acknowledged writes of another, which reached a head in the term since.
@@ -70,4 +71,14 @@ func (l *local) forgot(quarantined cluster.QuarantinedCopy) bool {
 	// A unit's first term inherits nothing. An earlier release dropped terms from a list of RecentTerms.
 	shortened := len(l.terms) >= cluster.RecentTerms && l.terms[0].Inherited != cluster.Head{}
 	return shortened && l.terms[0].Since > quarantined.Since && l.terms[len(l.terms)-1].Since < quarantined.Shown
+}
+
+// WeighLog takes the end of a deputy's log that a restarted primary may have gone on without. It reports whether that log is needless:
+// this copy serves, and has its writes, or an operator has accepted their loss.
+func (r *Replica) WeighLog(now time.Time, end wire.Receipt) (needless bool) {
+	if r.Serving() && !r.local.terms.Continued(end.Since) {
+		r.clients.weighReceipt(end)
+		r.Step(now)
+	}
+	return r.Serving()
 }

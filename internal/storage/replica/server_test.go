@@ -117,6 +117,8 @@ func (p *process) Patience(bool) time.Duration           { return p.w.settings.S
 func (p *process) NotePause(time.Duration)               {}
 func (p *process) NoteLate()                             {}
 func (p *process) LagPatience() time.Duration            { return 2 * replica.TickEvery }
+func (p *process) WrittenLately() bool                   { return false }
+func (p *process) ToldOfSilence() bool                   { return false }
 func (p *process) NewSession() uint64                    { p.w.sessions++; return p.w.sessions }
 func (p *process) NewVersion() store.Version             { p.w.versions++; return p.w.versions + 1 }
 
@@ -157,6 +159,7 @@ func (p peer) Suspect() bool {
 	return suspect
 }
 
+func (p peer) Tolerate(time.Duration)     {}
 func (p peer) Wavers() bool               { return false }
 func (p peer) Overdue() bool              { return p.Silent() >= replica.TickEvery }
 func (p peer) Gone() bool                 { return p.Silent() >= p.to.w.settings.SuspectAfter }

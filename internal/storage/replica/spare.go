@@ -11,7 +11,7 @@ import (
 
 // A unit has a spare while more than two copies are current. Dropping one then puts no write on a single copy,
 // and a wrong guess costs only a short resync. So a copy that clients wait for is dropped on little evidence.
-// So is one of two, if it is silent and a deputy can take its place (deputy.go).
+// So is one of two, if a deputy can take its place (deputy.go).
 //
 // With a spare a copy may also ask to be dropped itself. That is safe at any time: two stay, and neither serves until it
 // is trusted. So is asking to lead, which drops nobody. The managers may make any current copy the primary.
@@ -44,7 +44,8 @@ func (v *failover) awaitsThirdCopy() bool {
 
 // dropOverdue asks for a quick drop. The leader refuses those in an overload, so any other cause is given as well.
 func (v *failover) dropOverdue(watched []cluster.NodeID) {
-	if !v.rec.MayDropQuickly() || !v.trust.trusted || !v.rec.hasSpare() && v.onlyReadsWait() {
+	hedgesServe := !v.rec.hasSpare() && !v.expectsWrites() && v.onlyReadsWait()
+	if !v.rec.MayDropQuickly() || !v.trust.trusted || hedgesServe {
 		return
 	}
 	if v.primary.leading && v.primary.lag.late && v.rec.hasSpare() {
@@ -64,14 +65,36 @@ func (v *failover) dropOverdue(watched []cluster.NodeID) {
 }
 
 // mayBeHiccup reports whether it is too soon to trouble the probers. No client needs them, unless a quick drop has just been refused.
-func (v *failover) mayBeHiccup(peer Peer) bool {
+func (v *failover) mayBeHiccup(id cluster.NodeID, peer Peer) bool {
 	refused := v.now.Sub(v.log.quickNotBefore) < wire.Hiccup
-	return v.rec.hasSpare() && !refused && peer.Silent() < wire.Hiccup && !peer.Gone()
+	if refused || peer.Silent() >= wire.Hiccup || peer.Gone() {
+		return false
+	}
+	return v.rec.hasSpare() || !v.rec.Alone() && v.deputyFor(id) != 0
+}
+
+// Rivals are the two servers that should race when a write is late: the other current copies, or the
+// only other one and the deputy that would take its place. The second is zero if there can be no race.
+type Rivals struct {
+	Servers        [2]cluster.NodeID
+	SecondIsDeputy bool
+}
+
+func (r *Replica) Rivals() (rivals Rivals) {
+	e := &r.env
+	if !e.rec.Current(e.Self) || e.rec.Alone() {
+		return rivals
+	}
+	copy(rivals.Servers[:], slices.DeleteFunc(slices.Clone(e.rec.InSync), func(id cluster.NodeID) bool { return id == e.Self }))
+	if !e.rec.hasSpare() && e.Host.Node(rivals.Servers[0]) != nil {
+		rivals.Servers[1], rivals.SecondIsDeputy = e.deputyFor(rivals.Servers[0]), true
+	}
+	return rivals
 }
 
 // FoundLate takes this server's finding that another holds up all its units.
 func (r *Replica) FoundLate(now time.Time, id cluster.NodeID) {
-	if v := &r.failover; v.rec.hasSpare() && v.rec.Current(id) {
+	if v := &r.failover; v.rec.Current(id) {
 		v.late, v.lateUntil = id, now.Add(TickEvery)
 		r.Step(now)
 	}

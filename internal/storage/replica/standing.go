@@ -24,13 +24,18 @@ func (v *failover) standingOf(id cluster.NodeID) (standing.State, wire.Cause) {
 	if !v.isPrimary() {
 		awaited = !v.due(v.silentUntil)
 	}
-	c := standing.Counted{Spare: v.rec.hasSpare(), Behind: v.foundLate(id) || f != nil && f.lag.late}
-	if c.Silent = awaited && peer.Overdue(); c.Silent {
+	awaited = awaited || v.expectsWrites()
+	c := standing.Counted{Spare: v.rec.hasSpare(), Behind: v.foundLate(id) || f != nil && f.lag.late && v.rec.hasSpare()}
+	if c.Silent = awaited && peer.Overdue(); c.Silent || c.Behind {
 		c.Suspect, c.LeaderRaces = peer.Suspect(), v.Host.Level() >= pingRaceLevel
 		c.DeputyAnswers = v.deputyFor(id) != 0
 	}
 	return c.Judge()
 }
+
+// expectsWrites reports whether a client is likely to wait soon. All such units of a pair ask together, at the first sign of
+// silence. If each waited for its own next write, each would cost the managers an entry, and its client all the steps of a drop.
+func (e *env) expectsWrites() bool { return e.Host.WrittenLately() && e.Host.Level() >= pingRaceLevel }
 
 func (e *env) patience() standing.Patience {
 	return standing.Patience{StallAfter: e.Host.Settings().StallAfter, Lag: e.Host.LagPatience()}
@@ -40,6 +45,7 @@ func (e *env) patience() standing.Patience {
 func (l *Learner) standing() standing.State {
 	p, f := l.p, l.f
 	seen := standing.Learner{Third: p.rec.third(f.id), HasDeputy: p.rec.HasDeputy(), Silence: l.silence, Stuck: f.stall.stuck}
+	seen.OnTrial = l.isOnTrial()
 	switch {
 	case f.state == closed || f.restarted() || !p.wantsFilled(f.id):
 		seen.Ended = true

@@ -43,7 +43,7 @@ func (e *env) stuckAfter() time.Duration {
 // PrimaryIsStuck takes that word from the named server. This copy's disk may have been nearly as slow, so it judges by its own patience.
 func (r *Replica) PrimaryIsStuck(now time.Time, from string, word wire.Stuck) {
 	if r.Follows(from, word.Session) && word.For >= r.env.stuckAfter() {
-		r.failover.stuckUntil = now.Add(hintLasts)
+		r.failover.stuckUntil = now.Add(HintLasts)
 		r.Step(now)
 	}
 }

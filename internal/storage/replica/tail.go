@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/fifo"
@@ -31,6 +32,8 @@ const (
 	// The bound has room for one whole chunk. At 8 MiB, the replays of a returning server stalled clients for over 100 ms.
 	awaitedSweeps   = 10
 	maxAwaitedBytes = cluster.ChunkSize * 5 / 4
+	// A hiccup gets more. Its replay is a moment's writes, and unlike a refill it need not wait for a deputy that has paused too.
+	maxHiccupBytes, hiccupKeptFor = 8 * cluster.ChunkSize, 2 * wire.Hiccup
 )
 
 // tail ends at the copy's head, unless it is empty.
@@ -52,6 +55,7 @@ type awaitedCopy struct {
 	id cluster.NodeID
 	// dropped is the epoch of the first record here that had it stale.
 	dropped cluster.Epoch
+	since   time.Time
 	// from is the Seq up to which it is known to have the changes.
 	from   uint64
 	sweeps int
@@ -62,6 +66,8 @@ type tailChange struct {
 	term   cluster.Epoch
 	msg    wire.Apply
 	data   buf.Buf
+	// repeated is set if this copy made the change for itself. See surplus.go.
+	repeated bool
 }
 
 func (c *tailChange) weight() int { return cap(c.data.B) + tailOverhead }
@@ -73,14 +79,18 @@ func (l *local) remember(before cluster.Head, msg *wire.Apply, data buf.Buf) {
 		t.keep(0)
 		return
 	}
-	c := tailChange{l.previous, l.writingTerm, *msg, data.Retain()}
-	c.msg.Detail = slices.Clone(msg.Detail)
 	t.mustEndAt(before)
+	t.add(tailChange{before: l.previous, term: l.writingTerm, msg: *msg, data: data})
+}
+
+func (t *tail) add(c tailChange) {
+	msg := &c.msg
+	c.data, msg.Detail = c.data.Retain(), slices.Clone(msg.Detail)
 	t.changes.Push(c)
 	t.bytes, t.idle = t.bytes+c.weight(), false
 	t.trim(msg)
 	tooMany := t.Host.HoldTail(c.weight())
-	for len(t.awaited) > 0 && (tooMany || t.bytes > maxAwaitedBytes || t.Host.TailsAreLarge()) {
+	for len(t.awaited) > 0 && (tooMany || t.bytes > t.mostAwaited() || t.Host.TailsAreLarge()) {
 		t.awaited = t.awaited[1:]
 		t.trim(msg)
 	}
@@ -88,6 +98,14 @@ func (l *local) remember(before cluster.Head, msg *wire.Apply, data buf.Buf) {
 		t.keep(0)
 	}
 	t.overflowed = tooMany || t.overflowed && t.changes.Len() <= int(msg.Unagreed)
+}
+
+// mostAwaited bounds the tail while it is kept for the copy that was dropped first.
+func (t *tail) mostAwaited() int {
+	if t.now.Sub(t.awaited[0].since) < hiccupKeptFor {
+		return maxHiccupBytes
+	}
+	return maxAwaitedBytes
 }
 
 // wanted reports whether another copy may come to need this one's changes.
@@ -142,7 +160,7 @@ func (l *local) awaitDropped(old *Record) {
 	t.awaited = slices.DeleteFunc(t.awaited, func(a awaitedCopy) bool { return !rec.stale(a.id) })
 	for _, id := range rec.Stale {
 		if old.Current(id) {
-			t.awaited = append(t.awaited, awaitedCopy{id: id, dropped: rec.Epoch, from: l.head.Seq - uint64(t.changes.Len())})
+			t.awaited = append(t.awaited, awaitedCopy{id: id, dropped: rec.Epoch, since: l.now, from: l.head.Seq - uint64(t.changes.Len())})
 		}
 	}
 }
@@ -198,6 +216,7 @@ func (r *Replica) Sweep() {
 	var settled bool
 	switch {
 	case len(t.awaited) > 0:
+	case t.rec.MayRelieve(t.Self) && following == nil: // it may have forked: see mend.go
 	case !t.rec.Current(t.Self) && following == nil || !t.rec.MayDropQuickly():
 		settled = true
 	case p.leading:

@@ -176,7 +176,7 @@ func (c *clients) tellAwaited() {
 	throttledLong := c.throttled.Len() > 0 && c.now.Sub(c.throttled.Peek().throttledAt) >= lateAfter
 	for _, f := range p.followers {
 		caughtUpAndLate := f.required && f.stall.awaitedFor >= lateAfter
-		if f.learner != nil && (caughtUpAndLate || throttledLong && f.farBehind() || f.learner.isKeptOut()) {
+		if l := f.learner; l != nil && (caughtUpAndLate || (throttledLong || l.isOnTrial()) && f.farBehind() || l.isKeptOut()) {
 			p.out.push(Awaited{f.id})
 		}
 	}
@@ -199,7 +199,7 @@ func (p *primary) outrunsLearners() (outruns bool) {
 	}
 	for _, f := range p.followers {
 		switch {
-		case f.state != streaming || f.learner == nil || f.learner.falters():
+		case f.state != streaming || f.learner == nil || f.learner.falters() || f.learner.isOnTrial():
 		case !f.farBehind() || f.learner.credit > 0:
 			return false
 		case f.learner.pauses.usual(f.stall.stuck, p.Host.Settings().StallAfter) && f.learner.silences.usual(f.peer.BulkUnanswered(), throttleSilence):
@@ -207,6 +207,13 @@ func (p *primary) outrunsLearners() (outruns bool) {
 		}
 	}
 	return outruns
+}
+
+// isOnTrial reports whether a learner that has kept running has only begun, beside a deputy. It may have been dropped for a narrow port, which
+// writers would wait for again. By the end of its trial such a server has found itself slow, and is not filled.
+func (l *Learner) isOnTrial() bool {
+	deputy, oftenLetGo := l.p.rec.Deputy, l.p.refillPause >= refillAfter
+	return deputy != nil && l.clock < outrunSpan && l.f.joined < deputy.Named && !oftenLetGo
 }
 
 // farBehind reports whether the follower is a learner that writers may have to wait for. Many short backlogs to one server make a long one.

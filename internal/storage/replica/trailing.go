@@ -16,7 +16,7 @@ import (
 const (
 	// A silence is held against a learner for recallTimes its length.
 	recallTimes = 16
-	// A late answer is held against a third copy for lagRecallTimes its length.
+	// A late answer is held against a copy that its unit can spare for lagRecallTimes its length.
 	lagRecallTimes = 2
 	// No more of either is recalled, so a link that has been repaired is soon trusted.
 	longestRecalled = 2 * time.Second
@@ -31,7 +31,7 @@ type trailing struct {
 // promptness is how well a learner has lately answered.
 type promptness struct {
 	// clock counts the ticks of its session, and lastTook is how long its last answer took by that.
-	clock, lastTook time.Duration
+	clock, lastTook, longestTook time.Duration
 	// laggedUntil is when, by that clock, it will have lived down its late answers.
 	laggedUntil time.Duration
 	// silence is the longest of its link's that it has not lived down, as of notedAt.
@@ -95,7 +95,8 @@ func (l *Learner) tookByItself() time.Duration {
 
 // noteAnswer takes how long a change was unanswered.
 func (l *Learner) noteAnswer(took time.Duration) {
-	if l.lastTook = took; l.p.rec.third(l.f.id) && took > l.p.patience().Prompt() {
+	l.lastTook, l.longestTook = took, max(l.longestTook, took)
+	if l.p.rec.canSpare(l.f.id) && took > l.p.patience().Prompt() {
 		l.laggedUntil = max(l.laggedUntil, l.clock+min(lagRecallTimes*took, longestRecalled))
 	}
 }
@@ -103,6 +104,9 @@ func (l *Learner) noteAnswer(took time.Duration) {
 // sendCatchUpPointIfKeepingUp runs at each step and each answer while the learner trails.
 func (l *Learner) sendCatchUpPointIfKeepingUp() {
 	if l.need.IsEmpty() && l.standing() == standing.CatchingUp {
+		if l.p.rec.Alone() && !l.isOnTrial() && l.longestTook > l.p.patience().Lag { // a slow copy is better than none
+			l.f.peer.Tolerate(min(l.longestTook, l.p.patience().LongestLag()))
+		}
 		l.trails = false
 		l.sendCatchUpPoint()
 	}

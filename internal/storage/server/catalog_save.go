@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"causeway/internal/base/disk"
-	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
@@ -29,8 +28,7 @@ func (c *catalog) answerSave(ctx context.Context, _ cluster.Identity, q wire.Sav
 		}
 	}
 	c.waiting = append(c.waiting, saved)
-	wait.Signal(c.dirty)
-	wait.Signal(c.asked)
+	c.saving.Hurry()
 	c.mu.Unlock()
 	select {
 	case err := <-saved:
@@ -46,53 +44,50 @@ func (c *catalog) answerSave(ctx context.Context, _ cluster.Identity, q wire.Sav
 func (c *catalog) takeWaiting() []chan<- error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	select {
-	case <-c.asked:
-	default:
-	}
+	c.saving.Served()
 	waiting := c.waiting
 	c.waiting = nil
 	return waiting
 }
 
-// saveCatalog sleeps while the log says nothing new.
-func (s *Server) saveCatalog(fsys disk.FS) {
-	if !s.awaitOldPendingReplicas() { // the store has failed, or the server is stopping
+// catalogSaver keeps the file up to date. Only its chore uses it.
+type catalogSaver struct {
+	s     *Server
+	ready bool
+	// pause is the rest after a save, which grows while they fail.
+	pause time.Duration
+}
+
+func (cs *catalogSaver) save() {
+	s, c := cs.s, cs.s.catalog
+	if cs.ready = cs.ready || s.awaitOldPendingReplicas(); !cs.ready { // the store has failed, or the server is stopping
 		return
 	}
-	for pause, failing := catalogPause, false; ; {
-		select {
-		case <-s.ctx.Done():
-			if len(s.catalog.dirty) > 0 {
-				_ = s.writeCatalog(fsys) // a failure loses no more than a crash would
-			}
-			return
-		case <-s.catalog.dirty:
-		}
-		waiting := s.catalog.takeWaiting()
-		err := s.writeCatalog(fsys)
-		for _, saved := range waiting {
-			saved <- err
-		}
-		if err == nil && s.catalog.file.rewriteDue() {
-			s.catalog.wantRewrite()
-			err = s.writeCatalog(fsys)
-		}
-		if err != nil && !failing && s.retired.Load() == nil {
-			s.log.Warn("cannot save the file "+catalogFile+", which a restore of the managers reads; trying again", "error", err)
-		}
-		failing = err != nil
-		if failing {
-			pause = min(2*pause, time.Minute)
-			wait.Signal(s.catalog.dirty)
-		} else {
-			pause = catalogPause
-		}
-		select {
-		case <-time.After(pause):
-		case <-s.catalog.asked:
-		case <-s.ctx.Done():
-		}
+	waiting := c.takeWaiting()
+	err := s.writeCatalog(s.fs)
+	for _, saved := range waiting {
+		saved <- err
+	}
+	if err == nil && c.file.rewriteDue() {
+		c.wantRewrite()
+		err = s.writeCatalog(s.fs)
+	}
+	if err == nil {
+		cs.pause = catalogPause
+		return
+	}
+	if cs.pause == catalogPause && s.retired.Load() == nil {
+		s.log.Warn("cannot save the file "+catalogFile+", which a restore of the managers reads; trying again", "error", err)
+	}
+	cs.pause = min(2*cs.pause, time.Minute)
+	c.saving.BackOff(cs.pause)
+	c.saving.Wake()
+}
+
+// saveLast follows the chore's last run.
+func (cs *catalogSaver) saveLast() {
+	if cs.ready && cs.s.catalog.saving.Wanted() {
+		_ = cs.s.writeCatalog(cs.s.fs) // a failure loses no more than a crash would
 	}
 }
 
@@ -107,7 +102,7 @@ func (c *catalog) dropDestroyedSoon(s *Server) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(s.destroyedStrays(c.destroyed)) > 0 {
-		wait.Signal(c.dirty)
+		c.saving.Wake()
 	}
 }
 

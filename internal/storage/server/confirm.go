@@ -113,12 +113,12 @@ func (s *Server) handleConfirm(call *link.Request) {
 
 // handleVouch is a secondary's part in a read that the gateway confirms.
 func (s *Server) handleVouch(call *link.Request) {
-	s.procs.NoteSmall() // only small reads ask
+	s.procs.NoteSmall() // a large read asks only when it is late
 	var reply wire.Vouched
 	read := wire.ParseVouch(call.Header)
 	if u := s.unit(read.Unit); u != nil {
 		u.mu.Lock()
-		reply = u.replica.Vouch(read)
+		reply, u.usedAt = u.replica.Vouch(read), s.adviser.now()
 		u.mu.Unlock()
 	}
 	var space [wire.VouchedSize]byte
@@ -133,6 +133,7 @@ func (s *Server) sessionState(from cluster.Identity, session wire.Session) byte 
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	u.usedAt = s.adviser.now()
 	switch {
 	case !u.replica.Follows(from.Name, session):
 		return wire.SessionClosed

@@ -7,9 +7,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"causeway/internal/base/chores"
 	"causeway/internal/base/disk"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
@@ -28,6 +30,15 @@ const (
 	// damagedForGood marks them as an operator's to delete. It is written once an accepted loss or a restore has gone on without what they may hold.
 	damagedForGood = damagedPrefix + "keep"
 )
+
+// damagedStore is what the directory has of such a store.
+type damagedStore struct {
+	s      *Server
+	server string // its name
+	// kept is set while there are files, and wentOnWithout once those are an operator's to delete.
+	kept, wentOnWithout atomic.Bool
+	clearing            chores.Chore
+}
 
 var damagedNumber = regexp.MustCompile(`^` + damagedPrefix + `[1-9][0-9]*\.`)
 
@@ -49,7 +60,7 @@ func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
 		ReadAhead: cfg.ReadAhead, SumCache: cfg.SumCache}
 	options.MayConvert = func() error {
 		cfg.Log.Info("waiting for the managers to accept this release, before it changes anything in the directory")
-		return member.AwaitLevel(ctx, member.Config{Link: cfg.Link, Self: cfg.Self.Identity, Managers: cfg.Managers})
+		return member.AwaitLevel(ctx, member.Config{Link: cfg.Link, Shared: cfg.Shared, Self: cfg.Self.Identity, Managers: cfg.Managers})
 	}
 	st, err := store.Open(cfg.FS, options)
 	badSector := false
@@ -124,51 +135,59 @@ func damagedFiles(fsys disk.FS) (names []string, forGood bool, err error) {
 
 // noteWentOn takes the epoch of a restore or an accepted loss. One that this process is the first to hear of did without the files,
 // and the log may no longer say which units those have. So they are marked before a catalog can make that old news.
-func (s *Server) noteWentOn(e cluster.Epoch) {
+func (d *damagedStore) noteWentOn(e cluster.Epoch) {
 	var heard cluster.Epoch
-	if found := s.catalog.found; found != nil {
+	if found := d.s.catalog.found; found != nil {
 		heard = found.Epoch
 	}
-	if e > heard && s.keepsDamaged.Load() && !s.wentOnWithout.Swap(true) {
-		s.keepDamaged()
+	if e > heard && d.kept.Load() && !d.wentOnWithout.Swap(true) {
+		d.keepForGood()
 	}
 }
 
-func (s *Server) keepDamaged() {
-	_ = disk.WriteFile(s.fs, damagedForGood, nil) // if that fails, clearDamaged tries again
+func (d *damagedStore) keepForGood() {
+	_ = disk.WriteFile(d.s.fs, damagedForGood, nil) // if that fails, clear tries again
 }
 
-// clearDamaged deletes the files that were set aside, once no unit may need them.
-func (s *Server) clearDamaged(cfg Config) {
-	for s.keepsDamaged.Load() {
-		select {
-		case <-time.After(time.Second):
-		case <-s.opened: // a stale copy is in doubt between sessions, and one that finds no space is over in a moment
-		case <-s.ctx.Done():
-			return
+// clear deletes the files that were set aside, once no unit may need them.
+func (d *damagedStore) clear() {
+	s := d.s
+	defer d.clearSoon()
+	names, forGood, err := damagedFiles(s.fs)
+	switch {
+	case err != nil:
+	case len(names) == 0:
+		d.kept.Store(false)
+	case forGood:
+	case d.wentOnWithout.Load(), slices.ContainsFunc(s.allUnits(), func(u *unit) bool { return u.record().Incomplete }):
+		d.keepForGood()
+	case d.mayBeNeeded() || !d.isOurs(names):
+	case s.ctx.Err() == nil: // a server that has retired lists no units
+		for _, name := range names {
+			err = errors.Join(err, s.fs.Remove(name))
 		}
-		names, forGood, err := damagedFiles(cfg.FS)
-		switch {
-		case err != nil:
-		case len(names) == 0:
-			s.keepsDamaged.Store(false)
-		case forGood:
-		case s.wentOnWithout.Load(), slices.ContainsFunc(s.allUnits(), func(u *unit) bool { return u.record().Incomplete }):
-			s.keepDamaged()
-		case s.mayNeedDamaged() || !s.ownsDamaged(cfg, names):
-		case s.ctx.Err() == nil: // a server that has retired lists no units
-			for _, name := range names {
-				err = errors.Join(err, cfg.FS.Remove(name))
-			}
-			err = errors.Join(err, cfg.FS.SyncDir()) // or a crash could bring them back after their space has been used
-			s.log.Info("deleted the files "+damagedPrefix+"*, since every unit is whole without them", "error", err)
-		}
+		err = errors.Join(err, s.fs.SyncDir()) // or a crash could bring them back after their space has been used
+		s.log.Info("deleted the files "+damagedPrefix+"*, since every unit is whole without them", "error", err)
 	}
 }
 
-// mayNeedDamaged reports whether the files may have something that is not safe elsewhere. A refill that has only begun does
+func (d *damagedStore) clearSoon() {
+	if d.kept.Load() {
+		d.clearing.WakeIn(time.Second)
+	}
+}
+
+// noteSession follows a primary's opening one. A stale copy is in doubt between sessions, and one that finds no space is over in a moment.
+func (d *damagedStore) noteSession() {
+	if d.kept.Load() {
+		d.clearing.Wake()
+	}
+}
+
+// mayBeNeeded reports whether the files may have something that is not safe elsewhere. A refill that has only begun does
 // not make it so, since its source may yet be lost. But one that needs their space gets it: the product cannot read them.
-func (s *Server) mayNeedDamaged() bool {
+func (d *damagedStore) mayBeNeeded() bool {
+	s := d.s
 	needsSpace := s.store.Usage().Full
 	return !needsSpace && s.shards.Lacks() || slices.ContainsFunc(s.allUnits(), func(u *unit) bool {
 		return look(u, func(r *replica.Replica) bool {
@@ -179,13 +198,13 @@ func (s *Server) mayNeedDamaged() bool {
 	})
 }
 
-// ownsDamaged reports false if the files may be another server's or cluster's.
-func (s *Server) ownsDamaged(cfg Config, names []string) bool {
+// isOurs reports false if the files may be another server's or cluster's.
+func (d *damagedStore) isOurs(names []string) bool {
 	return !slices.ContainsFunc(names, func(name string) bool {
 		if was := undamaged(name); was != bootsFile && was != bootsCopy {
 			return false
 		}
-		b, err := readBoots(cfg.FS, damagedNumber.FindString(name), cfg.Self.Name)
-		return err != nil || b.Cluster != 0 && b.Cluster != s.member.Joined().Cluster
+		b, err := readBoots(d.s.fs, damagedNumber.FindString(name), d.server)
+		return err != nil || b.Cluster != 0 && b.Cluster != d.s.member.Joined().Cluster
 	})
 }

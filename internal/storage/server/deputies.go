@@ -5,6 +5,7 @@ import (
 	"math"
 	"sync"
 
+	"causeway/internal/base/chores"
 	"causeway/internal/cluster"
 	"causeway/internal/storage/deputylog"
 	"causeway/internal/storage/replica"
@@ -23,6 +24,9 @@ type deputies struct {
 	// Without these, a late call could bring a deputy back that had forgotten whom it shut out.
 	applied cluster.Epoch
 	ended   map[cluster.UnitID]cluster.Epoch
+	// bypassed has logs that must be shown before they go, and showing does that: see bypassed_logs.go.
+	bypassed []*deputylog.Log
+	showing  chores.Chore
 }
 
 // deputy runs a replica.Deputy.
@@ -84,8 +88,19 @@ func (s *Server) adoptAsDeputy(rec *replica.Record) {
 func (ds *deputies) end(id cluster.UnitID) {
 	d := ds.byUnit[id]
 	delete(ds.byUnit, id)
+	d.mu.Lock()
+	bypassed := d.rules.Bypassed()
+	d.mu.Unlock()
 	d.stop()
-	d.log.Drop()
+	ds.giveUp(d.log, bypassed)
+}
+
+func (ds *deputies) giveUp(log *deputylog.Log, bypassed bool) {
+	if _, begun := log.End(); begun && bypassed {
+		ds.keepBypassed(log)
+	} else {
+		log.Drop()
+	}
 }
 
 func (d *deputy) stop() {
@@ -115,7 +130,9 @@ func (ds *deputies) apply(delta *cluster.Delta) {
 			ds.end(id)
 		}
 	}
-	ds.files.ForgetUnclaimed()
+	for _, log := range ds.files.ClaimRest() {
+		ds.giveUp(log, true) // only the leader can tell
+	}
 }
 
 // retire ends every session, and leaves the logs as they are.

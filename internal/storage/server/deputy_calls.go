@@ -15,7 +15,8 @@ import (
 
 // This file has both ends of the calls to a deputy.
 
-// logPage is about the most that one answer carries of a log, so that clients' requests do not wait long behind it.
+// logPage is the most that one answer carries of a log, so that clients' requests do not wait long behind it.
+// A larger change goes alone, and so fits into link.MaxBody.
 const logPage = 256 << 10
 
 // takeLogWait is how long a copy waits for one page before it asks again.
@@ -113,7 +114,7 @@ func (s *Server) handleTakeLog(call *link.Request) {
 	if caller := s.adoptFromCaller(call, q.Joined, q.Unit, q.Record); caller != nil {
 		s.deputies.with(q.Unit, func(d *deputy) {
 			if code = d.rules.Give(caller.ID, &q); code == wire.OK {
-				call.Expect(logPage + cluster.ChunkSize)
+				call.Expect(max(logPage, cluster.ChunkSize))
 				d.log.Sync(func(bool) { s.spawn(func() { s.giveLog(call, &q, d.log) }) }) // what is not durable by then never was acknowledged
 			}
 		})
@@ -135,7 +136,7 @@ func (s *Server) giveLog(call *link.Request, q *wire.TakeLog, log *deputylog.Log
 		call.Reply(wire.NotFound, nil, buf.Buf{})
 		return
 	}
-	call.Reply(wire.OK, wire.Marshal(&wire.LogPage{End: end, Joined: s.joined}), buf.Buf{B: changes})
+	call.Reply(wire.OK, wire.Marshal(&wire.LogPage{End: end, Joined: s.joined, InDoubt: log.InDoubt()}), buf.Buf{B: changes})
 }
 
 // openLog carries out a replica.OpenLog. The unit is locked.

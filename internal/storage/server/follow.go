@@ -7,7 +7,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"causeway/internal/base/buf"
-	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
@@ -52,7 +51,7 @@ func (s *Server) handleOpen(call *link.Request) {
 	if caller := s.member.View().Named(call.From.Name); caller != nil && msg.Session.Joined >= caller.Joined {
 		if u := s.unitToOpen(&msg); u != nil {
 			u.do(func(r *replica.Replica) { r.Open(caller, &msg.Open, call) })
-			wait.Signal(s.opened)
+			s.damaged.noteSession()
 			return
 		}
 	}
@@ -93,6 +92,9 @@ func (s *Server) handleApply(call *link.Request) {
 	}
 	u.mu.Lock()
 	defer u.unlock()
+	if change.Writer.Generation != 0 {
+		u.usedAt = call.Arrived
+	}
 	if (change.Op == wire.ApplyAhead || change.Op == wire.ApplyChunk) && u.replica.Follows(change.From, change.Session) {
 		u.assemble(call, &change)
 	} else {

@@ -35,15 +35,18 @@ func (u *unit) neverReverted() bool {
 
 // take runs a request that has been parsed.
 func (u *unit) take(q *request) {
+	q.trace = u.s.phases.Begin(q.IO.Op.Writes(), q.IO.Length)
 	u.mu.Lock()
 	defer u.unlock()
-	q.guard = u.guardFor(q)
+	u.usedAt, q.guard = q.call.Arrived, u.guardFor(q)
 	q.Unguarded = q.guard == noGuard{}
+	q.traceGuard()
 	q.guard.admit(u, q)
 }
 
 // begin gives the replica a request that its guard has admitted.
 func (u *unit) begin(q *request) {
+	u.traced.add(q)
 	if q.hedge {
 		u.replica.Hedge(&q.Request, wire.ParseHead(q.call.Header[wire.IOSize:]))
 		return
@@ -58,7 +61,9 @@ func (u *unit) begin(q *request) {
 
 // finish takes the replica's answer. A refusal shows no data, and so needs no guard.
 func (u *unit) finish(q *request) {
+	u.traced.remove(q)
 	if q.Code == wire.OK {
+		q.traceGuard()
 		q.guard.release(u, q)
 	} else {
 		u.s.answer(u, q)

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
@@ -30,7 +29,7 @@ func (h host) HearsLeader() bool                 { return h.s.hearsLeader() }
 func (h host) Slow() bool                        { return h.s.speed.finding.Load() != nil }
 func (h host) Patience(heard bool) time.Duration { return h.s.patience(heard) }
 func (h host) NotePause(pause time.Duration)     { h.s.watchdog.followerPauses.note(pause) }
-func (h host) NoteLate()                         { wait.Signal(h.s.speed.linkDoubt) }
+func (h host) NoteLate()                         { h.s.speed.doubt(&h.s.speed.ofLink) }
 func (h host) NewSession() uint64                { return h.s.sessions.Add(1) }
 
 // NewVersion draws each version afresh. A process that is reverted with its memory would repeat a counter's, and a resync

@@ -14,6 +14,7 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
 	"causeway/internal/transport/link"
+	"causeway/internal/transport/timing"
 )
 
 // When a partner falls silent, every unit that it shares wants to go on without it. A rack at 10 PB has over 30,000, and
@@ -21,6 +22,9 @@ import (
 // request while its partner is away keeps all its current copies, and needs none of that work. So the request of an
 // idle unit is held here. It goes to the log once a client or a command (idle_commands.go) waits for the unit, the
 // absence has lasted, or this server stops. If the partner answers first, it is never sent.
+//
+// A unit that fails over as a client comes to it costs a hundred times as much as one of a batch, and stalls that client.
+// So those that clients have lately used follow the awaited ones together.
 //
 // Holding a request costs no safety, since it may commit at any time within its epoch, or never. It can cost service: if
 // this server crashes meanwhile, it cannot show that its disk is not old, and those units wait for the partner.
@@ -30,6 +34,8 @@ const (
 	// idleWait outlasts most cuts and restarts. Each pair waits between once and twice as long, so that a rack's pairs
 	// do not all ask at once.
 	idleWait = 30 * time.Second
+	// inUseFor is how long after a request a unit is expected to have another. Such units all ask within inUseSpread.
+	inUseFor, inUseSpread = timing.Memory, timing.Retry / 2
 	// idleTogether bounds the idle units that are dealt with at a time, and idlePause is the rest between their requests.
 	idleTogether = 256
 	idlePause    = 100 * time.Millisecond
@@ -42,17 +48,22 @@ type idleClaims struct {
 	count atomic.Int64 // len(byUnit), for the path of requests
 
 	mu     sync.Mutex
-	byUnit map[cluster.UnitID]replica.Propose
+	byUnit map[cluster.UnitID]heldClaim
 	// absent has the partners that an outwait attends to, with the signal that has it look at the requests again.
 	absent map[cluster.NodeID]chan struct{}
 }
 
+type heldClaim struct {
+	replica.Propose
+	inUse bool // as the request was made
+}
+
 // hold keeps a request. It returns a channel if the caller must start the partner's outwait.
-func (c *idleClaims) hold(p replica.Propose) (first <-chan struct{}) {
+func (c *idleClaims) hold(p heldClaim) (first <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.byUnit == nil {
-		c.byUnit, c.absent = map[cluster.UnitID]replica.Propose{}, map[cluster.NodeID]chan struct{}{}
+		c.byUnit, c.absent = map[cluster.UnitID]heldClaim{}, map[cluster.NodeID]chan struct{}{}
 	}
 	c.byUnit[p.Claim.Unit] = p
 	c.count.Store(int64(len(c.byUnit)))
@@ -81,19 +92,19 @@ func (c *idleClaims) take(id cluster.UnitID) (p replica.Propose, held bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p, held = c.byUnit[id]
+	claim, held := c.byUnit[id]
 	delete(c.byUnit, id)
 	c.count.Store(int64(len(c.byUnit)))
-	return p, held
+	return claim.Propose, held
 }
 
 // against lists the units whose requests name a partner.
 func (c *idleClaims) against(partner cluster.NodeID) []cluster.UnitID {
-	return c.units(func(p replica.Propose) bool { return p.Partner == partner })
+	return c.units(func(p heldClaim) bool { return p.Partner == partner })
 }
 
 // units lists, in order, the units of some requests.
-func (c *idleClaims) units(which func(replica.Propose) bool) (units []cluster.UnitID) {
+func (c *idleClaims) units(which func(heldClaim) bool) (units []cluster.UnitID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for id, p := range c.byUnit {
@@ -130,7 +141,8 @@ func (u *unit) propose(p replica.Propose) {
 		return
 	}
 	u.inLine = true
-	if look := s.idle.hold(p); look != nil {
+	inUse := u.usedAt != 0 && s.adviser.now()-u.usedAt < inUseFor
+	if look := s.idle.hold(heldClaim{p, inUse}); look != nil {
 		s.spawn(func() { s.outwait(p.Partner, look) })
 	}
 }
@@ -157,6 +169,7 @@ func (s *Server) outwait(partner cluster.NodeID, look <-chan struct{}) {
 	process, answered := peer.Process(), peer.NextAnswer()
 	s.spawn(func() {
 		if wait.Happens(absence, answered) && peer.Process() != process {
+			wait.Sleep(absence, lossSpread(s.member.View())/8) // a rack's partners would all be pinging it as it starts
 			awaitStart(absence, peer)
 		}
 		end()
@@ -171,9 +184,10 @@ func (s *Server) outwait(partner cluster.NodeID, look <-chan struct{}) {
 			lasted = true
 		case <-look:
 		}
-		wait.Sleep(absence, idlePause) // the units that clients wait for go first
-		s.sendInTurns(absence, s.idle.units(func(p replica.Propose) bool {
-			return p.Partner == partner && (lasted || s.woken.has(p.Claim.Unit.Volume()))
+		// The units that clients wait for go first, and a rack's pairs do not follow all at once.
+		wait.Sleep(absence, idlePause+rand.N(min(lossSpread(s.member.View()), inUseSpread)+1))
+		s.sendInTurns(absence, s.idle.units(func(p heldClaim) bool {
+			return p.Partner == partner && (lasted || p.inUse || s.woken.has(p.Claim.Unit.Volume()))
 		}))
 	}
 

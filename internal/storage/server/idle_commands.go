@@ -2,6 +2,7 @@ package server
 
 import (
 	"maps"
+	"reflect"
 	"sync"
 	"time"
 
@@ -49,13 +50,29 @@ func (s *Server) wakeForCommands(d *cluster.Delta) {
 	case d.Full:
 	case d.Revoked != nil:
 		s.wakeVolumes(everyVolume)
-	case len(d.Described) > 0:
-		var ids []cluster.VolumeID
-		for _, v := range d.Described {
+	default:
+		if ids := s.changedVolumes(d); len(ids) > 0 {
+			s.wakeVolumes(ids...)
+		}
+	}
+}
+
+// changedVolumes comes before the catalog takes note of the delta. That describes the volume of each unit that has changed,
+// and one unit's failover must not wake the thousand others of its volume.
+func (s *Server) changedVolumes(d *cluster.Delta) (ids []cluster.VolumeID) {
+	forUnits := map[cluster.VolumeID]bool{}
+	for i := range d.Units {
+		forUnits[d.Units[i].ID.Volume()] = true
+	}
+	s.catalog.mu.Lock()
+	defer s.catalog.mu.Unlock()
+	for _, v := range d.Described {
+		_, fenced := d.Fences[v.ID]
+		if fenced || !forUnits[v.ID] || !reflect.DeepEqual(s.catalog.volumes[v.ID].Description, v) {
 			ids = append(ids, v.ID)
 		}
-		s.wakeVolumes(ids...)
 	}
+	return ids
 }
 
 func (s *Server) wakeVolumes(ids ...cluster.VolumeID) {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/chores"
 	"causeway/internal/base/disk"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
@@ -45,7 +46,12 @@ const (
 type keptFiles struct {
 	turn  *semaphore.Weighted
 	count atomic.Int64
+
+	s        *Server
+	clearing chores.Chore
 }
+
+func (k *keptFiles) init(s *Server) { k.s, k.turn = s, semaphore.NewWeighted(1) }
 
 // keptRun is the range of a unit that one file holds.
 type keptRun struct {
@@ -56,8 +62,9 @@ type keptRun struct {
 	size    int
 }
 
-// keptName begins with what an operator needs: the volume, and the offset in it. The ID tells it from a later one of its name.
-func (s *Server) keptName(run keptRun, data []byte) string {
+// name begins with what an operator needs: the volume, and the offset in it. The ID tells it from a later one of its name.
+func (k *keptFiles) name(run keptRun, data []byte) string {
+	s := k.s
 	s.catalog.mu.Lock()
 	v, described := s.catalog.volumes[run.unit.Volume()]
 	s.catalog.mu.Unlock()
@@ -72,17 +79,17 @@ func (s *Server) keptName(run keptRun, data []byte) string {
 	return keptPrefix + where + fmt.Sprintf(keptSuffix, uint64(s.member.Joined().Cluster), uint64(run.unit), run.history, run.offset, run.size, crc32.ChecksumIEEE(data))
 }
 
-// parseKept returns false for a file that is not this cluster's.
-func (s *Server) parseKept(name string) (run keptRun, ok bool) {
+// parse returns false for a file that is not this cluster's.
+func (k *keptFiles) parse(name string) (run keptRun, ok bool) {
 	var of, sum uint64
 	_, err := fmt.Sscanf(name[max(strings.LastIndex(name, "."), 0):], keptSuffix, &of, &run.unit, &run.history, &run.offset, &run.size, &sum)
-	return run, err == nil && strings.HasPrefix(name, keptPrefix) && of == uint64(s.member.Joined().Cluster) && 0 < run.size && run.size <= cluster.ChunkSize
+	return run, err == nil && strings.HasPrefix(name, keptPrefix) && of == uint64(k.s.member.Joined().Cluster) && 0 < run.size && run.size <= cluster.ChunkSize
 }
 
 // applyKeeping gives the replica a chunk once the blocks that it spoils are in files. Later changes wait for it there.
 func (u *unit) applyKeeping(change replica.Change, spoilt store.Mask, call *link.Request) {
 	defer change.Data.Release()
-	if err := u.s.keep(keptRun{u.id, u.record().Accepted, change.Offset, cluster.ChunkSize}, spoilt); err != nil {
+	if err := u.s.kept.keep(keptRun{u.id, u.record().Accepted, change.Offset, cluster.ChunkSize}, spoilt); err != nil {
 		u.s.log.Warn("a resync cannot go on until it has kept the blocks that the primary cannot read", "unit", u.id, "offset", change.Offset, "error", err)
 		call.Reply(wire.NoSession, nil, buf.Buf{})
 		return
@@ -99,7 +106,7 @@ func (u *unit) keepDoomed(doomed []unprovenBlock) error {
 			blocks.Set(doomed[0].number)
 		}
 		run := keptRun{u.id, u.record().Accepted, chunk * cluster.ChunkSize, cluster.ChunkSize}
-		if err := u.s.writeKept(run, content, blocks); err != nil {
+		if err := u.s.kept.write(run, content, blocks); err != nil {
 			return err
 		}
 	}
@@ -107,13 +114,14 @@ func (u *unit) keepDoomed(doomed []unprovenBlock) error {
 }
 
 // keep writes what can be read of some blocks of a chunk to files.
-func (s *Server) keep(chunk keptRun, blocks store.Mask) error {
+func (k *keptFiles) keep(chunk keptRun, blocks store.Mask) error {
+	s := k.s
 	for attempts := (retries{}); ; {
 		data, bad, err := s.readPromptly(s.store.Read, chunk.unit, chunk.offset, chunk.size)
 		if err != nil {
 			return err
 		}
-		err = s.writeKept(chunk, data.B, blocks.Without(bad.Blocks))
+		err = k.write(chunk, data.B, blocks.Without(bad.Blocks))
 		data.Release()
 		blocks = blocks.And(bad.Failed)
 		pause, again := attempts.next(s.settings().StallAfter) // the primary has been asking for them for longer
@@ -126,55 +134,56 @@ func (s *Server) keep(chunk keptRun, blocks store.Mask) error {
 	}
 }
 
-func (s *Server) writeKept(chunk keptRun, content []byte, blocks store.Mask) error {
-	if err := s.kept.turn.Acquire(s.ctx, 1); err != nil {
+func (k *keptFiles) write(chunk keptRun, content []byte, blocks store.Mask) error {
+	s := k.s
+	if err := k.turn.Acquire(s.ctx, 1); err != nil {
 		return err
 	}
-	defer s.kept.turn.Release(1)
+	defer k.turn.Release(1)
 	for first, n := range blocks.Runs() {
 		data := content[first*cluster.BlockSize:][:n*cluster.BlockSize]
-		name := s.keptName(keptRun{chunk.unit, chunk.history, chunk.offset + int64(first)*cluster.BlockSize, len(data)}, data)
+		name := k.name(keptRun{chunk.unit, chunk.history, chunk.offset + int64(first)*cluster.BlockSize, len(data)}, data)
 		if earlier, err := disk.ReadFile(s.fs, name); err == nil && bytes.Equal(earlier, data) {
 			continue // many files can take longer than a session lasts, so the next one must not begin again
 		}
-		if s.store.Usage().Full && s.kept.count.Load() >= keptWhenFull {
+		if s.store.Usage().Full && k.count.Load() >= keptWhenFull {
 			return store.ErrNoSpace
 		}
 		if err := disk.WriteFile(s.fs, name, data); err != nil {
 			return err
 		}
-		s.kept.count.Add(1)
+		k.count.Add(1)
+		k.clearing.WakeIn(clearKeptEvery)
 		s.log.Warn("the primary cannot read some blocks; a stale copy's, which may be old, are kept in a file", "file", name)
 	}
 	return s.fs.SyncDir() // an earlier process may have ended before it did that
 }
 
-// findKept counts the files before the first report, which would otherwise deny them.
-func (s *Server) findKept() error {
-	names, err := s.fs.List()
+// find counts the files before the first report, which would otherwise deny them.
+func (k *keptFiles) find() error {
+	names, err := k.s.fs.List()
 	for _, name := range names {
 		if strings.HasPrefix(name, keptPrefix) {
-			s.kept.count.Add(1)
+			k.count.Add(1)
 		}
 	}
 	return err
 }
 
-// clearKept counts this cluster's files, and deletes those that are needless.
+// clear counts this cluster's files, and deletes those that are needless.
 // So is one that a crash left half written: the resync had yet to overwrite its blocks.
-func (s *Server) clearKept() {
-	for err := s.clearKeptOnce(); wait.Sleep(s.ctx, clearKeptEvery); {
-		if err != nil || s.kept.count.Load() > 0 {
-			err = s.clearKeptOnce()
-		}
+func (k *keptFiles) clear() {
+	if err := k.clearOnce(); err != nil || k.count.Load() > 0 {
+		k.clearing.WakeIn(clearKeptEvery)
 	}
 }
 
-func (s *Server) clearKeptOnce() error {
-	if err := s.kept.turn.Acquire(s.ctx, 1); err != nil {
+func (k *keptFiles) clearOnce() error {
+	s := k.s
+	if err := k.turn.Acquire(s.ctx, 1); err != nil {
 		return err
 	}
-	defer s.kept.turn.Release(1)
+	defer k.turn.Release(1)
 	names, err := s.fs.List()
 	if err != nil {
 		return err
@@ -182,19 +191,20 @@ func (s *Server) clearKeptOnce() error {
 	var count int64
 	for _, name := range names {
 		whole, halfWritten := strings.CutSuffix(name, ".tmp")
-		run, ok := s.parseKept(whole)
-		if ok && (halfWritten || s.needless(run)) {
+		run, ok := k.parse(whole)
+		if ok && (halfWritten || k.needless(run)) {
 			err = errors.Join(err, s.fs.Remove(name))
 		} else if ok {
 			count++
 		}
 	}
-	s.kept.count.Store(count)
+	k.count.Store(count)
 	return err
 }
 
 // needless reports whether a range's volume is destroyed, or this server can read it from a current copy of its history: it has been fetched, or written anew.
-func (s *Server) needless(run keptRun) bool {
+func (k *keptFiles) needless(run keptRun) bool {
+	s := k.s
 	s.catalog.mu.Lock()
 	destroyed := s.catalog.destroyed.Has(run.unit.Volume())
 	s.catalog.mu.Unlock()
@@ -205,11 +215,12 @@ func (s *Server) needless(run keptRun) bool {
 	if destroyed || u == nil || !look(u, current) {
 		return destroyed
 	}
-	return s.readableInEveryLayer(run) && look(u, current) // a copy that was deleted meanwhile reads as zeros
+	return k.readableInEveryLayer(run) && look(u, current) // a copy that was deleted meanwhile reads as zeros
 }
 
 // readableInEveryLayer goes from the top, since a merge may move the blocks down at any time, and their layer's number is reused.
-func (s *Server) readableInEveryLayer(run keptRun) bool {
+func (k *keptFiles) readableInEveryLayer(run keptRun) bool {
+	s := k.s
 	_, inUnit := cluster.SplitOffset(run.offset)
 	for _, l := range slices.Backward(s.store.Layers(run.unit).Layers.WithBottom()) {
 		data, bad, err := s.readPromptly(s.store.Read, run.unit, l.Number.At(inUnit), run.size)

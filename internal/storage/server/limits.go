@@ -33,12 +33,15 @@ func (u *unit) nameLimit(l replica.NameLimit) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.waiting = append(all.waiting, l); len(all.waiting) == 1 {
-		u.s.spawn(u.s.nameLimits)
+		gather := u.s.asker.batches.gatherer(gatherLimits)
+		u.s.spawn(func() {
+			gather()
+			u.s.nameLimits()
+		})
 	}
 }
 
 func (s *Server) nameLimits() {
-	time.Sleep(gatherLimits)
 	s.asker.limits.mu.Lock()
 	gathered := s.asker.limits.waiting
 	s.asker.limits.waiting = nil

@@ -81,5 +81,6 @@ func (s *Server) Collector() prometheus.Collector {
 	gauge("deputy_log_bytes", "Of those, bytes in the logs that it keeps as a deputy.", s.deputies.files.Bytes)
 	gauge("capacity_bytes", "Bytes that may be stored.", func() int64 { return s.store.Usage().Capacity })
 	gauge("tail_bytes", "Memory for recent writes that another copy may lack.", s.tails.bytes.Load)
+	registry.MustRegister(s.phases.Collector("causeway_server", phasesHelp))
 	return registry
 }

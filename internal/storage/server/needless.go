@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"causeway/internal/base/chores"
 	"causeway/internal/base/fifo"
-	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
@@ -50,13 +50,15 @@ type vetting struct {
 
 // vettings are a primary's. They run one at a time.
 type vettings struct {
+	s       *Server
+	vetting chores.Chore
+
 	mu    sync.Mutex
 	all   map[replacedCopy]*vetting
 	queue fifo.Queue[*vetting]
-	wake  chan struct{}
 }
 
-func (vs *vettings) init() { vs.all, vs.wake = map[replacedCopy]*vetting{}, make(chan struct{}, 1) }
+func (vs *vettings) init(s *Server) { vs.s, vs.all = s, map[replacedCopy]*vetting{} }
 
 // ask reports whether a copy's vetting has passed, and otherwise has it go on.
 func (vs *vettings) ask(c replacedCopy) bool {
@@ -71,7 +73,7 @@ func (vs *vettings) ask(c replacedCopy) bool {
 	if !v.passed && !v.queued && !now.Before(v.notBefore) {
 		v.queued = true
 		vs.queue.Push(v)
-		wait.Signal(vs.wake)
+		vs.vetting.Wake()
 	}
 	return v.passed
 }
@@ -105,6 +107,9 @@ func (vs *vettings) forgetLapsed() {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
 	maps.DeleteFunc(vs.all, func(_ replacedCopy, v *vetting) bool { return v.lapsed() })
+	if len(vs.all) > 0 {
+		vs.vetting.WakeIn(vettingLapses)
+	}
 }
 
 // answerNeedless returns the claims to copies that may go: the record lets them, this server
@@ -140,35 +145,25 @@ func (s *Server) servedWithout(c replacedCopy) *unit {
 	return u
 }
 
-// vetReplaced gives the vettings their turns.
-func (s *Server) vetReplaced() {
-	sweep := time.NewTicker(vettingLapses)
-	defer sweep.Stop()
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-sweep.C:
-			s.vettings.forgetLapsed()
-		case <-s.vettings.wake:
-		}
-		for v := s.vettings.pop(); v != nil && s.ctx.Err() == nil; v = s.vettings.pop() {
-			err := s.vet(v)
-			s.vettings.end(v, err == nil)
-			if errors.Is(err, errMayHaveBlocks) || errors.Is(err, errNotKept) {
-				s.log.Warn("a replaced copy is kept", "unit", v.unit, "server", v.on, "chunk", v.next, "error", err)
-			}
+// run gives the vettings their turns.
+func (vs *vettings) run() {
+	for v := vs.pop(); v != nil && vs.s.ctx.Err() == nil; v = vs.pop() {
+		err := vs.vet(v)
+		vs.end(v, err == nil)
+		if errors.Is(err, errMayHaveBlocks) || errors.Is(err, errNotKept) {
+			vs.s.log.Warn("a replaced copy is kept", "unit", v.unit, "server", v.on, "chunk", v.next, "error", err)
 		}
 	}
+	vs.forgetLapsed()
 }
 
 // vet goes on from the chunk at which the last turn ended. It goes down through the layers, as merges move blocks, so that none escapes it.
-func (s *Server) vet(v *vetting) error {
+func (vs *vettings) vet(v *vetting) error {
 	if len(v.left) == 0 {
-		v.startOn(s.store.Layers(v.unit).Layers.WithBottom())
+		v.startOn(vs.s.store.Layers(v.unit).Layers.WithBottom())
 	}
 	for len(v.left) > 0 {
-		if err := s.vetLayer(v); err != nil {
+		if err := vs.vetLayer(v); err != nil {
 			return err
 		}
 		v.startOn(v.left[:len(v.left)-1])
@@ -180,13 +175,14 @@ func (v *vetting) startOn(left cluster.Layers) {
 	v.left, v.next = left, left.Top().At(0)/cluster.ChunkSize
 }
 
-func (s *Server) vetLayer(v *vetting) error {
+func (vs *vettings) vetLayer(v *vetting) error {
+	s := vs.s
 	for chunk := range s.storedChunks(v.unit, v.next) {
 		if store.LayerOf(chunk) != v.left.Top() {
 			break
 		}
 		u := s.servedWithout(v.replacedCopy)
-		if u == nil || !s.vettings.wanted(v) {
+		if u == nil || !vs.wanted(v) {
 			return wire.Busy
 		}
 		v.next = chunk

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"causeway/internal/base/chores"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
@@ -31,27 +32,29 @@ type quorum struct {
 	took atomic.Int64
 	// warned is set from the warning of a late answer until one comes in time.
 	warned atomic.Bool
-	wake   chan struct{}
+
+	asking   chores.Chore
+	inFlight *semaphore.Weighted
 
 	mu        sync.Mutex
 	questions map[*unit]replica.AskQuorum
 }
 
 func (q *quorum) init() {
-	q.wake, q.questions = make(chan struct{}, 1), map[*unit]replica.AskQuorum{}
+	q.inFlight, q.questions = semaphore.NewWeighted(maxQuorumQuestions), map[*unit]replica.AskQuorum{}
 }
 
 func (q *quorum) add(u *unit, question replica.AskQuorum) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.questions[u] = question
-	wait.Signal(q.wake)
+	q.asking.Wake()
 }
 
 func (q *quorum) take() (questions map[*unit]replica.AskQuorum, receipts wire.Receipts) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	wait.Happened(q.wake) // these questions answer it
+	q.asking.Served()
 	questions, q.questions, receipts = q.questions, map[*unit]replica.AskQuorum{}, wire.Receipts{}
 	for u, question := range questions {
 		if question.Receipt != (wire.Receipt{}) {
@@ -71,25 +74,25 @@ func (q *quorum) noteAnswer(took time.Duration) {
 	took = max(min(took, credible), before*3/4)
 	q.took.Store(int64(took))
 	if took >= timing.Cut {
-		wait.Signal(q.wake)
+		q.asking.Wake()
 	}
 }
 
 func (h host) QuorumTook() time.Duration { return time.Duration(h.s.quorum.took.Load()) }
 
-// askQuorums asks one question for all units. The next gathers until that is answered, or late.
-func (s *Server) askQuorums() {
-	inFlight := semaphore.NewWeighted(maxQuorumQuestions)
-	for wait.Happens(s.ctx, s.quorum.wake) && inFlight.Acquire(s.ctx, 1) == nil {
-		turn, endTurn := context.WithTimeout(s.ctx, timing.Routine)
-		questions, receipts := s.quorum.take()
-		s.spawn(func() {
-			defer endTurn()
-			defer inFlight.Release(1)
-			s.askQuorum(questions, receipts)
-		})
-		<-turn.Done()
+// askNextQuorum asks one question for all units. The next gathers until that is answered, or late.
+func (s *Server) askNextQuorum() {
+	if s.quorum.inFlight.Acquire(s.ctx, 1) != nil {
+		return
 	}
+	turn, endTurn := context.WithTimeout(s.ctx, timing.Routine)
+	questions, receipts := s.quorum.take()
+	s.spawn(func() {
+		defer endTurn()
+		defer s.quorum.inFlight.Release(1)
+		s.askQuorum(questions, receipts)
+	})
+	<-turn.Done()
 }
 
 // askQuorum returns no sooner than the next question may be asked.

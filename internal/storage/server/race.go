@@ -18,6 +18,7 @@ import (
 // A server behind a narrow port is never silent, and need not lag: as a primary it makes both secondaries equally late,
 // and gateways soon keep its queue to themselves. So when a gateway says that a write is late, each of the unit's three
 // copies has the other two echo a large body, which a hung disk holds up too. One that loses by far is overdue.
+// Each of two copies races the other against the server that would be its deputy.
 // In an overload, or at the narrow server itself, both are slow, and neither loses.
 
 const (
@@ -32,23 +33,25 @@ var raceBody = make([]byte, 256<<10)
 
 // raceCopies takes the units for which a gateway's writes are late.
 func (s *Server) raceCopies(ids []cluster.UnitID) {
-	races := map[[2]cluster.NodeID][]*unit{}
+	races := map[replica.Rivals][]*unit{}
 	for _, id := range ids {
 		u := s.unit(id)
 		if u == nil {
 			continue
 		}
-		if rec := u.record(); rec.CanSpareOne() && rec.Current(s.id) {
-			others := [2]cluster.NodeID(rec.OtherCopies(s.id))
-			races[others] = append(races[others], u)
+		if rivals := look(u, (*replica.Replica).Rivals); rivals.Servers[1] != 0 {
+			races[rivals] = append(races[rivals], u)
 		}
 	}
-	for others, units := range races {
-		a, b := s.partner(others[0]), s.partner(others[1])
+	for rivals, units := range races {
+		a, b := s.partner(rivals.Servers[0]), s.partner(rivals.Servers[1])
 		if a == nil || b == nil || !s.spares.races.Allow() {
 			continue
 		}
 		s.spawn(func() {
+			if rivals.SecondIsDeputy && !s.spares.ports.test(s.ctx, b)() { // the bodies would choke a bystander, who would pass for dead
+				return
+			}
 			if loser := s.race(a, b); loser != nil {
 				s.foundLate(loser, units)
 			}
@@ -72,15 +75,26 @@ func (s *Server) race(a, b *partner) *partner {
 		return nil
 	}
 	// The wait is counted in sleeps, so that a pause of this process counts against nobody.
-	patience := max(raceTimes*took, host{s}.LagPatience()/2, loser.patience())
-	for waited := time.Since(began); waited < patience; waited += timing.Tick {
+	// The winner's disk may be idle, so the loser's must also be far slower than this server's own.
+	least := max(raceTimes*took, s.spares.pingPatience(), loser.patience())
+	tolerated := loser.tolerated.worst()
+	patience := func() time.Duration { return max(least, raceTimes*max(tolerated, s.watchdog.writeTimes.longest())) }
+	for waited := time.Since(began); waited < patience(); waited += timing.Tick {
 		select {
 		case <-pending:
+			if waited >= least {
+				loser.Tolerate(tolerated)
+			}
 			return nil
-		case <-time.After(min(timing.Tick, patience-waited)):
+		case <-time.After(min(timing.Tick, patience()-waited)):
 		}
 	}
-	s.log.Debug("a partner lost a race", "partner", loser.id, "winner_took", took, "patience", patience)
+	// An operator's long patience ends for a race and for a ping at once. A silent server is left to the ping, which calls the
+	// probers too. A drop that came just before would end the wait that the ping measures, and so put the verdict off.
+	if asked := loser.patience(); asked > timing.Stall && loser.main.Evidence().Unanswered >= max(asked/2, timing.Stall) {
+		return nil
+	}
+	s.log.Debug("a partner lost a race", "partner", loser.id, "winner_took", took, "patience", patience())
 	return loser
 }
 
@@ -89,26 +103,37 @@ func (s *Server) echo(p *partner) <-chan singleflight.Result {
 	return p.echoes.DoChan("", func() (any, error) {
 		ctx, cancel := context.WithTimeout(s.ctx, timing.Retry)
 		defer cancel()
-		began, answer := time.Now(), make(chan wire.Code, 1)
+		began := time.Now()
 		if !p.main.Reach(ctx) { // a silent server is sent no body
 			return time.Since(began), wire.TimedOut
 		}
-		call := p.main.Call(wire.KindRace, nil, buf.Buf{B: raceBody}, func(code wire.Code, _ []byte, _ buf.Buf) { answer <- code })
-		code := wire.TimedOut
-		select {
-		case code = <-answer:
-		case <-ctx.Done():
-			p.main.Cancel(call)
-		}
-		if code != wire.OK {
-			return time.Since(began), code
-		}
-		return time.Since(began), nil
+		err := exchange(ctx, p, raceBody)
+		return time.Since(began), err
 	})
 }
 
-// handleRace answers once the disk has finished a write, if it has any to do.
+// exchange sends a server a body, and waits for one as long.
+func exchange(ctx context.Context, p *partner, body []byte) error {
+	answer := make(chan wire.Code, 1)
+	call := p.main.Call(wire.KindRace, nil, buf.Buf{B: body}, func(code wire.Code, _ []byte, _ buf.Buf) { answer <- code })
+	select {
+	case code := <-answer:
+		if code != wire.OK {
+			return code
+		}
+		return nil
+	case <-ctx.Done():
+		p.main.Cancel(call)
+		return wire.TimedOut
+	}
+}
+
+// handleRace answers once the disk has finished a write, if it has any to do. A shorter body tests only the ports.
 func (s *Server) handleRace(call *link.Request) {
+	if size := len(call.Body.B); size < len(raceBody) {
+		call.Reply(wire.OK, nil, buf.Buf{B: raceBody[:size]})
+		return
+	}
 	syncs := &s.watchdog.syncs
 	finished := syncs.finished.Load()
 	s.spawn(func() {
@@ -119,11 +144,16 @@ func (s *Server) handleRace(call *link.Request) {
 	})
 }
 
+// Tolerate implements replica.Peer. That lapses some seconds after the server has stopped losing races.
+func (p *partner) Tolerate(lag time.Duration) { p.tolerated.note(lag) }
+
 // foundLate has some units ask to go on without a server, and with them all that have lately been written.
 // A client with few requests in flight would otherwise come to one after another, and wait at each.
 func (s *Server) foundLate(p *partner, units []*unit) {
 	p.toldLate.Do(func() { units = append(units, s.tails.listed()...) })
-	for _, u := range units {
-		u.do(func(r *replica.Replica) { r.FoundLate(time.Now(), p.id) })
-	}
+	s.asker.batches.run(func() {
+		for _, u := range units {
+			u.do(func(r *replica.Replica) { r.FoundLate(time.Now(), p.id) })
+		}
+	})
 }

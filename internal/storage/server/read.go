@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/procs"
+	"causeway/internal/base/spent"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
@@ -16,6 +17,7 @@ import (
 // read carries out a replica.Read: at once if the blocks are few and cached, and otherwise in the background.
 func (u *unit) read(q *request) {
 	s := u.s
+	q.trace.Enter(spent.Phase(replica.ForDisk))
 	switch {
 	case q.IO.Op.Writes():
 		s.spawn(func() { u.readCarefully(q) })
@@ -140,7 +142,8 @@ func (u *unit) haveBlocks(q *request, blocks buf.Buf) {
 		blocks.Release()
 	}
 	if inherited := u.replica.Inherited(&q.Request); q.call != nil && !inherited.Empty() {
-		overlay := wire.OverlayOf(&q.IO, q.read.B, func(offset int64) bool { return inherited.Has(store.BlockIn(offset)) })
+		q.Base = u.replica.Layers().Base.Key
+		overlay := wire.OverlayOf(&q.IO, q.read.B, q.Base, func(offset int64) bool { return inherited.Has(store.BlockIn(offset)) })
 		q.read.Release()
 		q.read = buf.Buf{B: overlay}
 	}

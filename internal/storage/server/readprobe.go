@@ -3,7 +3,6 @@ package server
 import (
 	"math/rand/v2"
 
-	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/storage/store"
 )
@@ -12,31 +11,23 @@ import (
 // stopped, and a server that then refuses every request never finds out better. So while reads stand still, it reads
 // some other block. The watchdog counts that like any read, and so finds the disk stopped only if it hangs too.
 
-// doubtReads is called while the disk has reads and finishes none.
-func (s *Server) doubtReads() { wait.Signal(s.watchdog.readDoubt) }
-
-func (s *Server) probeReads() {
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-s.watchdog.readDoubt:
-		}
-		if id, offset, found := s.anyBlock(); found {
-			data, _, _ := s.readPromptly(s.store.Verify, id, offset, cluster.BlockSize) // an error is an answer too
-			data.Release()
-		}
+// probeReads is woken while the disk has reads and finishes none.
+func (d *hangDetector) probeReads() {
+	s := d.s
+	if id, offset, found := anyBlock(s.store); found {
+		data, _, _ := s.readPromptly(s.store.Verify, id, offset, cluster.BlockSize) // an error is an answer too
+		data.Release()
 	}
 }
 
 // anyBlock picks a block that is stored, since a hole needs no disk.
-func (s *Server) anyBlock() (id cluster.UnitID, offset int64, found bool) {
-	units := s.store.Units()
+func anyBlock(st *store.Store) (id cluster.UnitID, offset int64, found bool) {
+	units := st.Units()
 	for _, i := range rand.Perm(len(units)) {
-		for region := range s.store.Regions(units[i]) {
+		for region := range st.Regions(units[i]) {
 			for _, n := range rand.Perm(store.RegionChunks) {
 				chunk := region*store.RegionChunks + int64(n)
-				_, blocks, _ := s.store.Chunk(units[i], chunk) // a failed store answers at once
+				_, blocks, _ := st.Chunk(units[i], chunk) // a failed store answers at once
 				for first, count := range blocks.Runs() {
 					return units[i], chunk*cluster.ChunkSize + int64(first+rand.N(count))*cluster.BlockSize, true
 				}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"causeway/internal/base/chores"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -44,13 +45,20 @@ type receiptHolders struct {
 type receiptHolder struct {
 	gateway cluster.NodeID // zero if there is none
 	owed    wire.Receipts  // not yet sent
-	wake    chan struct{}
+
+	s       *Server
+	storing chores.Chore
+	// Only that uses these.
+	appointed            *cluster.Node
+	patience             holderPatience
+	repeatAt, reviewedAt time.Time // the first is zero while the log has every receipt
 }
 
-func (ks *receiptHolders) init() {
+func (ks *receiptHolders) init(s *Server) {
 	ks.order = maphash.MakeSeed()
 	for i := range ks.each {
-		ks.each[i] = receiptHolder{owed: wire.Receipts{}, wake: make(chan struct{}, 1)}
+		k := &ks.each[i]
+		k.s, k.owed, k.reviewedAt = s, wire.Receipts{}, time.Now()
 	}
 }
 
@@ -60,7 +68,7 @@ func (ks *receiptHolders) owe(id cluster.UnitID, receipt wire.Receipt) {
 	defer ks.mu.Unlock()
 	for i := range ks.each {
 		ks.each[i].owed.Raise(id, receipt)
-		wait.Signal(ks.each[i].wake)
+		ks.each[i].storing.Wake()
 	}
 }
 
@@ -92,55 +100,45 @@ func (ks *receiptHolders) appoint(k *receiptHolder, after *cluster.Node, gateway
 	return next
 }
 
-// changeHolder appoints a gateway, and has it dialled, so that the next receipt does not wait for a handshake.
-func (s *Server) changeHolder(k *receiptHolder, was, after *cluster.Node, among []*cluster.Node) *cluster.Node {
-	next := s.receiptHolders.appoint(k, after, among)
+// change appoints a gateway, and has it dialled, so that the next receipt does not wait for a handshake.
+func (k *receiptHolder) change(after *cluster.Node, among []*cluster.Node) {
+	was, next := k.appointed, k.s.receiptHolders.appoint(k, after, among)
 	if next != nil && (was == nil || next.ID != was.ID || next.Joined != was.Joined) {
-		s.link.Peer(next.Name, link.Main).Probe()
+		k.s.link.Peer(next.Name, link.Main).Probe()
 	}
-	return next
+	k.appointed = next
 }
 
-// storeReceipts keeps one receipt holder up to date, with one message in flight for all the units.
-func (s *Server) storeReceipts(k *receiptHolder) {
-	var gateway *cluster.Node
-	var again <-chan time.Time
-	var patience holderPatience
-	review := time.NewTicker(reviewHolders)
-	defer review.Stop()
-	for {
-		repeat := false
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-k.wake:
-		case <-again:
-			again, repeat = nil, true
-		case <-review.C:
-			if again == nil {
-				gateway = s.changeHolder(k, gateway, nil, s.gatewaysUp())
-			}
+// store brings one receipt holder up to date, with one message in flight for all the units.
+func (k *receiptHolder) store() {
+	s := k.s
+	if k.repeatAt.IsZero() && time.Since(k.reviewedAt) >= reviewHolders {
+		k.change(nil, s.gatewaysUp())
+	}
+	k.reviewedAt = time.Now()
+	receipts := s.receiptHolders.take(k)
+	if !k.repeatAt.IsZero() && time.Until(k.repeatAt) <= 0 {
+		k.repeatAt = time.Time{}
+		s.addUnlogged(receipts)
+	}
+	for len(receipts) > 0 && s.ctx.Err() == nil {
+		if k.repeatAt.IsZero() {
+			k.repeatAt = time.Now().Add(storeAgain)
 		}
-		receipts := s.receiptHolders.take(k)
-		if repeat {
-			s.addUnlogged(receipts)
+		if k.appointed != nil {
+			if s.storeWith(k.appointed, receipts, k.patience.wait(time.Now())) {
+				break
+			}
+			k.patience.failed(time.Now())
 		}
-		for len(receipts) > 0 && s.ctx.Err() == nil {
-			if again == nil {
-				again = time.After(storeAgain)
-			}
-			if gateway != nil {
-				if s.storeWith(gateway, receipts, patience.wait(time.Now())) {
-					break
-				}
-				patience.failed(time.Now())
-			}
-			if gateway = s.changeHolder(k, gateway, gateway, s.answeringGateways()); gateway == nil {
-				wait.Sleep(s.ctx, holderWait)
-			}
-			receipts = s.receiptHolders.take(k)
-			s.addUnlogged(receipts)
+		if k.change(k.appointed, s.answeringGateways()); k.appointed == nil {
+			wait.Sleep(s.ctx, holderWait)
 		}
+		receipts = s.receiptHolders.take(k)
+		s.addUnlogged(receipts)
+	}
+	if !k.repeatAt.IsZero() {
+		k.storing.WakeIn(time.Until(k.repeatAt))
 	}
 }
 

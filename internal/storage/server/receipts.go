@@ -51,23 +51,16 @@ func (a *unanswered) gateways() []cluster.NodeID {
 
 // gatherReceipts asks the gateways about the copies that are in doubt, many at a time.
 func (s *Server) gatherReceipts() {
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-s.doubts:
+	doubted := map[*unit]int{}
+	for _, u := range s.allUnits() {
+		u.mu.Lock()
+		if u.doubt != 0 {
+			doubted[u], u.doubt = u.doubt, 0
 		}
-		doubted := map[*unit]int{}
-		for _, u := range s.allUnits() {
-			u.mu.Lock()
-			if u.doubt != 0 {
-				doubted[u], u.doubt = u.doubt, 0
-			}
-			u.mu.Unlock()
-		}
-		if len(doubted) > 0 {
-			s.spawn(func() { s.askGateways(doubted) })
-		}
+		u.mu.Unlock()
+	}
+	if len(doubted) > 0 {
+		s.spawn(func() { s.askGateways(doubted) })
 	}
 }
 

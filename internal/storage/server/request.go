@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/procs"
+	"causeway/internal/base/spent"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/cluster/writers"
@@ -22,6 +23,7 @@ type request struct {
 	guard guard
 	// awaits is set for a request that is refused with wire.AwaitsCopy.
 	awaits bool
+	trace  *spent.Trace
 }
 
 // bytesPerHalf is about the memory that an Incomplete unit takes for each half chunk of a trim.
@@ -79,6 +81,9 @@ func (s *Server) noteSize(bytes int64) {
 func (s *Server) answer(u *unit, q *request) {
 	var space [wire.TimedSize + 1 + len(q.Sessions)*wire.SessionSize + wire.TrailerSize]byte
 	header, body := space[:0], buf.Buf{}
+	if q.Code == wire.OK && q.Base != 0 && !q.IO.ReadsBases {
+		q.Code = wire.NeedsParent
+	}
 	if q.Code == wire.OK && q.IO.Scheduled {
 		timed := u.timed(q)
 		header = timed.Append(header)
@@ -90,6 +95,8 @@ func (s *Server) answer(u *unit, q *request) {
 	switch {
 	case q.Code == wire.OK && missed && !q.IO.Op.Writes(), q.Code == wire.Rejudge:
 		q.Code, header = wire.Rejudge, wire.Marshal(news)
+	case q.Code == wire.NeedsParent:
+		header = wire.AppendBase(header, q.Base)
 	case q.Code == wire.Stale:
 		header = wire.Marshal(q.Record)
 	case q.Code == wire.Displaced && q.NeverLanded:
@@ -108,6 +115,7 @@ func (s *Server) answer(u *unit, q *request) {
 		s.receiptHolders.owe(q.IO.Unit, q.Receipt)
 	}
 	s.counts.add(q)
+	q.trace.End()
 	q.call.Reply(q.Code, header, body)
 	q.read.Release()
 	if q.call, q.read = nil, (buf.Buf{}); q.Forgotten() {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"causeway/internal/base/chores"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/storage/resync"
@@ -23,56 +24,61 @@ const (
 	maxSuspects     = 64
 )
 
-// scrub checks all copies of every chunk that this server is primary for,
-// spread evenly over ScrubEvery. Each pass takes a new random order, of the units
-// and within each, so frequent restarts starve no chunk.
-func (s *Server) scrub() {
-	var owed float64 // chunks
-	for wait.Sleep(s.ctx, scrubNap) {
-		units := shuffled(s.allUnits())
-		chunks, counted := s.countChunks(units), time.Now()
-		reckoned := counted
-		skipped, cause := 0, error(nil)
-		for u, chunk := range s.chunksToScrub(units) {
-			for owed < 1 {
-				if !wait.Sleep(s.ctx, scrubNap) {
-					return
-				}
-				if time.Since(counted) >= s.settings().ScrubEvery/scrubRecounts {
-					chunks, counted = max(chunks, s.countChunks(units)), time.Now()
-				}
-				pass := max(chunks, 1, float64((s.store.Usage().Used-s.shards.Bytes())/cluster.ChunkSize))
-				owed += pass * float64(time.Since(reckoned)) / float64(s.settings().ScrubEvery)
-				reckoned = time.Now()
+// scrubber finds bad blocks before a client does.
+type scrubber struct {
+	s                            *Server
+	passing, indexing, repairing chores.Chore
+
+	owed           float64 // chunks that the passes are behind by
+	indexCheckedAt time.Time
+	suspects       chan suspect // chunks to scrub ahead of their turn
+}
+
+// pass checks all copies of every chunk that this server is primary for, spread evenly over ScrubEvery.
+// Each takes a new random order, of the units and within each, so frequent restarts starve no chunk.
+func (sc *scrubber) pass() {
+	s := sc.s
+	units := shuffled(s.allUnits())
+	chunks, counted := sc.countChunks(units), time.Now()
+	reckoned := counted
+	skipped, cause := 0, error(nil)
+	for u, chunk := range sc.chunks(units) {
+		for sc.owed < 1 {
+			if !wait.Sleep(s.ctx, scrubNap) {
+				return
 			}
-			owed = min(owed, max(chunks, 1)) - 1
-			if s.unit(u.id) != u {
-				continue
+			if time.Since(counted) >= s.settings().ScrubEvery/scrubRecounts {
+				chunks, counted = max(chunks, sc.countChunks(units)), time.Now()
 			}
-			if err := u.scrubChunk(chunk); err != nil {
-				skipped, cause = skipped+1, err
-			}
+			pass := max(chunks, 1, float64((s.store.Usage().Used-s.shards.Bytes())/cluster.ChunkSize))
+			sc.owed += pass * float64(time.Since(reckoned)) / float64(s.settings().ScrubEvery)
+			reckoned = time.Now()
 		}
-		if skipped > 0 && s.ctx.Err() == nil {
-			s.log.Warn("this pass of the scrub could not check some chunks", "chunks", skipped, "last error", cause)
+		sc.owed = min(sc.owed, max(chunks, 1)) - 1
+		if s.unit(u.id) != u {
+			continue
 		}
+		if err := u.scrubChunk(chunk); err != nil {
+			skipped, cause = skipped+1, err
+		}
+	}
+	if skipped > 0 && s.ctx.Err() == nil {
+		s.log.Warn("this pass of the scrub could not check some chunks", "chunks", skipped, "last error", cause)
 	}
 }
 
-func (s *Server) countChunks(units []*unit) (n float64) {
-	for range s.chunksToScrub(units) {
+func (sc *scrubber) countChunks(units []*unit) (n float64) {
+	for range sc.chunks(units) {
 		n++
 	}
 	return n
 }
 
-// scrubIndex checks the files that only a start would otherwise read.
-func (s *Server) scrubIndex() {
-	for last := time.Now(); wait.Sleep(s.ctx, scrubNap); {
-		if time.Since(last) >= min(s.settings().ScrubEvery, indexScrubEvery) {
-			s.store.CheckIndex()
-			last = time.Now()
-		}
+// checkIndex checks the files that only a start would otherwise read, if that is due.
+func (sc *scrubber) checkIndex() {
+	if time.Since(sc.indexCheckedAt) >= min(sc.s.settings().ScrubEvery, indexScrubEvery) {
+		sc.s.store.CheckIndex()
+		sc.indexCheckedAt = time.Now()
 	}
 }
 
@@ -89,7 +95,8 @@ func (u *unit) scrubChunk(chunk int64) error {
 // Beyond maxSuspects it does nothing: a later read or pass will meet the same blocks.
 func (u *unit) suspectChunk(offset int64) {
 	select {
-	case u.s.suspects <- suspect{u, offset / cluster.ChunkSize}:
+	case u.s.scrubber.suspects <- suspect{u, offset / cluster.ChunkSize}:
+		u.s.scrubber.repairing.Wake()
 	default:
 	}
 }
@@ -99,21 +106,18 @@ type suspect struct {
 	chunk int64
 }
 
-func (s *Server) scrubSuspects() {
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case c := <-s.suspects:
-			if err := c.u.scrubChunk(c.chunk); err != nil && s.ctx.Err() == nil {
-				s.log.Warn("a read failed, and its chunk could not be repaired", "unit", c.u.id, "chunk", c.chunk, "error", err)
-			}
+func (sc *scrubber) repairSuspects() {
+	for ctx := sc.s.ctx; len(sc.suspects) > 0 && ctx.Err() == nil; {
+		c := <-sc.suspects
+		if err := c.u.scrubChunk(c.chunk); err != nil && ctx.Err() == nil {
+			sc.s.log.Warn("a read failed, and its chunk could not be repaired", "unit", c.u.id, "chunk", c.chunk, "error", err)
 		}
 	}
 }
 
-// chunksToScrub lists the stored chunks of the units that this server leads. It holds one region's list at a time.
-func (s *Server) chunksToScrub(units []*unit) iter.Seq2[*unit, int64] {
+// chunks lists the stored chunks of the units that this server leads. It holds one region's list at a time.
+func (sc *scrubber) chunks(units []*unit) iter.Seq2[*unit, int64] {
+	s := sc.s
 	return func(yield func(*unit, int64) bool) {
 		for _, u := range units {
 			if !u.ledBy(s.id) {

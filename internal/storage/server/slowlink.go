@@ -43,7 +43,7 @@ func (s *Server) tellAwaited(id cluster.NodeID) {
 }
 
 func (s *Server) handleAwaited(call *link.Request) {
-	wait.Signal(s.speed.linkDoubt)
+	s.speed.doubt(&s.speed.ofLink)
 	call.Reply(wire.OK, nil, buf.Buf{})
 }
 

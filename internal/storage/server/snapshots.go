@@ -175,11 +175,15 @@ func (s *Server) answerInherits(_ context.Context, _ cluster.Identity, q wire.Fl
 	if u == nil {
 		return 0, wire.Busy
 	}
-	first, err := s.firstInherited(q.Unit, q.From, q.To, u.record().LostEnd())
-	if err != nil {
+	rec := u.record()
+	end := min(q.To, max(rec.Inherited, s.store.Layers(q.Unit).Inherited)) // a unit that had nothing to shed has no base
+	switch first, err := s.firstInherited(q.Unit, q.From, end, rec.LostEnd()); {
+	case err != nil:
 		return 0, wire.Invalid
+	case first < end:
+		return first, wire.OK
 	}
-	return first, wire.OK
+	return q.To, wire.OK
 }
 
 // commit is the waiter of a replica.Committed. Nobody need wait for it.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,6 +34,9 @@ type spares struct {
 	// usualChange is the median time in which their followers answer a change.
 	usualChange median.Steady
 	races       *rate.Limiter
+	ports       ports
+	// toldOfSilenceUntil is when the last hint of a silent primary lapses, on the adviser's clock.
+	toldOfSilenceUntil atomic.Int64
 }
 
 func (sp *spares) init() { sp.races = rate.NewLimiter(raceRate, raceBurst) }
@@ -62,12 +66,17 @@ func (p *partner) Overdue() bool {
 	case asked > timing.Stall && e.Unanswered < asked:
 		return false
 	}
-	return e.Mute || e.MissedPing() && e.Unanswered >= p.spares.pingPatience()
+	return e.MissedPing() && e.Unanswered >= p.spares.pingPatience() // a machine that hiccups has a mute kernel too
 }
 
 func (p *partner) Wavers() bool {
 	e := p.main.Evidence()
-	return e.Excuse >= leastWavering && e.Unanswered < e.Excuse && !e.Mute && !p.refuses.Load()
+	if e.Excuse < leastWavering || e.Unanswered >= e.Excuse || e.Mute || p.refuses.Load() {
+		return false
+	}
+	s := p.standIn.s
+	deputy := s.partner(p.Deputy())
+	return deputy == nil || !p.spares.ports.areWide(s.ctx, deputy) // otherwise it has only had hiccups
 }
 
 // watchPing runs when a server misses a ping. While that server is overdue, the units that wait for it look at
@@ -98,17 +107,20 @@ func (s *Server) watchPing(n *cluster.Node, p *partner) {
 	}
 }
 
-// stepWaiting has the units that clients wait for, and that may drop a server's copy quickly, look at their rules. It reports whether there are any.
+// stepWaiting has the units that may drop a server's copy quickly look at their rules, if clients wait for them or soon will.
+// It reports whether there are any.
 func (s *Server) stepWaiting(id cluster.NodeID) (some bool) {
 	w := &s.watchdog
 	w.mu.Lock()
 	units := slices.Clone(w.units)
 	w.mu.Unlock()
-	for _, u := range units {
-		if rec := u.record(); rec.MayDropQuickly() && rec.Current(id) {
-			u.do(func(r *replica.Replica) { r.Step(time.Now()) })
-			some = true
+	s.asker.batches.run(func() {
+		for _, u := range append(units, s.tails.listed()...) {
+			if rec := u.record(); rec.MayDropQuickly() && rec.Current(id) {
+				u.do(func(r *replica.Replica) { r.Step(time.Now()) })
+				some = true
+			}
 		}
-	}
+	})
 	return some
 }

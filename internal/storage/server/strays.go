@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
@@ -55,7 +54,7 @@ func (s *Server) findStrays() {
 	for _, id := range s.storedUnits() {
 		s.strays[id] = stray{origin: s.foundOrigin(id)}
 	}
-	wait.Signal(s.strayed)
+	s.settling.Wake()
 }
 
 // leave ends a replica for which the log has no place.
@@ -71,7 +70,7 @@ func (u *unit) leave() {
 	s.droppedIn[u.id] = rec.Epoch
 	if !blank {
 		s.strays[u.id] = stray{origin: u.origin, rec: rec, unsettled: !u.replica.Settled()}
-		wait.Signal(s.strayed)
+		s.settling.Wake()
 	}
 }
 
@@ -107,21 +106,14 @@ func (s *Server) dropData(id cluster.UnitID) {
 // settleStrays deletes each stray that is needless, and has the log quarantine the others.
 // The record that says so gives the copy a replica again.
 func (s *Server) settleStrays() {
-	for ; s.ctx.Err() == nil; wait.Sleep(s.ctx, time.Second) {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-s.strayed:
-		}
-		s.dropNeedless()
-		// The answer also tells of a permission that has been taken back, or of a new primary to ask.
-		for claims := range slices.Chunk(s.strayClaims(), straysTogether) {
-			wait.Signal(s.strayed) // to look again, whatever the answer
-			ctx, cancel := context.WithTimeout(s.ctx, wire.ChangeWait)
-			changed, _ := s.member.Change(ctx, wire.Change{Kind: wire.SetAside, Claims: claims})
-			cancel()
-			s.adoptAnswer(changed)
-		}
+	s.dropNeedless()
+	// The answer also tells of a permission that has been taken back, or of a new primary to ask.
+	for claims := range slices.Chunk(s.strayClaims(), straysTogether) {
+		s.settling.Wake() // to look again, whatever the answer
+		ctx, cancel := context.WithTimeout(s.ctx, wire.ChangeWait)
+		changed, _ := s.member.Change(ctx, wire.Change{Kind: wire.Quarantine, Claims: claims})
+		cancel()
+		s.adoptAnswer(changed)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"causeway/internal/base/wait"
+	"causeway/internal/base/chores"
 	"causeway/internal/storage/replica"
 )
 
@@ -19,8 +19,8 @@ const (
 
 // tails knows which units have a tail, so that a sweep visits no others.
 type tails struct {
-	bytes atomic.Int64
-	wake  chan struct{}
+	bytes    atomic.Int64
+	sweeping chores.Chore
 
 	mu    sync.Mutex // taken after a unit's
 	units []*unit
@@ -30,7 +30,11 @@ type tails struct {
 type unitTail struct {
 	bytes  int
 	listed bool
+	// writtenFor is the number of sweeps for which it still counts as written lately.
+	writtenFor int
 }
+
+func (t *unitTail) noteWrite() { t.writtenFor = 2 }
 
 // unitHost is the replica.Host of one unit.
 type unitHost struct {
@@ -44,6 +48,8 @@ func (h unitHost) HoldTail(bytes int) bool {
 	return h.s.tails.bytes.Add(int64(bytes)) > maxTails*h.s.link.MayHoldBack()
 }
 
+func (h unitHost) WrittenLately() bool { return h.u.tail.listed && h.u.tail.writtenFor > 0 }
+
 func (h host) TailsAreLarge() bool { return h.s.tails.bytes.Load() > largeTails*h.s.link.MayHoldBack() }
 
 func (h host) NoteReplay(bytes int) {
@@ -51,16 +57,16 @@ func (h host) NoteReplay(bytes int) {
 	h.s.counts.replayedBytes.Add(uint64(bytes))
 }
 
-// list has a unit swept once, if it has a tail. The caller holds the unit's lock.
+// list has a unit swept once, if it has a tail or has been written lately. The caller holds the unit's lock.
 func (t *tails) list(u *unit) {
-	if u.tail.listed || u.tail.bytes == 0 {
+	if u.tail.listed || u.tail.bytes == 0 && u.tail.writtenFor == 0 {
 		return
 	}
 	u.tail.listed = true
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.units = append(t.units, u)
-	wait.Signal(t.wake)
+	t.sweeping.Wake()
 }
 
 // listed returns the units that have been written in the last second or two.
@@ -70,29 +76,17 @@ func (t *tails) listed() []*unit {
 	return slices.Clone(t.units)
 }
 
-// sweepTails sleeps while there is none.
-func (s *Server) sweepTails() {
-	t := &s.tails
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-t.wake:
-		}
-		if !wait.Sleep(s.ctx, sweepEvery) {
-			return
-		}
-		t.mu.Lock()
-		units := t.units
-		t.units = nil
-		t.mu.Unlock()
-		for _, u := range units {
-			u.do(func(r *replica.Replica) {
-				r.Sweep()
-				u.tail.listed = false
-				t.list(u)
-			})
-		}
+func (t *tails) sweep() {
+	t.mu.Lock()
+	units := t.units
+	t.units = nil
+	t.mu.Unlock()
+	for _, u := range units {
+		u.do(func(r *replica.Replica) {
+			r.Sweep()
+			u.tail.listed, u.tail.writtenFor = false, max(u.tail.writtenFor-1, 0)
+			t.list(u)
+		})
 	}
 }
 

@@ -206,13 +206,13 @@ func (s *Server) burst(ctx context.Context, trial wire.Trial, except cluster.Nod
 		var f disk.File
 		// A full disk must be able to show that it is quick again, so the space may come from the store's reserve.
 		err = s.store.Reserved(ctx, func() (err error) {
-			f, err = s.speed.fs.Create(burstFile)
+			f, err = s.fs.Create(burstFile)
 			return err
 		})
 		if err != nil {
 			return work, err
 		}
-		defer func() { _, _ = f.Close(), s.speed.fs.Remove(burstFile) }()
+		defer func() { _, _ = f.Close(), s.fs.Remove(burstFile) }()
 		step = func() error { return writeAndSync(f, data.B) }
 		err = s.store.Reserved(ctx, step) // the first also gives the file its blocks
 		if trial.Reads {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
-	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/member"
@@ -36,6 +35,8 @@ type unit struct {
 	origin  origin
 	tail    unitTail
 	need    fair.Need // of its last writer
+	traced  traced
+	usedAt  time.Duration // on the adviser's clock: when it last had a part in a client's request, or zero
 
 	// told is a receipt that most managers are known to have.
 	told wire.Receipt
@@ -47,7 +48,7 @@ type unit struct {
 
 func newUnit(s *Server, rec *replica.Record) *unit {
 	u := &unit{s: s, id: rec.ID}
-	st := &unitStore{s.store, s, &u.entry, &u.changedBefore, u.durable}
+	st := &unitStore{s.store, s, &u.entry, &u.tail, &u.changedBefore, u.durable}
 	u.replica = replica.New(replica.Config{Self: s.id, Joined: s.joined, Host: unitHost{host{s}, u}, Store: st}, rec)
 	return u
 }
@@ -66,6 +67,7 @@ func (u *unit) flush() {
 	for out := u.replica.Next(); out != nil; out = u.replica.Next() {
 		u.perform(out)
 	}
+	u.traced.update(u.replica)
 	u.s.activeUnits.note(u)
 	if u.replica.NeedsGateways() {
 		u.s.gatewaysNeeded.set()
@@ -130,7 +132,7 @@ func (u *unit) perform(out replica.Output) {
 		u.nameLimit(out)
 	case replica.AskGateways:
 		u.doubt = out.Round
-		wait.Signal(s.doubts)
+		s.doubts.Wake()
 	case replica.Probe:
 		s.probe(s.partner(out.To))
 	case replica.ProbeBulk:
@@ -215,7 +217,7 @@ func (u *unit) durable(err error) {
 	if err != nil {
 		return
 	}
-	u.s.watchdog.syncs.finished.Add(1)
+	u.s.watchdog.endWrite()
 	u.mu.Lock()
 	u.replica.Durable()
 	u.unlock()
@@ -226,6 +228,7 @@ type unitStore struct {
 	*store.Store
 	s             *Server
 	entry         *entry
+	tail          *unitTail
 	changedBefore *member.Round
 	done          func(error)
 }
@@ -243,6 +246,9 @@ func (st *unitStore) Submit(op store.Op) wire.Code {
 	st.s.watchdog.beginWrite()
 	if op.Head != (cluster.Head{}) && !st.s.neverPutBack {
 		*st.changedBefore = st.s.countRounds.NextRound()
+	}
+	if op.Writer.Generation != 0 {
+		st.tail.noteWrite()
 	}
 	if op.PendingReplicas != nil {
 		st.entry.outdated = true

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"causeway/internal/base/chores"
 	"causeway/internal/base/fifo"
-	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
@@ -30,12 +30,14 @@ type watchdog struct {
 	// Lately, this process has been woken so late, its disk has paused so long, and its followers have.
 	late, diskPauses, followerPauses pauses
 	// ownWaits are the times for which its disk has stood still, even if it still does, or has left a write behind.
-	ownWaits pauses
+	ownWaits   pauses
+	writeTimes writeTimes
 
-	awake     atomic.Bool
-	wake      chan struct{}
-	readDoubt chan struct{} // wakes probeReads
-	lateRead  chan struct{} // wakes judgeSpeed
+	// awake spares each write the chore's lock.
+	awake    atomic.Bool
+	ticking  chores.Chore
+	tickedAt time.Time // only a tick uses it
+	speed    *speed
 
 	mu    sync.Mutex
 	units []*unit
@@ -105,14 +107,16 @@ func (w *watchdog) tickUnits() {
 // rouse asks for one more tick.
 func (w *watchdog) rouse() {
 	if !w.awake.Load() && !w.awake.Swap(true) {
-		wait.Signal(w.wake)
+		w.ticking.Wake()
 	}
 }
 
 func (w *watchdog) beginWrite() {
-	w.syncs.started.Add(1)
+	w.writeTimes.begin(w.syncs.started.Add(1))
 	w.rouse()
 }
+
+func (w *watchdog) endWrite() { w.writeTimes.end(w.syncs.finished.Add(1)) }
 
 func (w *watchdog) beginRead() time.Time {
 	w.reads.started.Add(1)
@@ -127,39 +131,33 @@ func (w *watchdog) endRead(began time.Time, size int) {
 		w.bytes.Add(int64(size))
 	}
 	if took > slowRead {
-		wait.Signal(w.lateRead)
+		w.speed.doubt(&w.speed.ofReads)
 	}
 }
 
-func (s *Server) watch() {
+// tick times its own wait, to learn how late this process is woken.
+func (s *Server) tick() {
 	w := &s.watchdog
-	for last := time.Now(); ; {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-w.wake:
-		}
-		began := time.Now()
-		time.Sleep(replica.TickEvery)
-		now := time.Now()
-		w.late.note(now.Sub(began) - replica.TickEvery)
-		w.awake.Store(false)
-		s.weighDisk(now.Sub(last))
-		last = now
+	began := time.Now()
+	time.Sleep(replica.TickEvery)
+	now := time.Now()
+	w.late.note(now.Sub(began) - replica.TickEvery)
+	w.awake.Store(false)
+	s.weighDisk(now.Sub(w.tickedAt))
+	w.tickedAt = now
 
-		overtaken := s.store.TakeOvertaken()
-		w.ownWaits.note(max(overtaken, w.syncs.waited))
-		w.followerPauses.note(overtaken) // what is usual here is no fault in another copy
-		limit := min(s.patience(false), cluster.StallsAtMost*s.settings().StallAfter)
-		w.syncs.steps.Store(s.store.UpkeepSyncs())
-		syncsStopped := w.syncs.tick(&w.diskPauses, limit)
-		readsStopped := w.reads.tick(&w.diskPauses, limit)
-		if w.reads.waited >= limit/2 {
-			s.doubtReads()
-		}
-		w.noteStalled(syncsStopped || readsStopped || s.store.Usage().Failed)
-		w.tickUnits()
+	overtaken := s.store.TakeOvertaken()
+	w.ownWaits.note(max(overtaken, w.syncs.waited))
+	w.followerPauses.note(overtaken) // what is usual here is no fault in another copy
+	limit := min(s.patience(false), cluster.StallsAtMost*s.settings().StallAfter)
+	w.syncs.steps.Store(s.store.UpkeepSyncs())
+	syncsStopped := w.syncs.tick(&w.diskPauses, limit)
+	readsStopped := w.reads.tick(&w.diskPauses, limit)
+	if w.reads.waited >= limit/2 {
+		s.hangs.reading.Wake()
 	}
+	w.noteStalled(syncsStopped || readsStopped || s.store.Usage().Failed)
+	w.tickUnits()
 }
 
 func (w *watchdog) noteStalled(stalled bool) {
@@ -189,7 +187,7 @@ func (s *Server) weighDisk(passed time.Duration) {
 		w.rouse()
 	}
 	if busy && w.lag.doubtful(stallAfter) {
-		wait.Signal(s.speed.diskDoubt)
+		s.speed.doubt(&s.speed.ofDisk)
 	}
 }
 

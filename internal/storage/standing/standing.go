@@ -44,7 +44,7 @@ type Counted struct {
 // Judge returns the state, and for a copy that is Lagging the cause with which it may be dropped without probers.
 func (c Counted) Judge() (State, wire.Cause) {
 	switch {
-	case c.Behind && c.Spare:
+	case c.Behind && (c.Spare || c.DeputyAnswers):
 		return Lagging, wire.Overdue
 	case c.Silent && c.LeaderRaces && (c.Spare || c.DeputyAnswers):
 		return Lagging, wire.MissedPing
@@ -98,6 +98,8 @@ type Learner struct {
 	// Third means that two other copies are current, and Silent that such a copy has missed a ping which somebody waits for.
 	// HasDeputy means that the writes are on two disks without it too.
 	Third, HasDeputy, Silent bool
+	// OnTrial means that it may have been dropped for being slow, a moment ago, and that a deputy stands in.
+	OnTrial bool
 	// Silence is the longest of its link's that it has not lived down.
 	Silence time.Duration
 
@@ -135,7 +137,7 @@ func (l Learner) Judge(p Patience) State {
 func (l Learner) failed(p Patience) bool {
 	if l.Phase == Required {
 		silent := (l.Third || l.HasDeputy) && l.Silent || l.Suspect && !l.Draining || p.Falters(l.Silence)
-		lags := l.Third && l.Lag >= p.Lag // it would be dropped for that if it counted
+		lags := (l.Third || l.OnTrial) && l.Lag >= p.Lag // it would be dropped for that if it counted
 		return silent || lags || l.OutOfPatience || l.HoldsTooLong
 	}
 	outrun := l.Phase == Trailing && l.Outrun // its job has ended, so it must begin again
@@ -147,7 +149,7 @@ func (l Learner) keepsUp(p Patience) bool {
 		return !l.Silent && !l.Unproven && l.Lag <= p.Prompt()
 	}
 	leeway := func(share time.Duration) time.Duration { return min(max(p.Lag, l.Trailed/share), p.LongestLag()) }
-	if l.HasDeputy && min(l.LastTook, p.LongestLag()) > leeway(deputisedLeewayShare) {
+	if l.HasDeputy && min(l.LastTook, p.LongestLag()) > leeway(deputisedLeewayShare) || l.OnTrial && l.Unproven {
 		return false
 	}
 	return !p.Falters(l.Silence) && max(l.Lag, l.Silence) <= leeway(leewayShare)

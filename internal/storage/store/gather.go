@@ -216,15 +216,18 @@ func (g *gather) place(e *extent) {
 // Linux has then begun to read those that go through the cache.
 func (g *gather) takeFromRAM() {
 	b := &g.s.blocks
-	var missed, fills bool
+	if len(g.extents) == 0 {
+		return
+	}
+	name, counted, fills := g.extents[0].slot.block(g.extents[0].first), g.upkeep, 0
 	left := g.extents[:0]
 	for _, e := range g.extents {
 		e.from = throughCache
-		if !fills && !b.uncached[e.slot%stripes].Cached(e.slot.offset(e.first), e.count*blockSize) {
-			if !missed {
-				missed, fills = true, !g.upkeep && b.misses.often(e.slot.block(e.first), len(g.extents))
+		if !b.uncached[e.slot%stripes].Cached(e.slot.offset(e.first), e.count*blockSize) {
+			if !counted {
+				counted, fills = true, b.misses.fills(name, len(g.extents))
 			}
-			if !fills {
+			if fills--; fills < 0 {
 				e.from = diskOnly
 			}
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -241,15 +242,15 @@ func TestGathersFromARealDiskGiveWhatWasWritten(t *testing.T) {
 	readers.Wait()
 }
 
-func TestAScatteredRangeEntersTheCacheLater(t *testing.T) {
+func TestAScatteredRangeEntersTheCacheLaterAndByDegrees(t *testing.T) {
 	var m missCounts
-	var offered []int
+	offered := map[int]int{}
 	for i := range 200 {
-		if m.often(1, ChunkBlocks) {
-			offered = append(offered, i+1)
+		if reads := m.fills(1, 20); reads > 0 {
+			offered[i+1] = reads
 		}
 	}
-	if !slices.Equal(offered, []int{scatteredTimes, scatteredTimes + missCycle}) {
-		t.Errorf("misses %v were offered to the cache", offered)
+	if !maps.Equal(offered, map[int]int{8: 8, 9: 8, 10: 8, 136: 8, 137: 8, 138: 8}) {
+		t.Errorf("at each miss, so many reads were offered to the cache: %v", offered)
 	}
 }

@@ -37,7 +37,7 @@ func BenchmarkLayeredRead(b *testing.B) {
 					b.Fatal("a gather failed")
 				}
 			}
-			for off := int64(0); off < scatteredTimes*size; off += chunkSize {
+			for off := int64(0); off < (scatteredTimes+ChunkBlocks/mostFills)*size; off += chunkSize {
 				read(off%size, chunkSize)
 			}
 			for _, step := range []int64{blockSize, chunkSize} {

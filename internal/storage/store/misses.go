@@ -17,17 +17,25 @@ const (
 	// about scatteredTimes as much as they would past it. Such a range must miss that much more often.
 	scatteredTimes = 8
 	missCycle      = scatteredTimes * offerEvery
+	// Nor are they bounded by the disk's queue, so such a range enters by mostFills reads at each miss.
+	mostFills = 8
 )
 
 // again counts a miss of the range that begins at a block, and reports whether the cache should take it.
 func (m *missCounts) again(first blockID) bool { return m.miss(first, true)%offerEvery == 2 }
 
-// often is again for a range that takes some number of reads.
-func (m *missCounts) often(first blockID, reads int) bool {
+// fills is again for a range that takes some number of reads. It returns how many of them the cache should take now.
+func (m *missCounts) fills(first blockID, reads int) int {
 	if reads < scatteredTimes {
-		return m.again(first)
+		if m.again(first) {
+			return reads
+		}
+		return 0
 	}
-	return m.miss(first, true) == scatteredTimes
+	if turn := int(m.miss(first, true)) - scatteredTimes; 0 <= turn && turn*mostFills < reads {
+		return mostFills
+	}
+	return 0
 }
 
 // offersNext reports what again would.

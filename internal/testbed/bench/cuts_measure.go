@@ -70,7 +70,11 @@ func (t *trial) measureCluster(ctx context.Context, f fault, before admin.Status
 	}
 	r := &t.result
 	r.BytesMoved, r.BytesResynced = after.BytesMoved-before.BytesMoved, after.BytesResynced-before.BytesResynced
-	decisions, err := t.Admin.Decisions(ctx, admin.DecisionFilter{Since: before.Epoch, All: true})
+	release, err := t.Admin.Upgrade(ctx) // the other build may be of a level that has no brief drops, and refuses to be asked for them
+	if err != nil {
+		return err
+	}
+	decisions, err := t.Admin.Decisions(ctx, admin.DecisionFilter{Since: before.Epoch, All: release.Level >= cluster.DeputyLevel})
 	if err != nil {
 		return err
 	}

@@ -5,8 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math"
 	"net"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,14 +48,16 @@ type LoadConfig struct {
 	// ClientSkew makes the nth client's rate proportional to n^-ClientSkew.
 	ClientSkew float64
 	Steps      []LoadStep
-	Begin      time.Time // the first step waits for it
+	Begin      time.Time        // the first step waits for it
+	NextStep   <-chan os.Signal // ends a step early, at the clock's next second
+	ByVolume   bool             // fill in StepResult.LongestByVolume
 	Mode       history.Mode
 	Seed       uint64
 
 	Notef func(format string, args ...any) // progress
 }
 
-// LoadStep is a stretch of load. Clients connect anew for each.
+// LoadStep is a stretch of load. Clients keep their connections from one to the next.
 type LoadStep struct {
 	Rate     float64 // the clients' mean, in requests a second; 0 keeps Depth in flight
 	Duration time.Duration
@@ -75,9 +77,12 @@ type LoadResult struct {
 // StepResult is one step's figures, in all and for each second of the clock.
 type StepResult struct {
 	OfferedIOPS    float64  `json:"offered_iops"`
-	ConnectSeconds float64  `json:"connect_seconds"`
+	ConnectSeconds float64  `json:"connect_seconds"` // 0 after the first step
 	Total          Period   `json:"total"`
 	Timeline       []Period `json:"timeline"`
+	// LongestByVolume has each volume's longest stall in each second of Timeline, in whole milliseconds.
+	// In a large cluster it tells the few volumes that a fault touched from the rest.
+	LongestByVolume map[string][]int64 `json:"longest_ms_by_volume,omitempty"`
 }
 
 // Period holds the requests that ended in a stretch of time.
@@ -117,9 +122,10 @@ type Wait struct {
 func waitOf(w load.Wait) Wait { return Wait{milliseconds(w.Total), milliseconds(w.Longest)} }
 
 func (p Period) String() string {
-	return fmt.Sprintf("%.0f IOPS, %.1f MiB/s, p50 %.2f ms, p99.9 %.1f ms, longest stall %.0f ms, %s"+
+	return fmt.Sprintf("%.0f IOPS, %.1f MiB/s, p50 %.2f ms, p99 %.1f ms, p99.9 %.1f ms, longest stall %.0f ms, %s"+
 		"; longest wait before sending %.0f ms, after %.0f ms",
-		p.IOPS, p.MiBps, p.P50, p.P999, p.Longest, words.Count(int(p.Errors), "error"), p.Unsent.Longest, p.Sent.Longest)
+		p.IOPS, p.MiBps, p.P50, p.P99, p.P999, p.Longest, words.Count(int(p.Errors), "error"),
+		p.Unsent.Longest, p.Sent.Longest)
 }
 
 func period(run *load.Run, from, to time.Time) Period {
@@ -212,15 +218,10 @@ func Load(ctx context.Context, c LoadConfig) (result LoadResult, err error) {
 		return result, err
 	}
 
-	for i, step := range c.Steps {
-		if ctx.Err() != nil {
-			break
-		}
-		measured, err := c.runStep(ctx, clients, step, c.Seed+uint64(i))
-		if err != nil {
+	if len(c.Steps) > 0 {
+		if result.Steps, err = c.runSteps(ctx, clients); err != nil {
 			return result, err
 		}
-		result.Steps = append(result.Steps, measured)
 	}
 
 	c.Notef("Reading everything back.\n")
@@ -287,44 +288,4 @@ func (c LoadConfig) delete(ctx context.Context, created []admin.Volume) error {
 		}
 		return nil
 	})
-}
-
-func (c LoadConfig) runStep(ctx context.Context, clients []load.Client, step LoadStep, seed uint64) (StepResult, error) {
-	result := StepResult{OfferedIOPS: step.Rate * float64(len(clients))}
-	weight, sum := func(i int) float64 { return math.Pow(float64(i+1), -c.ClientSkew) }, 0.0
-	for i := range clients {
-		sum += weight(i)
-	}
-	for i := range clients {
-		clients[i].Workload = load.Workload{Mix: c.Mix, Depth: c.Depth, Rate: result.OfferedIOPS * weight(i) / sum}
-	}
-	// Starting on the clock's second makes the timelines of several hosts line up.
-	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
-	run, err := load.Start(context.WithoutCancel(ctx), load.Config{Clients: clients, Seed: seed, Resolution: time.Second, Apart: true})
-	if err != nil {
-		return result, err
-	}
-	defer run.Stop()
-	connecting, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if err := run.Connected(connecting); err != nil {
-		return result, err
-	}
-	start := run.Started()
-	result.ConnectSeconds = time.Since(start).Seconds()
-	c.Notef("Connected %s in %.1f s.\n", words.Count(len(clients), "client"), result.ConnectSeconds)
-
-	// The step is timed from its start, so that hosts stay in step however long each takes to connect.
-	end := start
-	for end.Sub(start) < step.Duration && Sleep(ctx, time.Until(end.Add(time.Second))) == nil {
-		c.Notef("%s %v\n", end.Format(time.TimeOnly), period(run, end, end.Add(time.Second)))
-		end = end.Add(time.Second)
-	}
-	run.Stop()
-	end = time.Now()
-	result.Total = period(run, start, end)
-	for at := start; at.Before(end); at = at.Add(time.Second) {
-		result.Timeline = append(result.Timeline, period(run, at, at.Add(time.Second)))
-	}
-	return result, nil
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"math"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -76,6 +78,29 @@ func TestLoadOnARunningCluster(t *testing.T) {
 		}
 		if result, err := bench.Load(ctx, config); err != nil || !result.Verified || len(result.Steps) != 1 {
 			t.Errorf("got %+v, %v", result, err)
+		}
+		expectVolumes(t, 0)
+	})
+
+	t.Run("a signal skips to the next step", func(t *testing.T) {
+		next := make(chan os.Signal, 1)
+		next <- syscall.SIGUSR1
+		config := base
+		config.NextStep, config.ByVolume = next, true
+		config.Steps = []bench.LoadStep{{Rate: 1, Duration: time.Hour}, {Rate: 50, Duration: time.Second}}
+		result, err := bench.Load(t.Context(), config)
+		if err != nil || !result.Verified || len(result.Steps) != 2 {
+			t.Fatalf("got %+v, %v", result, err)
+		}
+		last := result.Steps[1]
+		for i, second := range last.Timeline {
+			var longest int64
+			for _, seconds := range last.LongestByVolume {
+				longest = max(longest, seconds[i])
+			}
+			if len(last.LongestByVolume) != result.Volumes || math.Abs(second.Longest-float64(longest)) > 1 {
+				t.Errorf("second %d stalled for %v ms, but by volume for %v", i, second.Longest, last.LongestByVolume)
+			}
 		}
 		expectVolumes(t, 0)
 	})

@@ -8,6 +8,7 @@ import (
 
 func TestAcceptLossDoesNotClaimThatCopiesWereSetAside(t *testing.T) {
 	r := newRig(t)
+	r.do("settings set deputy-log=off") // or the stale copy takes over with every write, and there is no loss to accept
 	r.do("volume create v --size 1MiB")
 	newer, older := r.units("v")[0].Copies[0], r.units("v")[0].Copies[1]
 	r.writeAndLeave("v", stamp("older", 1))

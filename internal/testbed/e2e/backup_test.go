@@ -237,6 +237,8 @@ func TestBackupCommandsOnAFolder(t *testing.T) {
 	v.refuses("create masters", "no volume")
 	r.do("volume create masters --size 8MiB --writers edit1")
 	v.refuses("create masters", "readers or writers")
+	v.refuses("create masters", "`causeway volume access masters --add-reader client`")
+	vault{rig: r, address: filepath.Join(t.TempDir(), "unmounted/vault")}.refuses("list", "unmounted does not exist")
 	r.do("volume delete masters --now --force --yes")
 
 	r.do("volume create masters --size 2097664 --copies 3 --writers 127.0.0.0/8 --readers client")
@@ -264,6 +266,7 @@ func TestBackupCommandsOnAFolder(t *testing.T) {
 	r.must(os.Rename(packs[0], packs[0]+"~"))
 	v.refuses("verify masters", packs[0]+" is missing")
 	v.refuses("restore masters", packs[0]+" is missing")
+	v.refuses("restore masters", "restore a backup that `causeway backup verify` calls whole")
 	v.refused("volume show masters", "no volume")
 	r.must(os.Rename(packs[0]+"~", packs[0]))
 	got := backupAnswer[admin.Volume](v, "restore masters")

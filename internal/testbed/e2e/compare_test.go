@@ -9,6 +9,7 @@ import (
 // passOver has a server write alone and stop, and accepts its partner's stale copy of a volume of one unit.
 func (r *rig) passOver(volume string) (newer, older string) {
 	r.Helper()
+	r.do("settings set deputy-log=off") // or the stale copy takes over with every write, and there is no loss to accept
 	newer, older = r.units(volume)[0].Copies[0], r.units(volume)[0].Copies[1]
 	r.writeAndLeave(volume, stamp("older", 1))
 	r.do("lab stop " + older)

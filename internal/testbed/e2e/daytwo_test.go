@@ -144,6 +144,7 @@ func (r *rig) expectBlock(volume string, want []byte) {
 
 func TestStatusNamesTheCommandThatReleasesAWait(t *testing.T) {
 	r := newRig(t)
+	r.do("settings set deputy-log=off") // or the stale copy takes over with every write, and there is no loss to accept
 	r.do("volume create a --size 1MiB")
 	copies := r.units("a")[0].Copies
 	r.writeBlock("a", stamp("on both", 1))

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -35,6 +36,7 @@ func TestOpenISCSISurvivesItsGateway(t *testing.T) {
 	w.switchOn()
 	run(t, "cp", filepath.Join(filepath.Dir(s.program), "stall"), w.shared)
 	s.start()
+	s.startFloating()
 	w.awaitBoot()
 	w.sh("ip route add default via 10.255.0.1", "echo InitiatorName=iqn.1993-08.org.debian:edit1 >/etc/iscsi/initiatorname.iscsi",
 		appendTo("/etc/iscsi/iscsid.conf", s.block("failover")), "systemctl restart iscsid",
@@ -72,7 +74,8 @@ func TestOpenISCSISurvivesItsGateway(t *testing.T) {
 // runInNamespaces builds what the test needs, and runs it again where it is root, and nothing else is in reach.
 func runInNamespaces(t *testing.T) {
 	debian(t)
-	_, program := buildPackage(t)
+	deb, program := buildPackage(t)
+	run(t, "cp", deb, program+".deb")
 	run(t, "env", "CGO_ENABLED=0", "go", "build", "-o", filepath.Join(filepath.Dir(program), "stall"), "testdata/stall/main.go")
 	args := []string{"--net", "--mount", "--pid", "--mount-proc", "--kill-child", os.Args[0], "-test.v", "-test.run", "^" + t.Name() + "$"}
 	if os.Geteuid() != 0 { // keepalived passes a check that it cannot change user for, so one mapped user is not enough
@@ -124,11 +127,15 @@ func (s *site) write(name, content string) string {
 	return path
 }
 
-func (s *site) start() {
+// start starts the cluster, except for the nodes that the test runs elsewhere.
+func (s *site) start(elsewhere ...string) {
 	s.sh("mount -t tmpfs none /run; ip link set lo up; ip link add switch up type bridge; ip address add 172.16.9.1/16 dev switch")
 	s.causeway("credential", "init")
 	s.write("cluster.toml", `managers = [{ name = "m1", address = "172.16.0.1:7401" }]`)
 	for name, ip := range siteIP {
+		if slices.Contains(elsewhere, name) {
+			continue
+		}
 		s.sh(fmt.Sprintf(`ip netns add %[1]s; ip link add to-%[1]s master switch up type veth peer name eth0 netns %[1]s
 			ip -n %[1]s address add %[2]s/16 dev eth0; ip -n %[1]s link set eth0 up; ip -n %[1]s link set lo up`, name, ip))
 		s.causeway("credential", "issue", roleOf(name), name)
@@ -136,6 +143,9 @@ func (s *site) start() {
 		s.write(name+".boot", s.sh("cat /proc/sys/kernel/random/uuid"))
 		s.startNode(name)
 	}
+}
+
+func (s *site) startFloating() {
 	for _, gateway := range []string{"g1", "g2"} {
 		recipe := strings.Replace(s.block("keepalived"), siteIP["g1"]+":", siteIP[gateway]+":", 1)
 		if gateway == "g2" {

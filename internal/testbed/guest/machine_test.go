@@ -30,6 +30,8 @@ type machine struct {
 	forwards string
 	// roams lets it reach all that this process can, as well. It is for a test that has a network namespace of its own.
 	roams bool
+	// more has further arguments for QEMU.
+	more []string
 
 	qemu    *exec.Cmd // nil while it is off
 	session io.Writer
@@ -84,6 +86,7 @@ func (m *machine) switchOn() {
 		"-device", "virtio-rng", "-device", "virtio-serial",
 		"-chardev", "stdio,id=session,signal=off", "-device", "virtserialport,chardev=session,name=session",
 		"-chardev", "file,id=console,append=on,path="+filepath.Join(m.shared, "console"), "-serial", "chardev:console")
+	m.qemu.Args = append(m.qemu.Args, m.more...)
 	m.qemu.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	m.qemu.Stderr = os.Stderr
 	out, err := m.qemu.StdoutPipe()

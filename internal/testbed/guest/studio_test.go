@@ -110,11 +110,13 @@ func (s *studio) operate(commands ...string) {
 // block returns the guide's block with that label, with the unit that this studio's way calls for.
 func (s *studio) block(label string) string {
 	s.Helper()
-	guide, err := os.ReadFile("../../../docs/deployment.md")
-	must(s.T, err)
-	trouble, err := os.ReadFile("../../../docs/workstations.md")
-	must(s.T, err)
-	return s.blockOf(append(guide, trouble...), label)
+	var guide []byte
+	for _, name := range []string{"deployment", "workstations", "sharing", "security"} {
+		page, err := os.ReadFile("../../../docs/" + name + ".md")
+		must(s.T, err)
+		guide = append(guide, page...)
+	}
+	return s.blockOf(guide, label)
 }
 
 func (s *studio) blockOf(guide []byte, label string) string {

@@ -32,6 +32,7 @@ func TestScripts(t *testing.T) {
 		{name: "eio-behind-very-narrow-gateway-ports", fixed: true},
 		{name: "eio-behind-one-narrow-gateway-port", fixed: true},
 		{name: "port-narrows-under-a-running-stream", fixed: true},
+		{name: "port-narrows-under-many-small-reads", chance: Sometimes},
 	} {
 		t.Run(script.name, func(t *testing.T) {
 			if !script.alone {

@@ -11,9 +11,12 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/config"
+	"causeway/internal/node"
 )
 
 // Lab is a handle on the lab in one directory. It is safe for concurrent use.
@@ -29,6 +32,8 @@ type Node struct {
 	Rack string       `json:"rack,omitempty"`
 	// Machine is h1, h2... for servers that share one, and otherwise the node's own name.
 	Machine string `json:"machine"`
+	// Servers names those of a process that has one for each disk. Each keeps its data in a directory of that name under Dir.
+	Servers []string `json:"servers,omitempty"`
 	// IP is the node's address inside the namespace.
 	IP string `json:"ip"`
 	// Address is the host:port where other nodes reach it there.
@@ -48,6 +53,14 @@ type Node struct {
 	Health string `json:"health"`
 	// Throttle is its machine's cap in bytes a second, or 0.
 	Throttle int64 `json:"throttle,omitempty"`
+}
+
+// AllServers is Servers, or else the name of a server that has its process to itself.
+func (n Node) AllServers() []string {
+	if len(n.Servers) == 0 {
+		return []string{n.Name}
+	}
+	return n.Servers
 }
 
 // Info describes a lab as a whole.
@@ -168,6 +181,26 @@ func (l *Lab) Start(nodes string) error { return l.do(request{Op: opStart, Nodes
 
 // Wipe kills nodes and empties their directories. They stay stopped.
 func (l *Lab) Wipe(nodes string) error { return l.do(request{Op: opWipe, Nodes: nodes}) }
+
+// SetDisks has a running process with bays list only these of its servers, as an operator would. It does not wait for them.
+func (l *Lab) SetDisks(machine string, servers ...string) error {
+	nodes, err := l.Select(machine)
+	if err != nil {
+		return err
+	}
+	n := nodes[0]
+	if len(n.Servers) == 0 || n.PID == 0 || len(servers) == 0 {
+		return fmt.Errorf("%s is not a running process with bays, or would have no disk", machine)
+	}
+	err = config.Amend(n.Settings, func(file *config.NodeFile) bool {
+		file.Disks = listDisks(servers)
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return syscall.Kill(n.PID, node.ReloadSignal)
+}
 
 // Throttle caps the bytes a second that each of the nodes' machines exchanges with the others. Zero lifts the cap.
 func (l *Lab) Throttle(nodes string, rate int64) error { return l.ThrottleWay(nodes, rate, EachWay) }

@@ -45,6 +45,8 @@ type planned struct {
 	Rack   string
 	// Machine is empty for a node that has one to itself.
 	Machine string `json:",omitempty"`
+	// Bays is how many servers the process has, if it has all of its machine's. It then has the machine's name.
+	Bays int `json:",omitempty"`
 	// Added is set on a manager that the lab did not begin with. It lists only the others.
 	Added bool
 	// Ports are on the host's loopback, in the order of services(Role). Zero is not chosen yet.
@@ -72,7 +74,20 @@ func services(role cluster.Role) []service {
 	return []service{serviceHealth}
 }
 
-func (n *planned) name() string { return string(n.Role[:1]) + strconv.Itoa(n.Number) }
+func (n *planned) name() string {
+	if n.Bays > 0 {
+		return n.Machine
+	}
+	return string(n.Role[:1]) + strconv.Itoa(n.Number)
+}
+
+// servers names those in its bays.
+func (n *planned) servers() (names []string) {
+	for i := range n.Bays {
+		names = append(names, cluster.Bay(i+1).In(n.name()))
+	}
+	return names
+}
 
 func (n *planned) machine() string { return cmp.Or(n.Machine, n.name()) }
 
@@ -117,7 +132,7 @@ func (p *plan) on(machine string) []*planned {
 func (p *plan) count(role cluster.Role) (count int) {
 	for _, n := range p.Nodes {
 		if n.Role == role {
-			count++
+			count += max(n.Bays, 1)
 		}
 	}
 	return count
@@ -135,7 +150,7 @@ func (p *plan) describe(dir directory) Info {
 func (p *plan) describeNode(dir directory, n *planned) Node {
 	name := n.name()
 	return Node{
-		Name: name, Role: n.Role, Rack: n.Rack, Machine: n.machine(), IP: n.ip().String(), Address: p.linkAddress(n),
+		Name: name, Role: n.Role, Rack: n.Rack, Machine: n.machine(), Servers: n.servers(), IP: n.ip().String(), Address: p.linkAddress(n),
 		Dir: dir.state(name), Settings: dir.settings(name), Log: dir.log(name),
 		NBD: n.address(serviceNBD), ISCSI: n.address(serviceISCSI),
 		Link: n.address(serviceLink), Admin: n.address(serviceAdmin), Health: n.address(serviceHealth),

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 
@@ -95,6 +96,9 @@ func (p *plan) settings(n *planned) config.NodeFile {
 	case cluster.Manager:
 		file.Admin.Listen = inherited(serviceAdmin)
 	case cluster.Server:
+		if n.Bays > 0 {
+			file.Dir, file.Disks = "", listDisks(n.servers())
+		}
 		if p.Capacity != 0 {
 			file.Capacity = strconv.FormatInt(p.Capacity, 10)
 		}
@@ -104,4 +108,12 @@ func (p *plan) settings(n *planned) config.NodeFile {
 		file.NBD.Listen, file.ISCSI.Listen = inherited(serviceNBD), inherited(serviceISCSI)
 	}
 	return file
+}
+
+func listDisks(servers []string) (disks []config.Disk) {
+	for _, name := range servers {
+		process, bay := cluster.SplitName(name)
+		disks = append(disks, config.Disk{Bay: int(bay), Dir: filepath.Join(directory("..").state(process), name)})
+	}
+	return disks
 }

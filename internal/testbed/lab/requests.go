@@ -194,6 +194,8 @@ func (s *supervisor) add(role cluster.Role, rack, machine string) (Node, error) 
 		return Node{}, fmt.Errorf("%q is not a lab's machine with bays: use h1, h2 and so on", machine)
 	case rack != "" && len(neighbours) > 0 && rack != neighbours[0].Rack:
 		return Node{}, fmt.Errorf("%s is in rack %s: leave the rack out", machine, neighbours[0].Rack)
+	case len(neighbours) > 0 && neighbours[0].Bays > 0:
+		return Node{}, fmt.Errorf("%s is one process: add a disk to its settings, and send it SIGUSR1", machine)
 	case len(s.members) >= maxNodes:
 		return Node{}, fmt.Errorf("a lab holds at most %d nodes: remove one first", maxNodes)
 	}

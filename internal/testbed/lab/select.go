@@ -12,11 +12,11 @@ import (
 
 var rangePattern = regexp.MustCompile(`^([msgrh])(\d{1,5})(?:-([msgrh]?)(\d{1,5}))?$`)
 
-// Select returns the nodes that text names, each once and in the order of all.
+// Select returns the nodes that text names, each once and in the order of all. A server in a bay stands for its whole process.
 func Select(all []Node, text string) ([]Node, error) {
 	chosen := make([]bool, len(all))
 	for term := range strings.SplitSeq(text, ",") {
-		names, err := expand(strings.ToLower(strings.TrimSpace(term)))
+		names, err := expand(cluster.ProcessOf(strings.ToLower(strings.TrimSpace(term))))
 		if err != nil {
 			return nil, err
 		}

@@ -31,6 +31,8 @@ type Options struct {
 	Managers, Racks, Servers, Gateways int
 	// Disks is how many of the servers each machine has. Zero means one. More raise the default of Servers to fill every rack.
 	Disks int
+	// OneProcess runs each machine's servers in one process, which is then the lab's node: h1 has the servers h1:1, h1:2...
+	OneProcess bool
 	// Capacity is the bytes that each server may store. Zero means all of the disk.
 	Capacity int64
 	// Env is added to the nodes' environment.
@@ -152,6 +154,8 @@ func (o Options) newPlan(dir directory) (*plan, error) {
 		return nil, fmt.Errorf("%d servers do not fill machines of %d disks: use a multiple of %[2]d", counts[1], disks)
 	case disks > 1 && machines < max(2, racks):
 		return nil, fmt.Errorf("each of %d racks needs a machine: use at least %d servers, or fewer disks", max(2, racks), max(2, racks)*disks)
+	case o.OneProcess && (disks < 2 || disks > 255):
+		return nil, errors.New("one process for each machine is for 2 to 255 disks: give their number")
 	case counts[0] < 1 || counts[0] > 7:
 		return nil, fmt.Errorf("a lab cannot have %d managers: use 1, 3, 5 or 7", counts[0])
 	case racks < 2 || counts[1] < 2:
@@ -172,6 +176,12 @@ func (o Options) newPlan(dir directory) (*plan, error) {
 	}
 	p := &plan{Version: planVersion, Racks: racks, Disks: o.Disks, Capacity: o.Capacity, LinkPort: randomPort(), Made: map[cluster.Role]int{}}
 	for i, role := range roles {
+		if role == cluster.Server && o.OneProcess {
+			for k := range machines {
+				p.add(role, "", fmt.Sprint("h", k+1)).Bays = disks
+			}
+			continue
+		}
 		for k := range counts[i] {
 			var rack, machine string
 			if role == cluster.Server {

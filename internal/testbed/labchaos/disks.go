@@ -49,7 +49,12 @@ func (t *Target) InspectDisks(inspect func(chaos.Disks) error) error {
 			if err := copyDirectory(s.Dir, directory); err != nil {
 				return err
 			}
-			directories[s.Name] = disk.OS(directory)
+			if len(s.Servers) == 0 {
+				directories[s.Name] = disk.OS(directory)
+			}
+			for _, name := range s.Servers {
+				directories[name] = disk.OS(filepath.Join(directory, name))
+			}
 		}
 		disks, err := chaos.OpenDisks(directories)
 		if err != nil {

@@ -71,8 +71,10 @@ func New(c *bench.Cluster) (*Target, error) {
 				racks, t.fleet.Racks = append(racks, n.Rack), append(t.fleet.Racks, nil)
 			}
 			rack := &t.fleet.Racks[slices.Index(racks, n.Rack)]
-			t.fleet.Servers, *rack = append(t.fleet.Servers, n.Name), append(*rack, n.Name)
-			t.fleet.Machines[n.Name] = n.Machine
+			for _, name := range n.AllServers() {
+				t.fleet.Servers, *rack = append(t.fleet.Servers, name), append(*rack, name)
+				t.fleet.Machines[name] = n.Machine
+			}
 		default:
 			t.fleet.Gateways = append(t.fleet.Gateways, n.Name)
 		}

@@ -19,6 +19,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/testbed/history"
@@ -95,7 +96,9 @@ type Run struct {
 	start   time.Time
 	groups  map[string]*timeline
 	drivers []*driver
+	sending context.Context
 	cancel  func()
+	step    atomic.Pointer[step]
 	running sync.WaitGroup
 }
 
@@ -118,10 +121,10 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 		}
 		r.drivers = append(r.drivers, newDriver(r, i))
 	}
-	sending, cancel := context.WithCancel(ctx)
-	r.cancel = cancel
+	r.sending, r.cancel = context.WithCancel(ctx)
+	r.beginStep(nil)
 	for _, d := range r.drivers {
-		r.running.Go(func() { d.drive(ctx, sending) })
+		r.running.Go(func() { d.drive(ctx, r.sending) })
 	}
 	return r, nil
 }
@@ -165,7 +168,10 @@ func (r *Run) Window(from, to time.Time, groups ...string) Stats {
 
 	var sum bucket
 	for _, d := range r.drivers {
-		if due := d.oldestDue(); chosen(d.Group) && due < min(end, now) {
+		if !chosen(d.Group) {
+			continue
+		}
+		if due := d.oldestDue(); due < min(end, now) {
 			sum.stall = max(sum.stall, now-due)
 		}
 	}

@@ -140,7 +140,17 @@ func (s *Story) NamedSlow() (names []string) {
 	return names
 }
 
+// BlamesNobody checks that no copy has been dropped, however briefly, and that no node has been named slow.
 func (s *Story) BlamesNobody() {
+	s.Helper()
+	s.BlamesNobodyForLong()
+	if drops := s.Decided("drop-copy"); drops > 0 {
+		s.Errorf("there were %d quick drops", drops)
+	}
+}
+
+// BlamesNobodyForLong is for a story with a fault that deserves a quick drop, and no more.
+func (s *Story) BlamesNobodyForLong() {
 	s.Helper()
 	if slow, degrades := s.Decided("sideline"), s.Decided("degrade"); slow+degrades > 0 {
 		s.Errorf("there were %d slow verdicts and %d degraded-write approvals", slow, degrades)
@@ -154,7 +164,7 @@ func (s *Story) BlamesNobodyBut(gateway string) {
 	s.Must(err)
 	for _, d := range decisions {
 		onlyIt := len(d.Servers) == 0 && slices.Equal(d.Gateways, []string{gateway})
-		if d.Action == "degrade" || d.Action == "sideline" && !onlyIt {
+		if d.Action == "degrade" || d.Action == "drop-copy" || d.Action == "sideline" && !onlyIt {
 			s.Errorf("another than %s was blamed: %s", gateway, d.Reason)
 		}
 	}

@@ -89,6 +89,7 @@ func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	h.dials = append(h.dials, d)
+	n.dialled++
 	defer func() { h.dials = slices.DeleteFunc(h.dials, func(o *dialing) bool { return o == d }) }()
 	answered := time.Now().Add(n.delay() + n.delay())
 	if l := n.listeners[addr]; l != nil {

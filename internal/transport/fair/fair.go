@@ -74,9 +74,10 @@ type Scheduler[T any] struct {
 	units  map[unitKey]*path[T] // as of each one's last answer
 	gauges map[uint32]*Gauge    // by server
 	// These are of all paths together. A new one starts from them.
-	took  time.Duration
-	speed speed
-	port  ownPort
+	took   time.Duration
+	speed  speed
+	port   ownPort
+	jitter jitter
 	// ready paths may have a piece to send, and blocked ones had work left when they last had none.
 	ready, blocked []*path[T]
 	spare          []*line[T]
@@ -93,7 +94,7 @@ func New[T any]() *Scheduler[T] {
 func (s *Scheduler[T]) path(key pathKey) *path[T] {
 	p := s.paths[key]
 	if p == nil {
-		p = &path[T]{pathKey: key, port: &s.port, all: &s.speed, took: s.took}
+		p = &path[T]{pathKey: key, port: &s.port, all: &s.speed, jitter: &s.jitter, took: s.took}
 		s.paths[key] = p
 	}
 	return p
@@ -250,6 +251,10 @@ func (s *Scheduler[T]) Learn(piece *Piece[T], a Answer) {
 	}
 	l.client.serve(now, met.bytes, met.queued, met.disks, a.Advice)
 	s.took = met.took
+	if piece.class.isLight() && piece.bytes() <= smallRequest {
+		s.jitter.note(now, there+back, a.Advice.Use > 0)
+		l.path.smallWait.Add(met.ports)
+	}
 	s.port.answered(now, piece.allAhead)
 
 	p := l.path

@@ -38,13 +38,22 @@ type line[T any] struct {
 	failed  bool
 }
 
+// class is that of its next piece.
+func (l *line[T]) class() class {
+	c := l.client.class()
+	if next := l.queue.Peek(); c == light && next.bytes() <= smallRequest && l.path.keepsSmallApart() {
+		return small
+	}
+	return c
+}
+
 // mayGo reports whether its window has room. A light client's first piece needs none.
 func (l *line[T]) mayGo(now time.Duration) bool {
 	if l.stalls > 0 {
 		return l.trickle() > 0
 	}
-	c := l.client.class()
-	return c == light && l.pieces == 0 || l.path.open(now, c, &l.client.usage)
+	c := l.class()
+	return c.isLight() && l.pieces == 0 || l.path.open(now, c, &l.client.usage)
 }
 
 // isBurst reports whether its next piece is a large one of many.
@@ -93,7 +102,7 @@ func (l *line[T]) watch(now time.Duration) (silent bool) {
 
 // take cuts the next piece, of up to so many bytes.
 func (l *line[T]) take(now time.Duration, most int64) Piece[T] {
-	p, work := l.path, l.queue.Peek()
+	p, c, work := l.path, l.class(), l.queue.Peek()
 	if work.Whole || work.Length <= most {
 		l.queue.Pop()
 	} else {
@@ -112,7 +121,7 @@ func (l *line[T]) take(now time.Duration, most int64) Piece[T] {
 	}
 	work.Since = max(work.Since, l.movedAt)
 	l.pieces, l.due = l.pieces+1, false
-	piece := Piece[T]{Work: work, Demand: l.client.demand(now), line: l, class: l.client.class(), era: l.era}
+	piece := Piece[T]{Work: work, Demand: l.client.demand(now), line: l, class: c, era: l.era}
 	w := &p.windows[piece.class]
 	if w.underWay == 0 {
 		w.spell = spell{began: now}

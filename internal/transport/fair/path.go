@@ -1,6 +1,7 @@
 package fair
 
 import (
+	"causeway/internal/base/median"
 	"math/bits"
 	"slices"
 	"time"
@@ -35,6 +36,7 @@ type path[T any] struct {
 	pathSpeed
 	all     *speed
 	port    *ownPort
+	jitter  *jitter
 	windows [classes]window
 	need    Need // as of the last answer
 	flooded bool // its server has heavy clients
@@ -42,6 +44,8 @@ type path[T any] struct {
 	took, answeredAt time.Duration
 	// queue is the delay of the last heavy piece, which was answered at queueAt.
 	queue, queueAt time.Duration
+	// smallWait is the usual delay of its light clients' small requests.
+	smallWait median.Running
 	// diskBase is the time that its disks take however little they are given.
 	diskBase time.Duration
 	// lines are those that use it, and waiting those of them that have work left.
@@ -64,8 +68,11 @@ func (p *path[T]) needFor(c class) Need {
 
 // target returns the delay that a client's data may meet in ports.
 func (p *path[T]) target(c class, u *usage) time.Duration {
-	if c == light {
-		return lightTarget
+	switch c {
+	case small:
+		return smallTarget
+	case light:
+		return p.jitter.longestTarget()
 	}
 	need, weight := p.needFor(c), u.weight()
 	if need == Behind {
@@ -78,7 +85,7 @@ func (p *path[T]) target(c class, u *usage) time.Duration {
 	if c == hurried && need == Easy {
 		target = max(target, float64(hurriedTarget))
 	}
-	return min(time.Duration(target), lightTarget)
+	return min(time.Duration(target)+p.jitter.allowance(), p.jitter.longestTarget())
 }
 
 // learn adjusts a window.
@@ -88,12 +95,12 @@ func (p *path[T]) learn(now time.Duration, c class, u *usage, s sample) {
 		p.diskBase += (s.disks - p.diskBase) / 4
 	}
 	target, forDisks := p.target(c, u), diskTarget
-	if c != light && p.needFor(c) != Easy {
+	if !c.isLight() && p.needFor(c) != Easy {
 		forDisks = diskTimes * target
 	}
 	w.adjust(s, target, forDisks+2*p.diskBase)
 	w.size = max(w.size, least)
-	if c != light {
+	if !c.isLight() {
 		p.queue, p.queueAt = max(s.ports, p.diskQueue(s)/2), now
 	}
 }
@@ -112,7 +119,7 @@ func (p *path[T]) diskQueue(s sample) time.Duration {
 // and are back as soon as a queue has gone.
 func (p *path[T]) limit(c class, u *usage) float64 {
 	size := p.windows[c].size
-	if c == light || p.needFor(c) == Easy {
+	if c.isLight() || p.needFor(c) == Easy {
 		return size
 	}
 	share := min(yieldAfter*float64(p.target(c, u))/float64(max(p.queue, 1)), 1)
@@ -129,10 +136,10 @@ func (p *path[T]) open(now time.Duration, c class, u *usage) bool {
 
 // longest returns the most that a line's next piece may have.
 func (s *Scheduler[T]) longest(now time.Duration, l *line[T]) int64 {
-	p, c := l.path, l.client.class()
+	p, c := l.path, l.class()
 	limit := p.limit(c, &l.client.usage)
 	least := p.least(now, c)
-	lone := c == light && l.client.backlog <= firstBurst
+	lone := c.isLight() && l.client.backlog <= firstBurst
 	switch {
 	case l.stalls > 0:
 		return l.trickle()
@@ -151,7 +158,7 @@ func blocks(bytes float64) int64 { return max(int64(1)<<bits.Len64(uint64(bytes)
 
 // piece is the longest that a class sends on a narrow network while some client is delayed. A write's two hops then overlap.
 func (c class) piece() float64 {
-	if c == light {
+	if c.isLight() {
 		return 2 * smallPiece
 	}
 	return smallPiece

@@ -76,7 +76,7 @@ func (p *path[T]) least(now time.Duration, c class) float64 {
 		times := ports / largePiece
 		ports = 2 * c.piece() * times * times
 	}
-	if c != light && p.need == Behind {
+	if !c.isLight() && p.need == Behind {
 		return min(ports, disks/4, largePiece)
 	}
 	return min(ports, max(2*disks, mediumPiece), largePiece)
@@ -125,7 +125,7 @@ func (p *path[T]) doubt(until time.Duration) {
 
 // tries reports whether a line's next piece, which would be cut to so many bytes, is a trial instead.
 func (l *line[T]) tries(now time.Duration, most int64) bool {
-	p, s, c, next := l.path, l.path.all, l.client.class(), l.queue.Peek()
+	p, s, c, next := l.path, l.path.all, l.class(), l.queue.Peek()
 	if next.bytes() < largePiece || most >= largePiece {
 		return false
 	}

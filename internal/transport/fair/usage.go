@@ -9,13 +9,17 @@ import (
 type class int
 
 const (
-	light class = iota
+	// small is for a light client's small requests, among machines that hiccup. See jitter.go.
+	small class = iota
+	light
 	// hurried is a heavy client that goes through its volume in order, at no great depth, and has done so for under hopelessAfter.
 	// It may be a copy, or a player that fills its buffer, and only more service can tell. So it comes between the other two.
 	hurried
 	heavy
 	classes
 )
+
+func (c class) isLight() bool { return c <= light }
 
 const (
 	// useSpan is how long bytes count for.

@@ -26,6 +26,8 @@ type Socket interface {
 	Resent() (sent, again uint32)
 	// Counters returns the counts of both directions.
 	Counters() Counters
+	// Irregular changes whenever what arrives is no steady stream from a sender that hears acknowledgements.
+	Irregular() uint32
 	// AcksOverdue reports whether acknowledgements are later than least, and than the path's round trips explain.
 	AcksOverdue(least time.Duration) bool
 	// RoundTrip returns the upper range of TCP's recent round trips, or zero unless one ended within the time given.

@@ -70,6 +70,12 @@ func (l *Link) Forgive() {
 	}
 }
 
+// Absolve forgives all, the present outage included.
+func (l *Link) Absolve() {
+	l.Restarted()
+	l.strikes = 0
+}
+
 // Restarted forgives nearly all, since a restart of the peer explains its silence.
 func (l *Link) Restarted() {
 	l.impaired, l.relapseBy, l.strikes = false, 0, min(l.strikes, 1)

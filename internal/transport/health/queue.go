@@ -165,7 +165,10 @@ func (l *Link) noteQueue(c *Conn) (recheck bool) {
 }
 
 // Queued reports whether the direct link has lately had a queue.
-func (l *Link) Queued() bool { return l.queue.path.QueuedAt(l.nodeNow) }
+func (l *Link) Queued() bool { return l.QueuedAt(l.nodeNow) }
+
+// QueuedAt is Queued for a link that may have been resting.
+func (l *Link) QueuedAt(nodeNow time.Duration) bool { return l.queue.path.QueuedAt(nodeNow) }
 
 // QueueExplains reports whether the direct link has just delivered its packets very late, and lost few. Deadlines are put off for as long.
 func (l *Link) QueueExplains() bool { return int64(l.nodeNow) < l.queue.path.explainsUntil.Load() }

@@ -19,10 +19,10 @@ const staleProof = 4
 
 // staleArrivals is a run of them, during one ping's wait.
 type staleArrivals struct {
-	count      int
-	lastAt     time.Duration
-	acked      uint64
-	outOfOrder uint32
+	count     int
+	lastAt    time.Duration
+	acked     uint64
+	irregular uint32
 }
 
 // noteArrival takes the peer's own bytes on c.
@@ -32,9 +32,9 @@ func (l *Link) noteArrival(c *Conn) {
 		return
 	}
 	acked, owed := c.Socket.Acknowledged()
-	outOfOrder := c.Socket.Counters().OutOfOrder
-	if !owed || acked != run.acked || outOfOrder != run.outOfOrder || run.lastAt < c.PingedAt {
-		*run = staleArrivals{acked: acked, outOfOrder: outOfOrder}
+	irregular := c.Socket.Irregular()
+	if !owed || acked != run.acked || irregular != run.irregular || run.lastAt < c.PingedAt {
+		*run = staleArrivals{acked: acked, irregular: irregular}
 	}
 	run.count, run.lastAt = run.count+1, l.now
 	if run.count >= staleProof && waited >= suddenQueue {

@@ -54,6 +54,7 @@ type kernel struct {
 
 func (k *kernel) Flushes() uint64                       { return 0 }
 func (k *kernel) Arrivals() uint64                      { return 0 }
+func (k *kernel) Irregular() uint32                     { return k.Counters().OutOfOrder }
 func (k *kernel) Acknowledged() (uint64, bool)          { return 0, k.deaf }
 func (k *kernel) Segments() (uint32, int32)             { return k.sent, k.lost }
 func (k *kernel) Resent() (sent, again uint32)          { return k.sent, uint32(k.lost) + k.duplicates }

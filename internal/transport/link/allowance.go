@@ -29,7 +29,7 @@ func (a *allowance) left(now time.Duration) time.Duration {
 }
 
 // QueueAllowance is the extra time that a request deserves for the longest queue that any node in reach has lately met.
-func (n *Node) QueueAllowance() time.Duration { return n.allowance.left(n.now()) }
+func (n *hub) QueueAllowance() time.Duration { return n.allowance.left(n.now()) }
 
 func (c *conn) pong(padding buf.Buf) {
 	allowance := c.node.QueueAllowance()

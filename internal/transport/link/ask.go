@@ -38,15 +38,17 @@ func Ask[Q, A any](ctx context.Context, p *Peer, kind wire.Kind, q Q) (A, error)
 }
 
 // Answer serves a kind of call that Ask makes, each in its own goroutine.
-// f's context ends when the connection that brought the call does.
+// f's context ends when the connection that brought the call does, or the Node.
 func Answer[Q, A any](n *Node, kind wire.Kind, f func(ctx context.Context, from cluster.Identity, q Q) (A, wire.Code)) {
-	AnswerCaller(n, kind, func(ctx context.Context, from cluster.Caller, q Q) (A, wire.Code) {
-		return f(ctx, from.Credential.Identity, q)
-	})
+	answer(n, kind, func(r *Request, q Q) (A, wire.Code) { return f(r.in.ctx, r.From, q) })
 }
 
 // AnswerCaller is Answer for a call whose answer depends on the caller's certificate or address.
 func AnswerCaller[Q, A any](n *Node, kind wire.Kind, f func(ctx context.Context, from cluster.Caller, q Q) (A, wire.Code)) {
+	answer(n, kind, func(r *Request, q Q) (A, wire.Code) { return f(r.in.ctx, r.Caller(), q) })
+}
+
+func answer[Q, A any](n *Node, kind wire.Kind, f func(*Request, Q) (A, wire.Code)) {
 	n.Handle(kind, func(r *Request) {
 		go func() {
 			var q Q
@@ -54,7 +56,7 @@ func AnswerCaller[Q, A any](n *Node, kind wire.Kind, f func(ctx context.Context,
 				r.Reply(wire.Invalid, nil, buf.Buf{})
 				return
 			}
-			a, code := f(r.conn.ctx, r.Caller(), q)
+			a, code := f(r, q)
 			r.Reply(code, wire.Marshal(a), buf.Buf{})
 		}()
 	})

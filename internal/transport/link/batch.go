@@ -23,6 +23,7 @@ type batch struct {
 type outside struct {
 	at      int
 	placing placing
+	suite   seal.Suite
 	body    buf.Buf
 }
 
@@ -30,9 +31,13 @@ var batches = sync.Pool{New: func() any { return new(batch) }}
 
 // add appends a frame and returns its size.
 func (b *batch) add(typ frameType, tag uint8, id uint64, header []byte, body buf.Buf) int {
-	f := prefix{typ, tag, id, uint32(len(header)), uint32(len(body.B))}
-	b.plain = append(f.appendTo(b.plain), header...)
+	typ, suite := typ.split()
 	u := unopenedNote(body)
+	if u != nil {
+		suite = u.suite
+	}
+	f := prefix{typ, suite, tag, id, uint32(len(header)), uint32(len(body.B))}
+	b.plain = append(f.appendTo(b.plain), header...)
 	switch f.placing() {
 	case inside:
 		b.plain = append(b.plain, body.B...)
@@ -44,7 +49,7 @@ func (b *batch) add(typ frameType, tag uint8, id uint64, header []byte, body buf
 		b.plain = append(b.plain, key[:]...)
 		fallthrough
 	case bare:
-		b.bodies = append(b.bodies, outside{len(b.plain), f.placing(), body.Retain()})
+		b.bodies = append(b.bodies, outside{len(b.plain), f.placing(), suite, body.Retain()})
 	}
 	size := prefixSize + len(header) + len(body.B)
 	b.size += size
@@ -82,16 +87,29 @@ func (out outside) takeKey(plain []byte) *seal.Body {
 	if out.placing == bare || unopenedNote(out.body) != nil {
 		return nil
 	}
-	key := seal.NewBodyKey(out.body.B)
+	key := seal.NewBodyKey(out.suite, out.body.B)
 	copy(plain[out.at-len(key):], key[:])
-	return key.Cipher()
+	return key.Cipher(out.suite)
 }
 
-func (out outside) encode(cipher *seal.Body, sock *socket) error {
+func (out outside) encode(cipher *seal.Body, sock *socket) (err error) {
+	counts := sock.loans.pool != nil && mayBeLent(out.placing, len(out.body.B))
+	if counts {
+		sock.loans.begun++
+	}
 	if u := unopenedNote(out.body); u != nil {
+		if counts && u.lendable != nil && !sock.sendsSmall() && sock.loans.hasRoom() {
+			return sock.lendUnopened(out.body, u.lendable)
+		}
 		return sock.gather(u.onWire(out.body.B))
 	}
-	for at := 0; at < len(out.body.B); at += segmentSize {
+	at := 0
+	if counts {
+		if at, err = sock.lendSealed(cipher, out.body.B); err != nil {
+			return err
+		}
+	}
+	for ; at < len(out.body.B); at += segmentSize {
 		segment := out.body.B[at:min(at+segmentSize, len(out.body.B))]
 		if err := sock.makeRoom(len(segment)); err != nil {
 			return err

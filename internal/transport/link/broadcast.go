@@ -23,7 +23,7 @@ type askers struct {
 // CouldDial tries one TCP connection and no handshake, since hundreds of nodes may be asked the same.
 func (h host) CouldDial(next string, yes func()) {
 	n := h.n
-	p := n.knownPeer(next, Main)
+	p := n.knownTrunk(next, Main)
 	if p == nil || p.isDown() {
 		return
 	}
@@ -41,10 +41,10 @@ func (h host) CouldDial(next string, yes func()) {
 	}
 }
 
-func (p *Peer) answerAskers() {
+func (p *trunk) answerAskers() {
 	ctx, cancel := context.WithTimeout(p.node.ctx, timing.MaxPatience)
 	defer cancel()
-	listens, a := p.Listens(ctx), &p.askers
+	listens, a := p.listens(ctx), &p.askers
 	a.mu.Lock()
 	answers := a.answers
 	a.answers = nil

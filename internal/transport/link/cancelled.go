@@ -11,7 +11,7 @@ import (
 // proves that it has delivered all that it held, and is aborted if its packets are being lost.
 
 // noteCancelled notes that a call with data has been sent and then cancelled. It needs p.mu.
-func (p *Peer) noteCancelled() {
+func (p *trunk) noteCancelled() {
 	c := p.direct
 	if c == nil || c.holdsCancelled && c.cancelledAt == p.clock && p.planned == tick {
 		return
@@ -25,7 +25,7 @@ func (p *Peer) noteCancelled() {
 }
 
 // discardCancelled returns when to look again.
-func (p *Peer) discardCancelled() time.Duration {
+func (p *trunk) discardCancelled() time.Duration {
 	c := p.direct
 	switch {
 	case c == nil || !c.holdsCancelled:

@@ -75,10 +75,10 @@ func (d *dialer) end() {
 }
 
 // hurried reports whether somebody waits for a route. A mere probe waits its turn, like an idle link.
-func (p *Peer) hurried() bool { return p.health.Stalled() && p.awaited() }
+func (p *trunk) hurried() bool { return p.health.Stalled() && p.awaited() }
 
 // keepsFor returns how much longer the old connection is to be left to recover.
-func (p *Peer) keepsFor() time.Duration {
+func (p *trunk) keepsFor() time.Duration {
 	o, w := p.outage, p.observed()
 	lasted := p.clock - o.Began
 	switch {
@@ -101,14 +101,14 @@ func (p *Peer) keepsFor() time.Duration {
 }
 
 // persist has TCP keep testing the connection of a link that is cut.
-func (p *Peer) persist() {
+func (p *trunk) persist() {
 	if w := p.observed(); w != nil {
 		p.outage.resendGap = w.sock.persist()
 	}
 }
 
 // redial starts a dial if one is due, and returns when to look again.
-func (p *Peer) redial(to cluster.Address) time.Duration {
+func (p *trunk) redial(to cluster.Address) time.Duration {
 	n, o, hurried := p.node, p.outage, p.hurried()
 	if hurried && o.unhurried {
 		o.Began, o.dialAt, o.unhurried, o.queued = min(o.Began, p.clock), p.clock, false, false
@@ -150,7 +150,7 @@ func (p *Peer) redial(to cluster.Address) time.Duration {
 
 // dialJitter is a random wait before a dial that only reports and watches need. When a manager
 // dies or restarts, every node would otherwise dial it at the same moment.
-func (p *Peer) dialJitter() time.Duration {
+func (p *trunk) dialJitter() time.Duration {
 	if !p.routine() {
 		return 0
 	}
@@ -158,7 +158,7 @@ func (p *Peer) dialJitter() time.Duration {
 }
 
 // handshakeMayFinish reports whether a handshake is under way, and better left alone than repeated.
-func (p *Peer) handshakeMayFinish() bool {
+func (p *trunk) handshakeMayFinish() bool {
 	h := p.outage.handshake
 	if h == nil {
 		return false
@@ -170,7 +170,7 @@ func (p *Peer) handshakeMayFinish() bool {
 // dialIsPromising reports whether a direct handshake is under way, with no sign
 // of lost packets. A peer that we have never met is given long: when a whole
 // cluster starts, every handshake is slow, and relays would only add to them.
-func (p *Peer) dialIsPromising() bool {
+func (p *trunk) dialIsPromising() bool {
 	if p.outage == nil || p.outage.handshake == nil {
 		return false
 	}
@@ -181,7 +181,7 @@ func (p *Peer) dialIsPromising() bool {
 	return p.clock-p.outage.connectedAt < limit && h.acks.Read(h.sock, p.readAt) < timing.DelayedAck
 }
 
-func (p *Peer) dial(to cluster.Address) {
+func (p *trunk) dial(to cluster.Address) {
 	n, o := p.node, p.outage
 	if o.ctx == nil {
 		o.ctx, o.cancel = context.WithCancel(n.ctx)
@@ -237,7 +237,7 @@ func (p *Peer) dial(to cluster.Address) {
 }
 
 // beginHandshake takes a dial that was answered, and reports whether to go on with it.
-func (p *Peer) beginHandshake(h *handshake) bool {
+func (p *trunk) beginHandshake(h *handshake) bool {
 	o := p.outage
 	if !o.connected {
 		o.connected, o.connectedAt = true, p.clock
@@ -261,16 +261,16 @@ func (p *Peer) beginHandshake(h *handshake) bool {
 }
 
 // bystander reports whether the link is wanted only for another node's sake.
-func (p *Peer) bystander() bool { return !p.monitored && !p.buddy && !p.wanted }
+func (p *trunk) bystander() bool { return !p.monitored && !p.buddy && !p.wanted }
 
 // stranger reports whether it has also never been made.
-func (p *Peer) stranger() bool { return p.bystander() && p.nonce == "" }
+func (p *trunk) stranger() bool { return p.bystander() && p.nonce == "" }
 
 // mayMeet holds back a bystander's handshake with a node that is down. The whole fleet knocks at such a
 // node, in case it has only one link left. When it returns with all of them, it is soon up and needs none of these.
 //
 // That node has been dialling every stranger too. They wait a moment while its own links are coming back.
-func (p *Peer) mayMeet() bool {
+func (p *trunk) mayMeet() bool {
 	if p.stranger() && int64(p.readAt) < p.node.healingUntil.Load() && p.clock-p.outage.connectedAt < 2*testFor {
 		return false
 	}
@@ -285,7 +285,7 @@ func (p *Peer) mayMeet() bool {
 }
 
 // handshakeBudget returns the budget for a handshake that nobody waits for, with its rate and burst.
-func (p *Peer) handshakeBudget() (b *budget, rate, burst float64) {
+func (p *trunk) handshakeBudget() (b *budget, rate, burst float64) {
 	n := p.node
 	switch {
 	case p.stranger():
@@ -298,14 +298,14 @@ func (p *Peer) handshakeBudget() (b *budget, rate, burst float64) {
 }
 
 // takeHandshakes spends that budget, and reports whether it had room for one.
-func (p *Peer) takeHandshakes(count float64) bool {
+func (p *trunk) takeHandshakes(count float64) bool {
 	b, rate, burst := p.handshakeBudget()
 	return b.take(p.node.now(), rate, count, burst-1+count)
 }
 
 // awaitTurn spreads the links that wait for a handshake over the least time that they need in all.
 // Strain lowers the budget, but does not lengthen this: it may be over in a moment.
-func (p *Peer) awaitTurn() {
+func (p *trunk) awaitTurn() {
 	o, n := p.outage, p.node
 	links := float64(n.counts.troubled.Load() + 1)
 	all := time.Duration(links * float64(time.Second) / IdleRate)
@@ -319,21 +319,30 @@ func (p *Peer) awaitTurn() {
 }
 
 // redialSoon tests the link now: by a probe, or by its next dial, unless that waits its turn.
-func (p *Peer) redialSoon() {
+func (p *trunk) redialSoon() {
 	p.check = true
 	if o := p.outage; o != nil && !o.queued {
 		o.dialAt = min(o.dialAt, p.clock+p.dialJitter())
 	}
 }
 
-func (p *Peer) endDials() {
+// RedialIfRefused is for a caller that needs a peer which may have restarted. It cuts short the pause after a refused dial.
+func (p *Peer) RedialIfRefused() {
+	p.update(func() {
+		if p.outage != nil && p.outage.refused {
+			p.redialSoon()
+		}
+	})
+}
+
+func (p *trunk) endDials() {
 	if p.outage != nil {
 		p.outage.end()
 	}
 }
 
 // adopt takes a new direct connection, unless the old one has answered meanwhile.
-func (p *Peer) adopt(o *outage, c *conn) {
+func (p *trunk) adopt(o *outage, c *conn) {
 	w := p.observed()
 	if o != p.outage || p.node.ctx.Err() != nil || w != nil && !p.health.Overtakes(c.greeting, w.record(), timing.Stall) {
 		c.close()

@@ -9,7 +9,7 @@ import (
 )
 
 // Reconnect ends every connection, so that those which follow show a renewed certificate. No call is lost.
-func (n *Node) Reconnect() {
+func (n *hub) Reconnect() {
 	n.renewals.Add(1)
 	n.hangUp(func(*conn) bool { return true })
 }
@@ -23,7 +23,7 @@ func (c *conn) closeAtExpiry() (stop func() bool) {
 }
 
 // Expires returns the Unix time at which this node's own certificate does, or zero if it has none.
-func (n *Node) Expires() int64 {
+func (n *hub) Expires() int64 {
 	if m, ok := n.security.(mutualTLS); ok {
 		return m.credentials.Certificate().NotAfter.Unix()
 	}
@@ -38,26 +38,26 @@ func (c *conn) noteExpiry() {
 }
 
 // expiryOf returns what noteExpiry remembered, or zero.
-func (n *Node) expiryOf(p Proof) time.Time {
+func (n *hub) expiryOf(p Proof) time.Time {
 	noted, _ := n.expiries.Load(p.Serial)
 	at, _ := noted.(time.Time)
 	return at
 }
 
-func (n *Node) hasExpired(p Proof) bool {
+func (n *hub) hasExpired(p Proof) bool {
 	at := n.expiryOf(p)
 	return !at.IsZero() && !time.Now().Before(at)
 }
 
 // ReconnectToManagers is Reconnect for a node, whose other connections carry data. The leader must know which certificate it uses.
-func (n *Node) ReconnectToManagers() {
+func (n *hub) ReconnectToManagers() {
 	n.renewals.Add(1)
 	n.hangUp(func(c *conn) bool { return c.remote.Role == cluster.Manager })
 }
 
 // owesRenewal reports whether a peer is a manager that has yet to see this node's renewed certificate.
 // A sealed stream would not show it, so their pairing is not used until they have shaken hands again.
-func (n *Node) owesRenewal(peer Proof) bool {
+func (n *hub) owesRenewal(peer Proof) bool {
 	if peer.Role != cluster.Manager {
 		return false
 	}
@@ -67,7 +67,8 @@ func (n *Node) owesRenewal(peer Proof) bool {
 }
 
 // LastShown returns the certificate with which a node last shook hands here, or this node's own. It is zero if there is none.
-func (n *Node) LastShown(name string) (shown Proof) {
+func (n *hub) LastShown(name string) (shown Proof) {
+	name = cluster.ProcessOf(name)
 	if m, ok := n.security.(mutualTLS); ok && name == n.self.Name {
 		shown, _ = pki.CredentialOf(m.credentials.Certificate()) // it was checked when it was loaded
 	} else if p := n.keyring.With(name); p != nil {

@@ -133,6 +133,7 @@ func (c *conn) take() (b *batch, queued int) {
 	if c.carrying.Load() && c.fillCarried(b) {
 		c.state.Store(flushAgain)
 	}
+	c.sock.loans.tell(b)
 	c.signCounts(b)
 	return b, queued
 }
@@ -186,12 +187,15 @@ func (c *conn) write(b *batch, queued int) error {
 
 func (c *conn) wrote(b *batch, queued int) {
 	c.sock.flushes.Add(1)
+	if b.matters {
+		c.spoke.Add(1)
+	}
 	c.node.counts.sent.Add(uint64(b.size))
 	b.free()
 	if queued > 0 {
 		c.mu.Lock()
 		c.load.unsent -= queued
-		c.eased()
+		c.sent()
 		c.mu.Unlock()
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/carry"
+	"causeway/internal/transport/seal"
 )
 
 // replay is a connection that reads fixed bytes and writes nowhere.
@@ -29,7 +30,7 @@ func (distrust) Server(net.Conn) (net.Conn, Proof, error) { return nil, Proof{},
 // FuzzFrames feeds each end of a connection whatever a holder of a valid certificate might send.
 func FuzzFrames(f *testing.F) {
 	var all batch
-	for typ := frameHello; typ <= frameCounts+1; typ++ {
+	for typ := frameHello; typ <= frameTaken+1; typ++ {
 		var one batch
 		one.add(typ, uint8(wire.KindIO), 1, []byte("s1"), padding(5))
 		f.Add(one.plain, true)
@@ -41,6 +42,7 @@ func FuzzFrames(f *testing.F) {
 		var large batch
 		large.add(frameTurn, uint8(Main), 1, nil, buf.Buf{})
 		large.add(frameCall, uint8(wire.KindApply), 1, nil, padding(size))
+		large.add(frameCall.in(seal.BestSuite()), uint8(wire.KindIO), 4, nil, padding(size))
 		large.add(frameCall, uint8(wire.KindIO), 2, []byte("header"), padding(size))
 		for kind := carry.Probe; kind <= carry.Back; kind++ { // the first frame of a stranger's stream, and its like
 			header := append([]byte{1, 2, 19: 0}, "\x02g1\x02s2"...)
@@ -63,8 +65,8 @@ func FuzzFrames(f *testing.F) {
 			raw, _ := net.Pipe()
 			sock := newSocket(replay{raw, bytes.NewReader(input)})
 			c := n.newConn(sock, sock, Proof{Identity: cluster.Identity{Name: "g1", Role: cluster.Gateway}})
-			c.accepted, c.peer, c.contact = accepted, n.Peer("g1", Main), n.keyring.Contact("g1", "")
-			c.peer.Call(wire.KindSeen, nil, buf.Buf{}, func(wire.Code, []byte, buf.Buf) {
+			c.accepted, c.peer, c.contact = accepted, n.trunkTo("g1", Main), n.keyring.Contact("g1", "")
+			n.Peer("g1", Main).Call(wire.KindSeen, nil, buf.Buf{}, func(wire.Code, []byte, buf.Buf) {
 				t.Error("a call was answered on a connection that did not carry it")
 			})
 			c.start()

@@ -3,7 +3,6 @@ package link
 import (
 	"time"
 
-	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/transport/health"
 	"causeway/internal/transport/timing"
@@ -13,8 +12,8 @@ import (
 // it hiccups the whole fleet would otherwise look for it at once.
 const managerLeeway = 3 * timing.Stall
 
-// healthHost is a health.Host. It needs the Peer's lock.
-type healthHost struct{ p *Peer }
+// healthHost is a health.Host. It needs the trunk's lock.
+type healthHost struct{ p *trunk }
 
 func (h healthHost) Carrier() *health.Conn           { return h.p.carrier.record() }
 func (h healthHost) Observed() *health.Conn          { return h.p.observed().record() }
@@ -45,7 +44,7 @@ func (h healthHost) CellChanged(was, is cluster.Cell) {
 	p := h.p
 	p.cell.Store(uint32(is))
 	if p.monitored {
-		wait.Signal(p.node.changed)
+		p.reportChange()
 	}
 	if was == cluster.Up || was == cluster.Impaired && is == cluster.Cut {
 		p.suggestSweep()
@@ -61,12 +60,12 @@ func (c *conn) record() *health.Conn {
 	return &c.health
 }
 
-func (p *Peer) quiet(c *conn) time.Duration   { return p.health.Quiet(c.record()) }
-func (p *Peer) slack(c *conn) time.Duration   { return p.health.Slack(c.record()) }
-func (p *Peer) unacked(c *conn) time.Duration { return p.health.Unacked(c.record()) }
+func (p *trunk) quiet(c *conn) time.Duration   { return p.health.Quiet(c.record()) }
+func (p *trunk) slack(c *conn) time.Duration   { return p.health.Slack(c.record()) }
+func (p *trunk) unacked(c *conn) time.Duration { return p.health.Unacked(c.record()) }
 
 // listen reports whether bytes have arrived on c since it was last asked.
-func (p *Peer) listen(c *conn) bool {
+func (p *trunk) listen(c *conn) bool {
 	reads := c.sock.reads.Load()
 	if reads != c.seenReads {
 		c.seenReads = reads
@@ -80,7 +79,7 @@ func (p *Peer) listen(c *conn) bool {
 }
 
 // ping sends one, unless one is unanswered. It has less padding than is wanted if the budget has run out.
-func (p *Peer) ping(c *conn, wanted uint32) {
+func (p *trunk) ping(c *conn, wanted uint32) {
 	if !p.health.Ping(&c.health) {
 		return
 	}
@@ -90,7 +89,7 @@ func (p *Peer) ping(c *conn, wanted uint32) {
 }
 
 // pingHealthy is ping for a routine visit.
-func (p *Peer) pingHealthy(c *conn) {
+func (p *trunk) pingHealthy(c *conn) {
 	if p.health.Ping(&c.health) {
 		c.early, c.visiting = false, true
 		c.sendTagged(framePing, tagVisit, nil, padding(p.visitPadding(visitBurst)))

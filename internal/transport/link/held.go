@@ -28,7 +28,7 @@ func (h *holdNotice) give(c *conn) {
 	h.due = now + timing.Retry
 	c.send(frameHeld, nil, buf.Buf{})
 	if c.stands() {
-		c.peer.Probe()
+		c.peer.update(c.peer.probeNow)
 	}
 }
 
@@ -42,7 +42,7 @@ func (c *conn) held() bool {
 }
 
 // Held reports whether the peer has lately stopped reading our calls, for want of memory.
-func (p *Peer) Held() bool {
+func (p *trunk) Held() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.carrier != nil && p.carrier.held()

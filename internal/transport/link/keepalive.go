@@ -15,7 +15,7 @@ import (
 const mostKeepalives = 127
 
 // visitUnanswered visits those of some peers whose keepalive is overdue. One that is still on its way costs a needless visit.
-func (n *Node) visitUnanswered(peers []*Peer) {
+func (n *hub) visitUnanswered(peers []*trunk) {
 	now := n.now()
 	for _, p := range peers {
 		if now >= p.keepaliveAt && !p.bad() && p.missesKeepalive(now) {
@@ -25,7 +25,7 @@ func (n *Node) visitUnanswered(peers []*Peer) {
 }
 
 // missesKeepalive reads the connection by which the link is judged, and plans the next reading. Only runMonitor calls it.
-func (p *Peer) missesKeepalive(now time.Duration) bool {
+func (p *trunk) missesKeepalive(now time.Duration) bool {
 	p.mu.Lock()
 	c := p.observed()
 	p.mu.Unlock()

@@ -28,16 +28,16 @@ func (l *pauseLog) note(now, late time.Duration) {
 }
 
 // lateness is the longest of this process's recent pauses.
-func (n *Node) lateness() time.Duration { return n.pauses.read().Lateness(n.now()) }
+func (n *hub) lateness() time.Duration { return n.pauses.read().Lateness(n.now()) }
 
 // repeatedLateness is how late its timers have been more than once in the last moment.
-func (n *Node) repeatedLateness() time.Duration {
+func (n *hub) repeatedLateness() time.Duration {
 	return n.pauses.read().RepeatedLateness(n.now())
 }
 
 // yield is by how much to slow the probes of idle links. A little strain costs them nothing, since verdicts wait for them.
-func (n *Node) yield() float64 { return max(n.strain()/2, 1) }
+func (n *hub) yield() float64 { return max(n.strain()/2, 1) }
 
 // strain is 1 on a machine that keeps up, and grows with its round trips and the
 // lateness of its timers. It divides the budgets for all work that no call waits for.
-func (n *Node) strain() float64 { return n.crowding() + float64(n.lateness())/float64(2*timing.Tick) }
+func (n *hub) strain() float64 { return n.crowding() + float64(n.lateness())/float64(2*timing.Tick) }

@@ -59,33 +59,47 @@ func (m *memory) replySize(kind wire.Kind, header []byte) int {
 	return min(max((*size)(header), 0), MaxBody)
 }
 
-// book counts a call's data against the connection. It first stops the reader until there is room, if that is large.
-func (c *conn) book(bytes int) error {
+// book counts a call's data against the inlet. It first waits until there is room, if that is large.
+func (in *inlet) book(bytes int) error {
 	if bytes == 0 {
 		return nil
 	}
-	m := &c.node.memory
-	bounded := bytes > procs.Small && m.size > 0 && c.remote.Role == cluster.Gateway
-	if bounded && !m.bookable.TryAcquire(int64(bytes)) {
+	if bookable := in.to.memory.bookable; in.bounds(bytes) && !bookable.TryAcquire(int64(bytes)) {
 		var err error
 		ended := make(chan struct{})
 		go func() {
 			defer close(ended)
-			err = m.bookable.Acquire(c.ctx, int64(bytes))
+			err = bookable.Acquire(in.ctx, int64(bytes))
 		}()
-		_ = c.holdUntil(ended) // Acquire ends with the connection too
+		_ = in.holdUntil(ended) // Acquire ends with the inlet too
 		<-ended
 		if err != nil {
 			return err
 		}
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.load.requestBytes += bytes
-	if bounded {
-		c.load.booked += bytes
-	}
+	in.conn.mu.Lock()
+	defer in.conn.mu.Unlock()
+	in.noteBooked(bytes)
 	return nil
+}
+
+// tryBook is book, if that need not wait. It needs conn.mu.
+func (in *inlet) tryBook(bytes int) (booked bool) {
+	if booked = !in.bounds(bytes) || in.to.memory.bookable.TryAcquire(int64(bytes)); booked {
+		in.noteBooked(bytes)
+	}
+	return booked
+}
+
+func (in *inlet) bounds(bytes int) bool {
+	return bytes > procs.Small && in.to.memory.size > 0 && in.conn.remote.Role == cluster.Gateway
+}
+
+func (in *inlet) noteBooked(bytes int) {
+	in.load.requestBytes += bytes
+	if in.bounds(bytes) {
+		in.load.booked += bytes
+	}
 }
 
 // unbook is for a call that will never be answered.
@@ -104,9 +118,9 @@ func (n *Node) MayHoldBack() int64 {
 	return min(n.memory.size, maxRequestBytes) / 4
 }
 
-// full reports whether the connection should read no more for now. It needs c.mu, and follows every change of the load.
-func (c *conn) full() bool {
-	m := &c.node.memory
+// overShare reports whether the inlet holds all that it may. It needs conn.mu, and brings the pools up to date.
+func (in *inlet) overShare() bool {
+	c, m := in.conn, &in.to.memory
 	pool, size := &m.gateways, m.size
 	switch {
 	case c.remote.Role == cluster.Server:
@@ -117,14 +131,14 @@ func (c *conn) full() bool {
 		size = forwardedPool
 	}
 	if size == 0 || !c.accepted || c.remote.Role == cluster.Manager {
-		return c.load.full()
+		return in.load.full()
 	}
-	held := c.load.requestBytes + c.load.unsent
-	taken := pool.Add(int64(held - c.load.pooled))
-	c.load.pooled = held
-	if spare := c.load.booked - held; spare > 0 {
-		c.load.booked = held
+	held := in.load.requestBytes + in.load.unsent
+	taken := pool.Add(int64(held - in.load.pooled))
+	in.load.pooled = held
+	if spare := in.load.booked - held; spare > 0 {
+		in.load.booked = held
 		m.bookable.Release(int64(spare))
 	}
-	return c.load.full() || int64(held) >= max(memoryFloor, size-taken)
+	return in.load.full() || int64(held) >= max(memoryFloor, size-taken)
 }

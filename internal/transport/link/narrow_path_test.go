@@ -15,7 +15,7 @@ func onSilentNarrowPath(t *testing.T, silence time.Duration) *steering {
 	n := New(Config{Self: cluster.Identity{Name: "g1", Role: cluster.Gateway}})
 	t.Cleanup(n.Close)
 	n.allowance.extend(n.now(), timing.LongestWait)
-	p, path := newPeer(n, peerKey{"s1", Main}), route.Path{"s2"} // the node does not list it, so nothing else steps it
+	p, path := newTrunk(n.hub, peerKey{"s1", Main}), route.Path{"s2"} // the node does not list it, so nothing else steps it
 	p.clock = time.Minute
 	p.health.SetTime(p.clock, p.clock)
 	p.health.BeginOutage() // of the direct link

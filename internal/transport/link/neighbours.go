@@ -18,7 +18,7 @@ const askedAtOnce = 3
 
 // AskAround returns the servers and gateways in some neighbour's directory, or
 // nothing if none answers before ctx ends. The neighbour may be out of date.
-func (n *Node) AskAround(ctx context.Context) (addresses []cluster.Address) {
+func (n *hub) AskAround(ctx context.Context) (addresses []cluster.Address) {
 	conns := n.connsWhere(func(c *conn) bool { return isNode(c.remote.Role) })
 	for _, i := range rand.Perm(len(conns))[:min(len(conns), askedAtOnce)] {
 		conns[i].send(frameWho, nil, buf.Buf{})
@@ -34,9 +34,11 @@ func (n *Node) AskAround(ctx context.Context) (addresses []cluster.Address) {
 }
 
 // Knock tries the direct link to a node for a moment, and keeps the connection if it gets one.
-func (n *Node) Knock(name string) {
-	p := n.Peer(name, Main)
-	p.update(p.testDirect)
+func (n *hub) Knock(name string) {
+	if process := cluster.ProcessOf(name); process != n.self.Name {
+		p := n.trunkTo(process, Main)
+		p.update(p.testDirect)
+	}
 }
 
 func (c *conn) sendDirectory() {
@@ -48,7 +50,7 @@ func (c *conn) sendDirectory() {
 	n.mu.RLock()
 	for _, a := range n.directory {
 		if isNode(a.Role) && a.Role != cluster.Manager {
-			addresses = append(addresses, a)
+			addresses = append(addresses, a.Address)
 		}
 	}
 	n.mu.RUnlock()

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
-	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/transport/health"
 	"causeway/internal/transport/timing"
@@ -14,14 +13,16 @@ import (
 type outage struct {
 	*health.Outage
 	dialer
+	// peerWasAway is set once the log has had the peer down, or it has restarted.
+	peerWasAway bool
 }
 
-func (p *Peer) beginOutage() {
+func (p *trunk) beginOutage() {
 	if p.outage == nil {
-		p.outage = &outage{Outage: p.health.BeginOutage()}
+		p.outage = &outage{Outage: p.health.BeginOutage(), peerWasAway: p.down}
 		p.outage.dialAt = p.clock + p.dialJitter()
 		// A lost rack has partners everywhere, and they would all sample their rows just as their clients wait.
-		fleetPartner := p.node.size() >= leastCrowd && p.address().Role == p.node.self.Role
+		fleetPartner := p.node.inFleet() && p.address().Role == p.node.self.Role
 		if p.monitored && !p.down && p.Cell() == cluster.Up && !fleetPartner {
 			p.node.monitor.suspected()
 		}
@@ -29,7 +30,7 @@ func (p *Peer) beginOutage() {
 }
 
 // pursue redials a link that does not answer, and decides when it is cut.
-func (p *Peer) pursue() time.Duration {
+func (p *trunk) pursue() time.Duration {
 	to, known := p.node.lookUp(p.name)
 	if !known {
 		return never
@@ -62,25 +63,22 @@ func (p *Peer) pursue() time.Duration {
 
 // answerDoubt takes the peer's word that our pong is overdue. If it has not arrived, a probe will show the link to be cut.
 // Only we can tell that from a pause, so we probe even a link that we do not otherwise watch.
-func (p *Peer) answerDoubt(c *conn) {
+func (p *trunk) answerDoubt(c *conn) {
 	if _, owed := c.sock.Acknowledged(); owed {
 		p.update(func() { p.testUntil, p.check = p.clock+testFor, true })
 	}
 }
 
-// Late reports whether the peer's process has left the direct link unanswered for long, although its machine answers.
-// It may be paused or starved, and nothing is known of the link.
-func (p *Peer) Late() bool { return p.late.Load() }
-
-func (p *Peer) setLate(late bool) {
+func (p *trunk) setLate(late bool) {
 	if p.late.Load() != late {
 		p.late.Store(late)
-		wait.Signal(p.node.changed)
+		p.reportChange()
 	}
 }
 
 // directHeard ends any outage.
-func (p *Peer) directHeard() {
+func (p *trunk) directHeard() {
+	p.absolve()
 	if o := p.outage; o != nil {
 		if p.monitored && p.Cell() == cluster.Cut {
 			p.node.healingUntil.Store(int64(p.readAt + testFor))
@@ -99,13 +97,13 @@ func (p *Peer) directHeard() {
 }
 
 // directProven notes that a probe has passed both ways.
-func (p *Peer) directProven() {
+func (p *trunk) directProven() {
 	p.directHeard()
 	p.health.Proven()
 }
 
 // suggestSweep tells the monitor of a change that the node's other links may share.
-func (p *Peer) suggestSweep() {
+func (p *trunk) suggestSweep() {
 	if p.monitored && !p.down {
 		p.node.monitor.cellChanged(p.address(), p.node.now(), p.node.counts.troubled.Load() > SampleSize)
 	}

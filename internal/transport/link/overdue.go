@@ -75,7 +75,7 @@ func (s *steering) silentWait() time.Duration {
 func (s *steering) need() (need route.Need, needed bool) {
 	p := s.peer
 	c := p.carrier
-	if !isNode(p.node.self.Role) || s.successor != nil {
+	if !isNode(p.node.self.Role) || s.successor != nil || p.node.hasBays && p.name == p.node.self.Name {
 		return 0, false
 	}
 	if !p.wanted || !s.overdue() || s.search == nil && c.unread() {
@@ -91,10 +91,11 @@ func (s *steering) need() (need route.Need, needed bool) {
 	case p.health.Congested():
 		return route.Queued, true
 	case p.down && !p.awaited():
-		return route.Routine, !late // a probe of a paused peer that is already down needs no detour
+		// A probe of a paused peer needs no detour. If a dead one has a route after all, the leader will find that and say so.
+		return route.Routine, !late && !p.node.trustsDown()
 	case late:
 		return route.Late, true
-	case p.down && p.node.trustsDown(): // if it has a route, the leader will find that and say so
+	case p.down && p.node.trustsDown():
 	case p.calls.first != nil:
 		return route.Stalled, true
 	case p.awaited():
@@ -154,7 +155,7 @@ func (s *steering) overdue() bool {
 	return c.early
 }
 
-// unread reports whether bytes have arrived on c, which may be nil, that its Peer has yet to notice.
+// unread reports whether bytes have arrived on c, which may be nil, that its trunk has yet to notice.
 func (c *conn) unread() bool {
 	return c != nil && (c.working.Load() || c.sock.waiting() || c.sock.reads.Load() != c.seenReads)
 }

@@ -51,7 +51,7 @@ type probeBudget struct {
 }
 
 // afford pays for some bytes, unless the debt is too high for their purpose.
-func (n *Node) afford(bytes int, u urgency) bool {
+func (n *hub) afford(bytes int, u urgency) bool {
 	b, moved := &n.probes, n.counts.sent.Load()+n.counts.received.Load()
 	before := b.credited.Swap(moved)
 	if moved > before {
@@ -62,7 +62,7 @@ func (n *Node) afford(bytes int, u urgency) bool {
 
 // settle gives back what was paid, if a round trip with some of those bytes shows neither a queue nor a narrow port.
 // Bytes that were very late cost several times more, since many nodes are most likely sending theirs into the same queue.
-func (n *Node) settle(paid, carried int, trip time.Duration) {
+func (n *hub) settle(paid, carried int, trip time.Duration) {
 	const wideRate, lateTimes, mostDebt = 8 << 20, 8, 4 * float64(forTesting)
 	if trip <= health.BriskTrip+time.Duration(carried)*time.Second/wideRate {
 		n.probes.doubts.earn(float64(paid))
@@ -72,13 +72,13 @@ func (n *Node) settle(paid, carried int, trip time.Duration) {
 }
 
 // MayTest pays for a body that is sent only to test a link. If it may be sent, answered takes its round trip, if it has one.
-func (n *Node) MayTest(bytes int) (answered func(trip time.Duration), may bool) {
+func (n *hub) MayTest(bytes int) (answered func(trip time.Duration), may bool) {
 	return func(trip time.Duration) { n.settle(bytes, bytes, trip) }, n.afford(bytes, forTesting)
 }
 
 // affordPadding returns the padding wanted, or else the least that will do, which is sent even if it cannot be paid for.
 // That is for pings and handshakes, of which a link has one at a time. It also returns what was paid.
-func (n *Node) affordPadding(wanted, least uint32, u urgency) (size uint32, paid int) {
+func (n *hub) affordPadding(wanted, least uint32, u urgency) (size uint32, paid int) {
 	if wanted > 1 && n.afford(int(wanted), u) {
 		return wanted, int(wanted)
 	}
@@ -93,14 +93,14 @@ type paddedVisits struct {
 }
 
 // PaddingSent returns how many bytes of padding routine visits have sent to the peer.
-func (p *Peer) PaddingSent() int64 { return p.padded.bytes.Load() }
+func (p *trunk) PaddingSent() int64 { return p.padded.bytes.Load() }
 
 // longestUnpadded orders a round's visits, so that the links take turns at what the budget allows.
-func longestUnpadded(a, b *Peer) int { return cmp.Compare(a.padded.at.Load(), b.padded.at.Load()) }
+func longestUnpadded(a, b *trunk) int { return cmp.Compare(a.padded.at.Load(), b.padded.at.Load()) }
 
 // visitPadding returns the padding of a visit's ping or pong, as far as a burst allows. Each end pays for its own
 // direction, since a gateway is visited by hundreds of servers. It does not need p.mu.
-func (p *Peer) visitPadding(burst float64) uint32 {
+func (p *trunk) visitPadding(burst float64) uint32 {
 	n, size := p.node, uint32(leastProbe)
 	jumboEvery := uint32(min(max(n.size()/4, oftenJumbo), seldomJumbo))
 	if p.padded.count.Load()%jumboEvery == 0 {

@@ -58,3 +58,15 @@ func (g *passedProbes) echoed(id uint64) {
 		g.count = 0
 	}
 }
+
+// staleProbe is how long a probe may wait in this node's socket. A paused rack would otherwise wake to thousands, and each echo
+// wakes two more processes. A search that still goes on has sent newer ones, and most end at the direct link's pong.
+const staleProbe = timing.Retry
+
+// lastData returns how long ago bytes last reached the machine. What is being read has waited at least that long.
+func (s *socket) lastData() time.Duration {
+	if simulated, ok := s.Conn.(interface{ LastData() time.Duration }); ok {
+		return simulated.LastData()
+	}
+	return time.Duration(s.tcpInfo().Last_data_recv) * time.Millisecond
+}

@@ -23,7 +23,7 @@ type nameList struct {
 }
 
 // runPathSearch sends the router's queries.
-func (n *Node) runPathSearch() {
+func (n *hub) runPathSearch() {
 	timer := time.NewTimer(never)
 	defer timer.Stop()
 	for {
@@ -58,10 +58,10 @@ const maxDown = 2
 
 // fewDown keeps only a random few of the nodes that are down, or a lost rack would have the whole fleet
 // dialling it. One that lives dials all the others itself, when its own path search finds them missing.
-func (n *Node) fewDown(missing []string) (names []string) {
+func (n *hub) fewDown(missing []string) (names []string) {
 	var down int
 	for _, i := range rand.Perm(len(missing)) {
-		if p := n.knownPeer(missing[i], Main); p != nil && p.isDown() {
+		if p := n.knownTrunk(missing[i], Main); p != nil && p.isDown() {
 			down++
 			if down > maxDown {
 				continue
@@ -73,7 +73,7 @@ func (n *Node) fewDown(missing []string) (names []string) {
 }
 
 // isDown reports whether the log has the peer down, and would say so if it were back.
-func (p *Peer) isDown() bool {
+func (p *trunk) isDown() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.down && p.node.trustsDown()
@@ -81,20 +81,20 @@ func (p *Peer) isDown() bool {
 
 // HeardLeader says that a leader has just answered. It looks for the nodes that are down, so for
 // a few seconds this node need not. Without one, a search spends as much on such a node as on any other.
-func (n *Node) HeardLeader() { n.routing((*route.Router).NoteLeader) }
+func (n *hub) HeardLeader() { n.routing((*route.Router).NoteLeader) }
 
-func (n *Node) trustsDown() (yes bool) {
+func (n *hub) trustsDown() (yes bool) {
 	n.routing(func(r *route.Router, now time.Duration) { yes = r.Led(now) })
 	return yes
 }
 
 // queried answers another node's path search.
-func (n *Node) queried(_ string, body []byte) (answer []byte) {
+func (n *hub) queried(_ string, body []byte) (answer []byte) {
 	return encodeNames(n.listLinks(decodeNames(body)))
 }
 
 // pathSearched takes an answer to our own.
-func (n *Node) pathSearched(from string, relays []string, answer []byte) {
+func (n *hub) pathSearched(from string, relays []string, answer []byte) {
 	links, now := decodeNames(answer), n.now()
 	if links.Asker == n.clockID { // and not an earlier process of this name
 		n.allowance.extend(now, links.At-now)
@@ -102,12 +102,12 @@ func (n *Node) pathSearched(from string, relays []string, answer []byte) {
 	n.learnLinks(from, relays, links)
 }
 
-func (n *Node) learnLinks(from string, path route.Path, links nameList) {
+func (n *hub) learnLinks(from string, path route.Path, links nameList) {
 	var targets []string
 	n.routing(func(r *route.Router, _ time.Duration) { targets = r.Answered(from, path, links.Sound, links.Names) })
 	for _, name := range targets {
 		for _, lane := range []Lane{Main, Bulk} {
-			if p := n.knownPeer(name, lane); p != nil {
+			if p := n.knownTrunk(name, lane); p != nil {
 				p.update(func() {})
 			}
 		}
@@ -115,13 +115,13 @@ func (n *Node) learnLinks(from string, path route.Path, links nameList) {
 	wait.Signal(n.router.pathSearch)
 }
 
-func (n *Node) testLinks(asked nameList) {
+func (n *hub) testLinks(asked nameList) {
 	for _, name := range asked.Names {
 		to, known := n.lookUp(name)
 		switch {
 		case !known || !isNode(to.Role) || name == n.self.Name:
 		case asked.Sound:
-			p := n.Peer(name, Main)
+			p := n.trunkTo(name, Main)
 			p.update(p.testSound)
 		default:
 			n.Knock(name)
@@ -130,10 +130,10 @@ func (n *Node) testLinks(asked nameList) {
 }
 
 // listLinks starts the tests that a query asks for, and returns the links that work as far as is known.
-func (n *Node) listLinks(asked nameList) nameList {
+func (n *hub) listLinks(asked nameList) nameList {
 	links := nameList{Sound: asked.Sound, At: asked.At + n.QueueAllowance(), Asker: asked.Asker}
 	for _, p := range n.peersWhere(func(string) bool { return true }) {
-		if p.lane == Main && p.standing() != nil && (p.Cell() != cluster.Cut || p.answersInbound()) && (!asked.Sound || p.Sound()) {
+		if p.lane == Main && p.standing() != nil && (p.Cell() != cluster.Cut || p.answersInbound()) && (!asked.Sound || p.sound()) {
 			links.Names = append(links.Names, p.name)
 		}
 	}

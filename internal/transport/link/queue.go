@@ -11,7 +11,7 @@ import (
 // This file is the outer half of health/queue.go, the guesses at whether a silence is a queue.
 
 // BehindQueue reports whether this peer's packets have lately waited in a long queue, and the link has not been cut since.
-func (p *Peer) BehindQueue() (yes bool) {
+func (p *trunk) BehindQueue() (yes bool) {
 	if p.queue.Seen() {
 		p.update(func() { yes = p.health.BehindQueue() })
 	}
@@ -19,7 +19,7 @@ func (p *Peer) BehindQueue() (yes bool) {
 }
 
 // LosesHeavily reports whether loss, and not a queue, is why the direct link is late. It takes the lock.
-func (p *Peer) LosesHeavily() bool {
+func (p *trunk) LosesHeavily() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.health.LosesHeavily()
@@ -60,7 +60,7 @@ func (c *conn) awaitRest() {
 		return
 	}
 	if c.inflow == nil {
-		c.inflow = &c.node.Peer(c.remote.Name, Main).inflow
+		c.inflow = &c.node.trunkTo(c.remote.Name, Main).inflow
 		c.inflow.unfinished.Add(1)
 	}
 	c.inflow.at.Store(int64(c.node.now()))

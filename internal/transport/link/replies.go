@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/procs"
+	"causeway/internal/transport/seal"
 )
 
 // A busy connection may owe many MiB of video. Those replies wait in a queue of their own and go out about
@@ -12,6 +13,7 @@ import (
 
 // largeReply has a body of more than procs.Small.
 type largeReply struct {
+	suite  seal.Suite
 	code   uint8
 	id     uint64
 	header []byte
@@ -21,12 +23,12 @@ type largeReply struct {
 func (r largeReply) size() int { return prefixSize + len(r.header) + len(r.body.B) }
 
 // queueReply needs c.mu, and a wake after it.
-func (c *conn) queueReply(code uint8, id uint64, header []byte, body buf.Buf) {
+func (c *conn) queueReply(suite seal.Suite, code uint8, id uint64, header []byte, body buf.Buf) {
 	if len(body.B) <= procs.Small {
-		c.queue(frameReply, code, id, header, body)
+		c.queue(frameReply.in(suite), code, id, header, body)
 		return
 	}
-	r := largeReply{code, id, bytes.Clone(header), body.Retain()}
+	r := largeReply{suite, code, id, bytes.Clone(header), body.Retain()}
 	c.large.Push(r)
 	c.load.unsent += r.size()
 }
@@ -35,7 +37,7 @@ func (c *conn) queueReply(code uint8, id uint64, header []byte, body buf.Buf) {
 func (c *conn) fillLarge(b *batch) (more bool) {
 	for limit := b.size + burst; b.size < limit && c.large.Len() > 0; {
 		r := c.large.Pop()
-		b.add(frameReply, r.code, r.id, r.header, r.body)
+		b.add(frameReply.in(r.suite), r.code, r.id, r.header, r.body)
 		r.body.Release()
 	}
 	return c.large.Len() > 0
@@ -48,5 +50,5 @@ func (c *conn) dropLarge() {
 		c.load.unsent -= r.size()
 		r.body.Release()
 	}
-	c.eased()
+	c.sent()
 }

@@ -27,9 +27,9 @@ import (
 var ErrReverted = errors.New("this process was reverted to a snapshot of its memory, or cloned with it, and has forgotten what it did since")
 
 // Reverted is closed once a peer has proved ErrReverted. The node has then ended all its links, and makes no more.
-func (n *Node) Reverted() <-chan struct{} { return n.reverted }
+func (n *hub) Reverted() <-chan struct{} { return n.reverted }
 
-func (n *Node) stopAsReverted(witness string) {
+func (n *hub) stopAsReverted(witness string) {
 	n.proven.Do(func() {
 		n.stop()
 		n.log.Error("a peer remembers messages from this process that it has no memory of", "peer", witness)
@@ -88,7 +88,7 @@ const formerGateways = 2
 //
 // It shakes hands afresh with those that answered last, until one that remembers it has done so. They may well be
 // dead, so it waits only a few times as long as the new connection took. It asks at most once in each Beat.
-func (n *Node) askFormerGateways(ctx context.Context, fresh *conn, took time.Duration) error {
+func (n *hub) askFormerGateways(ctx context.Context, fresh *conn, took time.Duration) error {
 	former := n.answeredLast()
 	others := slices.DeleteFunc(slices.Clone(former), func(a cluster.Address) bool { return a.Name == fresh.remote.Name })
 	if len(others) == 0 || len(others) < len(former) && fresh.remembered {
@@ -119,13 +119,13 @@ func (n *Node) askFormerGateways(ctx context.Context, fresh *conn, took time.Dur
 	return nil
 }
 
-func (n *Node) answeredLast() []cluster.Address {
+func (n *hub) answeredLast() []cluster.Address {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	answeredAt := map[cluster.Address]int64{}
-	for key, p := range n.peers {
+	for key, p := range n.trunks {
 		if a, listed := n.directory[key.name]; listed && p.answeredAt.Load() != 0 {
-			answeredAt[a] = max(answeredAt[a], p.answeredAt.Load())
+			answeredAt[a.Address] = max(answeredAt[a.Address], p.answeredAt.Load())
 		}
 	}
 	former := slices.SortedFunc(maps.Keys(answeredAt), func(a, b cluster.Address) int {
@@ -135,7 +135,7 @@ func (n *Node) answeredLast() []cluster.Address {
 }
 
 // remembers shakes hands with a node, and reports whether that had a count to show.
-func (n *Node) remembers(ctx context.Context, a cluster.Address) bool {
+func (n *hub) remembers(ctx context.Context, a cluster.Address) bool {
 	c, err := n.dial(ctx, a.Addr, func(sock *socket) (*conn, error) { return n.introduce(sock, a.Identity, forBulk, 0) })
 	if err != nil {
 		return false
@@ -146,14 +146,16 @@ func (n *Node) remembers(ctx context.Context, a cluster.Address) bool {
 
 // Fork returns a second Node that is the same process to its peers, as a snapshot
 // of this one's memory would be. It has no connections or handlers. Only tests have a use for one.
-func (n *Node) Fork(network Network) *Node {
-	fork := newNode(Config{Self: n.self, Network: network, Security: n.security, Release: n.release})
+func (n *hub) Fork(network Network) *Node {
+	fork := newNode(Config{Self: n.self, Bays: n.hasBays, Network: network, Security: n.security, Release: n.release})
 	fork.keyring = n.keyring.Fork(fork.stopAsReverted)
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	fork.Learn(slices.Collect(maps.Values(n.directory))...)
-	for key, p := range n.peers {
-		fork.Peer(key.name, key.lane).lastTurn.Store(p.lastTurn.Load())
+	for _, listed := range n.directory {
+		fork.Learn(listed.Address)
+	}
+	for key, p := range n.trunks {
+		fork.trunkTo(key.name, key.lane).lastTurn.Store(p.lastTurn.Load())
 	}
 	fork.run()
 	return fork

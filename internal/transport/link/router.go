@@ -22,7 +22,7 @@ type router struct {
 	pathSearch chan struct{} // wakes runPathSearch
 }
 
-func (n *Node) initRouter() {
+func (n *hub) initRouter() {
 	r := &n.router
 	r.core = route.New(n.self, n.linkState, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	r.fleet, r.pathSearch = route.NewFleet(nil), make(chan struct{}, 1)
@@ -31,7 +31,7 @@ func (n *Node) initRouter() {
 }
 
 // routing calls f under the router's lock.
-func (n *Node) routing(f func(r *route.Router, now time.Duration)) {
+func (n *hub) routing(f func(r *route.Router, now time.Duration)) {
 	n.router.mu.Lock()
 	defer n.router.mu.Unlock()
 	n.router.core.SetLateness(n.lateness())
@@ -42,7 +42,7 @@ func (n *Node) routing(f func(r *route.Router, now time.Duration)) {
 
 // updateFleet takes the directory's new entries, with only a name for one that was deleted.
 // It needs router.mu, held since before the directory changed, so that both take changes in one order.
-func (n *Node) updateFleet(entries ...cluster.Address) {
+func (n *hub) updateFleet(entries ...cluster.Address) {
 	r := &n.router
 	var nodes []cluster.Address
 	for _, a := range entries {
@@ -60,64 +60,64 @@ func (n *Node) updateFleet(entries ...cluster.Address) {
 }
 
 // readFleet calls f under the router's lock.
-func (n *Node) readFleet(f func(*route.Fleet)) {
+func (n *hub) readFleet(f func(*route.Fleet)) {
 	n.router.mu.Lock()
 	defer n.router.mu.Unlock()
 	f(n.router.fleet)
 }
 
 // size is the number of nodes in the fleet, and at least 1.
-func (n *Node) size() int { return int(n.router.size.Load()) }
+func (n *hub) size() int { return int(n.router.size.Load()) }
 
 // spread is the time over which to spread work that every node may want to start at once.
-func (n *Node) spread() time.Duration { return route.Spread(n.size()) }
+func (n *hub) spread() time.Duration { return route.Spread(n.size()) }
 
 // Buddies returns the nodes of this one's own role to which it keeps links.
-func (n *Node) Buddies() (names []string) {
+func (n *hub) Buddies() (names []string) {
 	n.readFleet(func(f *route.Fleet) { names = f.Buddies(n.self.Name) })
 	return names
 }
 
 // pace returns this node's.
-func (n *Node) pace() (p Pace) {
+func (n *hub) pace() (p Pace) {
 	n.readFleet(func(f *route.Fleet) {
 		p = PaceOf(n.self.Role, f.Size(), f.Count(cluster.Server), f.Count(cluster.Gateway))
 	})
 	return p
 }
 
-func (n *Node) trips() (t route.Trips) {
+func (n *hub) trips() (t route.Trips) {
 	n.routing(func(r *route.Router, now time.Duration) { t = r.Trips(now) })
 	return t
 }
 
 // patience is how long to wait for an answer over so many links, as this node's round trips now are.
-func (n *Node) patience(hops int) time.Duration { return n.trips().Patience(hops) }
+func (n *hub) patience(hops int) time.Duration { return n.trips().Patience(hops) }
 
 // crowding is by how much, from 1 to 8, to slow the work that no call waits for.
-func (n *Node) crowding() float64 { return n.trips().Crowding() }
+func (n *hub) crowding() float64 { return n.trips().Crowding() }
 
-func (n *Node) crowdingSince(from time.Duration) (crowding float64) {
+func (n *hub) crowdingSince(from time.Duration) (crowding float64) {
 	n.routing(func(r *route.Router, _ time.Duration) { crowding = r.TripsSince(from).Crowding() })
 	return crowding
 }
 
 // shareTrip tells the router of a pong's round trip, unless that may have waited for a cut to heal.
-func (p *Peer) shareTrip(c *conn, trip time.Duration) {
+func (p *trunk) shareTrip(c *conn, trip time.Duration) {
 	if c.health.Pinged && trip < health.SuspectAfter && (c == p.carrier || p.health.Strikes() == 0) {
 		p.node.routing(func(r *route.Router, now time.Duration) { r.NoteTrip(now, trip/time.Duration(len(c.relays)+1)) })
 	}
 }
 
-// knownPeer returns nil if there has been no need of the Peer.
-func (n *Node) knownPeer(name string, lane Lane) *Peer {
+// knownTrunk returns nil if there has been no need of the trunk.
+func (n *hub) knownTrunk(name string, lane Lane) *trunk {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	return n.peers[peerKey{name, lane}]
+	return n.trunks[peerKey{name, lane}]
 }
 
-func (n *Node) linkState(name string) route.Link {
-	switch p := n.knownPeer(name, Main); {
+func (n *hub) linkState(name string) route.Link {
+	switch p := n.knownTrunk(name, Main); {
 	case p == nil || p.standing() == nil:
 		return route.Absent
 	case p.poorRelay():

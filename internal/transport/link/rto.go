@@ -119,7 +119,7 @@ func (h *rtoPolicy) restore() {
 
 // noteHandshakeLosses takes a connection that another node has just made. A node that only answers
 // that one's calls has no other sign of loss, and its answers would wait for the long time-out.
-func (n *Node) noteHandshakeLosses(accepted *socket) {
+func (n *hub) noteHandshakeLosses(accepted *socket) {
 	const several = 2 // one may be a tail-loss probe
 	_, resent := accepted.Resent()
 	queued := n.QueueAllowance() > 0 // which makes TCP resend too
@@ -129,7 +129,7 @@ func (n *Node) noteHandshakeLosses(accepted *socket) {
 }
 
 // connect dials an address, with the short time-out if that is in force.
-func (n *Node) connect(ctx context.Context, addr string) (net.Conn, error) {
+func (n *hub) connect(ctx context.Context, addr string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	n.rto.mu.Lock()

@@ -30,7 +30,7 @@ func TestBodiesOfEverySizeArePassedOnThroughFullSockets(t *testing.T) {
 	}
 	server.Handle(wire.KindIO, func(r *link.Request) { r.Reply(wire.OK, nil, buf.Buf{B: partOf(r.Header)}) })
 	gateway.Handle(wire.KindForward, func(r *link.Request) {
-		gateway.Peer("s1", link.Main).Pass(wire.KindIO, r.Header, buf.Buf{}, r.Reply)
+		gateway.Peer("s1", link.Main).Pass(r.Onward(), wire.KindIO, r.Header, buf.Buf{}, r.Reply)
 	})
 
 	var answered sync.WaitGroup

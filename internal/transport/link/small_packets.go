@@ -69,7 +69,7 @@ type packets struct {
 }
 
 // limitPackets is for a socket whose other end has just become known.
-func (n *Node) limitPackets(s *socket, remote Proof) {
+func (n *hub) limitPackets(s *socket, remote Proof) {
 	if s.raw == nil || !isNode(remote.Role) || !isNode(n.self.Role) {
 		return
 	}

@@ -72,6 +72,15 @@ func (s *socket) hasUnread() (yes bool) {
 	return yes
 }
 
+// outstanding is SIOCOUTQ: the bytes that are unsent or unacknowledged.
+func (s *socket) outstanding() (bytes uint64, known bool) {
+	s.inspect(func(fd int) {
+		n, err := unix.IoctlGetUint32(fd, unix.SIOCOUTQ)
+		bytes, known = uint64(n), err == nil
+	})
+	return bytes, known
+}
+
 // abandoned reports whether the other end has reset the connection. What it sent before can still be read.
 func (s *socket) abandoned() bool { return s.tcpInfo().State == unix.BPF_TCP_CLOSE }
 

@@ -27,6 +27,8 @@ func (*socket) tcpInfo() tcpInfo           { return tcpInfo{} }
 func (*socket) hasUnread() bool            { return false }
 func (*socket) abandoned() bool            { return false }
 
+func (*socket) outstanding() (bytes uint64, known bool) { return 0, false }
+
 func deferPort(syscall.RawConn) error    { return nil }
 func getTCPOption(_, _ int) (int, error) { return 0, errors.ErrUnsupported }
 func setTCPOption(_, _, _ int) error     { return errors.ErrUnsupported }

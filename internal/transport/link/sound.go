@@ -14,7 +14,7 @@ import (
 // So when one detour after another goes wrong, the node also searches the links that are sound: they have not lately held up a packet by losing it.
 // The calls keep whatever route they have meanwhile, and move to the path that the path search finds.
 
-// soundRoute is a Peer's search for a sound path. It needs the Peer's lock.
+// soundRoute is a trunk's search for a sound path. It needs the trunk's lock.
 type soundRoute struct {
 	// The run of faults: each came within timing.Memory of the last.
 	faults          int
@@ -173,8 +173,8 @@ func (s *steering) keepsSound() bool {
 	return (s.soundRoute.settled || s.awaitsNarrowPath()) && s.soundRoute.uses(p.carrier) && !p.health.Sound(p.node.now())
 }
 
-// Sound reports whether the direct link works, and has not lately lost packets. It takes the lock.
-func (p *Peer) Sound() bool {
+// sound takes the lock.
+func (p *trunk) sound() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.health.Sound(p.node.now())
@@ -202,7 +202,7 @@ func (s *steering) awaitsNarrowPath() bool {
 }
 
 // testSound is testDirect with the largest probes. A link that is known to lose packets needs none.
-func (p *Peer) testSound() {
+func (p *trunk) testSound() {
 	if p.clock < p.largeUntil-timing.Retry/2 || p.health.JustLostPackets() && !p.health.Sound(p.node.now()) {
 		return
 	}

@@ -24,10 +24,10 @@ const (
 )
 
 // Starved reports whether this process keeps having to wait for a processor.
-func (n *Node) Starved() bool { return n.pauses.read().Starved(n.now()) }
+func (n *hub) Starved() bool { return n.pauses.read().Starved(n.now()) }
 
 // noteHandshake takes one that has succeeded after so long.
-func (n *Node) noteHandshake(took time.Duration) {
+func (n *hub) noteHandshake(took time.Duration) {
 	if took >= timing.Retry {
 		n.slowHandshakes.extend(n.now(), min(starvedTimes*took, handshakeTimeout))
 	}
@@ -35,20 +35,20 @@ func (n *Node) noteHandshake(took time.Duration) {
 
 // inSlowHandshake reports whether one is under way while others have lately been slow.
 // If it were given up, the next would go to the back of the peer's queue.
-func (p *Peer) inSlowHandshake() bool {
+func (p *trunk) inSlowHandshake() bool {
 	return p.direct == nil && p.outage != nil && p.outage.handshake != nil && p.node.slowHandshakes.left(p.readAt) > 0
 }
 
 // mayBeStarved reports whether processors seem to be short at either end.
-func (p *Peer) mayBeStarved() bool { return p.inSlowHandshake() || p.node.Starved() }
+func (p *trunk) mayBeStarved() bool { return p.inSlowHandshake() || p.node.Starved() }
 
 // outwaits reports whether a silence of some length gets only a wait.
-func (p *Peer) outwaits(silence time.Duration) bool {
+func (p *trunk) outwaits(silence time.Duration) bool {
 	return silence < starvedWait && p.mayBeStarved() && !p.losesPackets()
 }
 
 // starvedExcuse is the silence that counts as nothing against the peer. One whose process has been seen to end has none.
-func (p *Peer) starvedExcuse() time.Duration {
+func (p *trunk) starvedExcuse() time.Duration {
 	ended := p.outage != nil && p.outage.refused && p.nonce != ""
 	switch {
 	case ended || !p.outwaits(0):
@@ -61,7 +61,7 @@ func (p *Peer) starvedExcuse() time.Duration {
 
 // starvedGap is the least time between looks at a link. Each takes what is short, and a silence that has lasted
 // this long has had its search, if it deserved one. An answer is acted on as it arrives.
-func (p *Peer) starvedGap() time.Duration {
+func (p *trunk) starvedGap() time.Duration {
 	silence := time.Duration(p.unanswered.Load())
 	if !p.wanted {
 		silence = p.quiet(p.observed())
@@ -73,7 +73,7 @@ func (p *Peer) starvedGap() time.Duration {
 }
 
 // losesPackets reports whether the direct link does so just now, by evidence that no late process can cause.
-func (p *Peer) losesPackets() bool {
+func (p *trunk) losesPackets() bool {
 	if c := cmp.Or(p.direct, p.observed()); c != nil {
 		return p.unacked(c) >= timing.DelayedAck || c == p.carrier && (c.health.Lossy() || c.health.Gapped())
 	}

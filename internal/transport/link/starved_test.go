@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 )
 
 // No link is cut, and every process gets a moment's turn about twice a second. A fleet
@@ -148,6 +150,32 @@ func TestAfterASlowHandshakeTheNextIsLeftToFinish(t *testing.T) {
 		}
 		if searches := f.nodes["s1"].Stats().Searches; searches > 0 {
 			t.Errorf("%d searches for peers that were only late", searches)
+		}
+	})
+}
+
+func TestAProcessThatWakesEchoesNoOldProbes(t *testing.T) {
+	simulate(t, 8, 8, func(t *testing.T, f *fleet) {
+		f.linkUp()
+		f.Host("s1").Pause()
+		for _, g := range f.gateways {
+			f.peer(g, "s1").Call(wire.KindIO, nil, buf.Buf{}, nil)
+		}
+		time.Sleep(6 * time.Second)
+		others := func() (frames uint64) {
+			for name, n := range f.nodes {
+				if name != "s1" {
+					frames += n.Stats().Frames
+				}
+			}
+			return frames
+		}
+		before, woke := others(), f.nodes["s1"].Stats().Frames
+		f.Host("s1").Resume()
+		time.Sleep(5 * ms)
+		waiting, caused := f.nodes["s1"].Stats().Frames-woke, others()-before
+		if t.Logf("%d frames had waited, and they caused %d", waiting, caused); caused > waiting {
+			t.Error("that is too many")
 		}
 	})
 }

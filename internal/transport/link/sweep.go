@@ -12,7 +12,7 @@ import (
 // moment as their calls need detours. So, like TCP, it starts slowly, doubles its batch while
 // round trips and timers stay as they were, and halves it when they do not.
 type sweeper struct {
-	queue   []*Peer
+	queue   []*trunk
 	batch   int
 	batchAt time.Duration
 
@@ -28,7 +28,7 @@ type sweeper struct {
 }
 
 // enqueue puts the shorter list first, so that a question about one link does not wait for a whole row.
-func (s *sweeper) enqueue(peers []*Peer) {
+func (s *sweeper) enqueue(peers []*trunk) {
 	first, then := s.queue, peers
 	if len(then) < len(first) {
 		first, then = then, first
@@ -54,9 +54,9 @@ func (s *sweeper) noteChange(peer cluster.Address, now time.Duration, amongMany 
 }
 
 // begin starts a sweep of the row if one is wanted, and the budget allows it.
-func (s *sweeper) begin(now time.Duration, row []*Peer, rate float64) {
+func (s *sweeper) begin(now time.Duration, row []*trunk, rate float64) {
 	if s.rack != "" && now >= s.rackRestUntil {
-		s.enqueue(slices.DeleteFunc(slices.Clone(row), func(p *Peer) bool { return p.address().Rack != s.rack }))
+		s.enqueue(slices.DeleteFunc(slices.Clone(row), func(p *trunk) bool { return p.address().Rack != s.rack }))
 		s.rack, s.rackRestUntil = "", now+time.Duration(len(row))*SweepRest
 	}
 	links := float64(len(row))
@@ -67,7 +67,7 @@ func (s *sweeper) begin(now time.Duration, row []*Peer, rate float64) {
 }
 
 // nextBatch returns the links to probe now, and when to ask again.
-func (s *sweeper) nextBatch(now time.Duration, nodes int, yield float64) (peers []*Peer, wait time.Duration) {
+func (s *sweeper) nextBatch(now time.Duration, nodes int, yield float64) (peers []*trunk, wait time.Duration) {
 	if len(s.queue) > 0 && now >= s.batchAt {
 		if now-s.batchAt > timing.Round {
 			s.batch = 0
@@ -82,7 +82,7 @@ func (s *sweeper) nextBatch(now time.Duration, nodes int, yield float64) (peers 
 	return peers, s.batchAt - now
 }
 
-func (p *Peer) address() cluster.Address {
+func (p *trunk) address() cluster.Address {
 	a, _ := p.node.lookUp(p.name)
 	return a
 }

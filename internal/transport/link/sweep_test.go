@@ -11,7 +11,7 @@ func TestASweepYieldsToStrainAndRecoversFromIt(t *testing.T) {
 	sweep := func(nodes int, strainAt func(now time.Duration) float64) (now time.Duration) {
 		var s sweeper
 		for range 400 {
-			s.queue = append(s.queue, new(Peer))
+			s.queue = append(s.queue, new(trunk))
 		}
 		for {
 			_, wait := s.nextBatch(now, nodes, strainAt(now))

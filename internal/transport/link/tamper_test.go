@@ -113,7 +113,7 @@ func TestABodyThatIsPassedOnUnopenedArrivesWholeOrNotAtAll(t *testing.T) {
 	workstation.Learn(g)
 	var unopened atomic.Int32
 	gateway.Handle(wire.KindForward, func(r *link.Request) {
-		gateway.Peer("s1", link.Main).Pass(wire.KindIO, r.Header, r.Body, func(code wire.Code, header []byte, body buf.Buf) {
+		gateway.Peer("s1", link.Main).Pass(r.Onward(), wire.KindIO, r.Header, r.Body, func(code wire.Code, header []byte, body buf.Buf) {
 			if len(body.B) > 2*len(secret) && !bytes.Contains(body.B, secret) {
 				unopened.Add(1)
 			}

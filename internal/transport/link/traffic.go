@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/timing"
 )
@@ -25,7 +26,7 @@ type counters struct{ in, out, packets, losses int64 }
 
 // Meter returns a function that gives the traffic with a node from now on, or with all if none is named. It takes
 // the kernel's word, so bytes count when they arrive, and not when they join a queue or are read.
-func (n *Node) Meter(name string) func() Traffic {
+func (n *hub) Meter(name string) func() Traffic {
 	before := map[*conn]counters{}
 	for _, c := range n.directConns(name) {
 		before[c] = c.sock.traffic()
@@ -51,7 +52,8 @@ func (n *Node) Meter(name string) func() Traffic {
 	}
 }
 
-func (n *Node) directConns(name string) []*conn {
+func (n *hub) directConns(name string) []*conn {
+	name = cluster.ProcessOf(name)
 	return n.connsWhere(func(c *conn) bool { return !c.relayed && (name == "" || c.remote.Name == name) })
 }
 
@@ -62,13 +64,14 @@ type taken struct {
 }
 
 // Heard returns what has lately come from a node. It sends nothing.
-func (n *Node) Heard(name string) wire.Heard {
+func (n *hub) Heard(name string) wire.Heard {
 	h, now := wire.Heard{Answer: n.Answered(name), Packet: never}, &taken{at: n.now()}
 	for _, c := range n.directConns(name) {
 		ago, count := c.sock.lastPacket()
 		h.Packet, now.count = min(h.Packet, ago), now.count+count
 	}
-	if p := n.knownPeer(name, Main); p != nil {
+	process, bay := cluster.SplitName(name)
+	if p := n.knownTrunk(process, Main); p != nil && (bay == 0 || !p.bays.Load().vacant(bay)) {
 		h.Answer = min(h.Answer, p.inflow.ago(now.at))
 		h.Prompt = int64(max(now.at-timing.MaxPatience, 0)) < p.provenPingAt.Load()
 		before := p.inflow.taken.Swap(now)
@@ -78,7 +81,7 @@ func (n *Node) Heard(name string) wire.Heard {
 }
 
 // DeafFor reports whether no packet has come from any node for that long.
-func (n *Node) DeafFor(d time.Duration) bool {
+func (n *hub) DeafFor(d time.Duration) bool {
 	return !slices.ContainsFunc(n.directConns(""), func(c *conn) bool {
 		ago, _ := c.sock.lastPacket()
 		return ago < d

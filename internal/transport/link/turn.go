@@ -1,13 +1,15 @@
 package link
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"causeway/internal/base/buf"
 )
 
-// A Peer keeps its direct connection while a detour carries its calls, so when a cut heals, TCP delivers
+// A trunk keeps its direct connection while a detour carries its calls, so when a cut heals, TCP delivers
 // calls and replies that are seconds old. Turns keep those from mixing with the ones that replaced them.
 //
 // The caller numbers its choices of a carrier, and announces the number before any call. The other end
@@ -39,15 +41,15 @@ type caller struct {
 }
 
 // beginTurn needs p.mu.
-func (p *Peer) beginTurn(c *conn) {
+func (p *trunk) beginTurn(c *conn) {
 	c.turns.chosen = p.lastTurn.Add(1)
 }
 
 // Turn changes whenever unanswered calls may be sent again. A call that was made and answered in one turn was sent once.
-func (p *Peer) Turn() uint64 { return p.lastTurn.Load() }
+func (p *trunk) Turn() uint64 { return p.lastTurn.Load() }
 
 // announceTurn needs p.mu. It does not wait for a call, so that those cancelled on the last carrier are dropped too.
-func (p *Peer) announceTurn(c *conn, b *batch) {
+func (p *trunk) announceTurn(c *conn, b *batch) {
 	if t := &c.turns; t.announced != t.chosen {
 		t.announced = t.chosen
 		b.add(frameTurn, uint8(p.lane), t.chosen, nil, buf.Buf{})
@@ -90,7 +92,7 @@ func (c *conn) readTurn(f prefix) error {
 }
 
 // carrierOf returns the connection that last carried another node's calls here, or nil.
-func (n *Node) carrierOf(name string, lane Lane) *conn {
+func (n *hub) carrierOf(name string, lane Lane) *conn {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	if from := n.callers[name]; from != nil {
@@ -100,7 +102,7 @@ func (n *Node) carrierOf(name string, lane Lane) *conn {
 }
 
 // workstationOn needs n.mu. There are too many workstations to remember, so each lasts only as long as its connections.
-func (n *Node) workstationOn(c *conn) *caller {
+func (n *hub) workstationOn(c *conn) *caller {
 	for other := range n.conns {
 		if other.workstation != nil && other.contact == c.contact {
 			return other.workstation
@@ -109,7 +111,7 @@ func (n *Node) workstationOn(c *conn) *caller {
 	return &caller{}
 }
 
-func (n *Node) callerOn(c *conn) *caller {
+func (n *hub) callerOn(c *conn) *caller {
 	if c.workstation != nil {
 		return c.workstation
 	}
@@ -121,15 +123,32 @@ func (n *Node) callerOn(c *conn) *caller {
 	return n.callers[c.remote.Name]
 }
 
-// startInTurn runs a handler, unless the caller has moved on and so has sent the call again or given it up.
-func (c *conn) startInTurn(handler func(*Request), r *Request) (started bool) {
-	if newest := c.turns.newest; newest != nil {
+// startInTurn runs the handler, unless the caller has moved on and so has sent the call again or given it up.
+func (r *Request) startInTurn() (started bool) {
+	if newest := r.lane; newest != nil {
 		newest.mu.Lock()
 		defer newest.mu.Unlock()
-		if c.turns.heard < newest.turn {
+		if r.turn < newest.turn {
 			return false
 		}
 	}
-	handler(r)
+	handler := r.in.to.handlers[r.kind].Load()
+	if r.in.closed() {
+		return false
+	}
+	(*handler)(r)
 	return true
+}
+
+// awaitHandlers returns once those that are running for other nodes have.
+func (n *hub) awaitHandlers() {
+	n.mu.RLock()
+	callers := slices.Collect(maps.Values(n.callers))
+	n.mu.RUnlock()
+	for _, from := range callers {
+		for i := range from.lanes {
+			from.lanes[i].mu.Lock()
+			from.lanes[i].mu.Unlock() //nolint:staticcheck // it only waits
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"context"
 	"time"
 
 	"causeway/internal/cluster"
@@ -23,7 +22,6 @@ type work struct {
 	foundAt    time.Time     // see Found
 	answeredBy string        // see Process
 	waiters    int           // in Reach
-	reached    chan struct{} // closed for them when the peer is heard from; may be nil
 }
 
 func (w *work) noteWork(now time.Duration, hasCalls bool) {
@@ -38,88 +36,33 @@ func (w *work) noteWork(now time.Duration, hasCalls bool) {
 func (w *work) probe(now time.Duration) { w.probing, w.probeUntil = true, now+probeFor }
 
 // answered notes that the peer has been heard from, by some route.
-func (p *Peer) answered(c *conn) {
+func (p *trunk) answered(c *conn) {
 	p.answeredBy = c.nonce
 	if healed := p.Cell() == cluster.Cut && p.carrier == p.direct; p.sought() && !healed {
 		p.foundAt = time.Now()
 	}
 	p.probing, p.seeking = false, false
-	if p.reached != nil {
-		close(p.reached)
-		p.reached = nil
+	if len(p.listeners) > 0 {
+		p.followBays()
+		p.tellListeners(c)
 	}
 }
 
-// Process names the peer's process that last answered, by any route. It is empty until one has.
-func (p *Peer) Process() string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.answeredBy
+// probeNow gives the link work: a ping by any route.
+func (p *trunk) probeNow() {
+	p.probe(p.clock)
+	p.check = true
 }
 
-// Probe gives the link work, a ping by any route, so that Silent and Cell get fresh evidence.
-func (p *Peer) Probe() {
-	p.update(func() {
-		p.probe(p.clock)
-		p.check = true
-	})
+func (p *trunk) seek(within time.Duration) {
+	p.probe(p.clock)
+	p.seeking, p.seekUntil = true, p.clock+within
 }
 
-// Seek is for a caller that gives up now and will be back within the time given. Until then the link
-// looks for a route as hard as if somebody waited, and it keeps the one that it finds.
-func (p *Peer) Seek(within time.Duration) {
-	p.update(func() {
-		p.probe(p.clock)
-		p.seeking, p.seekUntil = true, p.clock+within
-	})
-}
-
-func (p *Peer) sought() bool { return p.seeking && p.clock < p.seekUntil }
-
-// Found returns when a Seek last showed that its caller had given up too soon: the peer was only late, or there was a detour.
-func (p *Peer) Found() time.Time {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.foundAt
-}
-
-// Reach probes the peer afresh and reports whether it answered, by any route, before ctx ended.
-func (p *Peer) Reach(ctx context.Context) (answered bool) {
-	var reached <-chan struct{}
-	p.update(func() {
-		reached, p.waiters, p.check = p.nextAnswer(), p.waiters+1, true
-		p.probe(p.clock)
-	})
-	select {
-	case <-reached:
-		answered = true
-	case <-ctx.Done():
-	case <-p.node.ctx.Done():
-	}
-	p.update(func() {
-		p.waiters--
-		if !answered { // as in Cancel, the next to ask does not start from nothing
-			p.probeUntil = p.clock + probeFor
-		}
-	})
-	return answered
-}
-
-// NextAnswer returns a channel that is closed when the peer is next heard from. Unlike Reach it sends nothing.
-func (p *Peer) NextAnswer() (answered <-chan struct{}) {
-	p.update(func() { answered = p.nextAnswer() })
-	return answered
-}
-
-func (w *work) nextAnswer() <-chan struct{} {
-	if w.reached == nil {
-		w.reached = make(chan struct{})
-	}
-	return w.reached
-}
+func (p *trunk) sought() bool { return p.seeking && p.clock < p.seekUntil }
 
 // awaited reports whether somebody waits for the peer: there is more than a Probe.
-func (p *Peer) awaited() bool { return p.calls.first != nil || p.waiters > 0 || p.sought() }
+func (p *trunk) awaited() bool { return p.calls.first != nil || p.waiters > 0 || p.sought() }
 
 // routine reports whether the peer is wanted only for reports, sweeps and watches.
-func (p *Peer) routine() bool { return p.calls.routine() && p.waiters == 0 }
+func (p *trunk) routine() bool { return p.calls.routine() && p.waiters == 0 }

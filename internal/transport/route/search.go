@@ -91,9 +91,9 @@ type Search struct {
 	scouted                   bool // a scout has echoed since the last wave
 }
 
-// Search returns a search whose first wave is due at the time given, or for a Routine need a random while later.
+// Search returns a search whose first wave is due at the time given, or a random while later if the whole fleet may have that need.
 func (r *Router) Search(at time.Duration, target string, need Need) *Search {
-	if need == Routine {
+	if need == Routine || need == Probing {
 		at += time.Duration(r.random.Int64N(int64(r.fleet.Spread())))
 	}
 	return &Search{router: r, target: target, need: need, began: at, wavesBegan: at, nextAt: at}
@@ -161,7 +161,8 @@ func (s *Search) Found() Path {
 // Step returns the probes that are due, and how long the next step may wait.
 func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.Duration) {
 	r := s.router
-	if s.need >= Queued && need < s.need { // a slow search's waves say nothing of the present trouble
+	unbegun := s.need == Probing && s.waves == 0
+	if (s.need >= Queued || unbegun) && need < s.need { // a slow search's waves say nothing of the present trouble
 		s.wavesBegan, s.nextAt, s.waves, s.rounds, s.guesses, s.echoed = now, now, 0, 0, nil, false
 		if s.need == Optional || now < s.began {
 			s.began = now

@@ -73,6 +73,7 @@ type Contact struct {
 	lastUse uint64      // in counter.uses
 	// numbered is set if one of the two processes is of level 6, and so takes a record's number for its nonce.
 	numbered atomic.Bool
+	suite    atomic.Uint32
 }
 
 type keptCount struct {

@@ -8,6 +8,9 @@
 // Any two processes exchange signed counts (counts.go), which show if one is reverted with its memory.
 //
 // The primitives are the standard library's HMAC-SHA-256 and AES-128, and AES-128-GCM from package gcm.
+// A body is sealed with AEGIS-128X2 instead, from package aegis, if whoever seals it and whoever opens it both can.
+// Each says so inside TLS, and each frame names its suite inside the connection's cipher, so nobody between them can choose it.
+// A body's key depends on its suite, so no key serves both ciphers.
 //
 // # What a relay cannot do
 //

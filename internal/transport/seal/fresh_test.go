@@ -25,8 +25,17 @@ func TestBodiesOfTwoHistoriesShareNoKey(t *testing.T) {
 		"one that is stuck": func() generator { return repeating(true, 7) },
 		"a short cycle":     func() generator { return repeating(true, 7, 8) },
 	} {
-		if drawn.forBody(forgotten, history()) == drawn.forBody(repeated, history()) {
+		if drawn.forBody(GCM, forgotten, history()) == drawn.forBody(GCM, repeated, history()) {
 			t.Errorf("%s: they share one", name)
+		}
+	}
+}
+
+func TestNoKeyServesTwoSuites(t *testing.T) {
+	var drawn BodyKey // the same in both, as after a revert
+	for _, works := range []bool{true, false} {
+		if drawn.forBody(GCM, repeated, repeating(works, 1, 2, 3)) == drawn.forBody(AEGIS, repeated, repeating(works, 1, 2, 3)) {
+			t.Errorf("one does, when it is %t that the processor's generator works", works)
 		}
 	}
 }
@@ -34,11 +43,11 @@ func TestBodiesOfTwoHistoriesShareNoKey(t *testing.T) {
 func TestTheProcessorsBitsAloneDoNotGiveAKey(t *testing.T) {
 	body := []byte("a frame of film")
 	first, second := BodyKey{1}, BodyKey{2}
-	key := first.forBody(body, repeating(true, 1, 2, 3))
-	if key == second.forBody(body, repeating(true, 1, 2, 3)) {
+	key := first.forBody(GCM, body, repeating(true, 1, 2, 3))
+	if key == second.forBody(GCM, body, repeating(true, 1, 2, 3)) {
 		t.Error("the key does not depend on what was drawn")
 	}
-	if key == first.forBody(body, repeating(true, 1, 2, 4)) {
+	if key == first.forBody(GCM, body, repeating(true, 1, 2, 4)) {
 		t.Error("the key does not depend on the processor's bits")
 	}
 }
@@ -49,12 +58,12 @@ func BenchmarkBodyKey(b *testing.B) {
 		body := make([]byte, size)
 		b.Run(fmt.Sprint("pass/", size), func(b *testing.B) {
 			for b.Loop() {
-				drawn.boundTo(body)
+				drawn.boundTo(GCM, body)
 			}
 		})
 		b.Run(fmt.Sprint("chosen/", size), func(b *testing.B) {
 			for b.Loop() {
-				drawn.forBody(body, processorWord)
+				drawn.forBody(GCM, body, processorWord)
 			}
 		})
 	}

@@ -61,6 +61,9 @@ func (k *Keyring) half(peer cluster.Credential) string {
 // Process returns the part of a greeting that tells its process from others. That is no secret, and outlasts a renewed certificate.
 func Process(greeting string) string { return greeting[:min(len(greeting), processSize)] }
 
+// Process returns the Process of this keyring's greetings.
+func (k *Keyring) Process() string { return string(k.process[:]) }
+
 // Pair takes the greeting of an authenticated peer, and reports whether it is one.
 // Another process, or another certificate at either end, replaces the pairing.
 func (k *Keyring) Pair(peer cluster.Credential, greeting string) bool {

@@ -253,15 +253,18 @@ func TestAStreamOutlastsItsFirstKey(t *testing.T) {
 
 func TestASegmentOpensOnlyInItsPlace(t *testing.T) {
 	plain := []byte("a frame of film")
-	key := NewBodyKey(plain)
-	sealed := key.Cipher().Seal(nil, 3, plain)
-	got := make([]byte, len(plain))
-	other := NewBodyKey(plain)
-	if key.Cipher().Open(got, 2, sealed) == nil || other.Cipher().Open(got, 3, sealed) == nil {
-		t.Error("opened in another place, or under another key")
-	}
-	if err := key.Cipher().Open(got, 3, sealed); err != nil || !bytes.Equal(got, plain) || bytes.Contains(sealed, plain) {
-		t.Errorf("got %q, %v", got, err)
+	for suite := range BestSuite() + 1 {
+		key, other, got := NewBodyKey(suite, plain), NewBodyKey(suite, plain), make([]byte, len(plain))
+		sealed := key.Cipher(suite).Seal(nil, 3, plain)
+		if key.Cipher(suite).Open(got, 2, sealed) == nil || other.Cipher(suite).Open(got, 3, sealed) == nil {
+			t.Errorf("suite %d opened in another place, or under another key", suite)
+		}
+		if suite != GCM && key.Cipher(GCM).Open(got, 3, sealed) == nil {
+			t.Errorf("suite %d opened as GCM", suite)
+		}
+		if err := key.Cipher(suite).Open(got, 3, sealed); err != nil || !bytes.Equal(got, plain) || bytes.Contains(sealed, plain) {
+			t.Errorf("suite %d gave %q, %v", suite, got, err)
+		}
 	}
 }
 

@@ -13,6 +13,7 @@
 <!-- generated: titles -->
 - [A resync that had only begun cost a copy every snapshot](a-begun-resync-lost-every-snapshot.md)
 - [A parent's bad block failed in a clone that had overwritten it](a-clone-read-what-it-had-overwritten.md)
+- [A deputy that turned up deleted its log](a-deputy-that-turned-up-deleted-its-log.md)
 - [Two of a deputy's rules took a queue for a fault](a-deputy-under-full-ports.md)
 - [A fenced gateway stopped all evening out](a-fenced-gateway-stopped-all-evening-out.md)
 - [A full server was named only after a timer](a-full-server-was-named-late.md)
@@ -22,6 +23,7 @@
 - [A hole passed for a proven block, and zeros replaced sound data](a-hole-passed-for-a-proven-block.md)
 - [A write of a unit's last sector zeroed the rest of a clone's block](a-last-sector-zeroed-a-clones-block.md)
 - [A manager that was behind the log dropped floors](a-manager-that-was-behind-dropped-floors.md)
+- [A page of a deputy's log did not fit into one answer](a-page-of-a-deputys-log-did-not-fit.md)
 - [A pair that was put back with its memory confirmed its own reads](a-pair-confirmed-its-own-old-reads.md)
 - [A quorum's outage passed for one slow answer](a-quorums-outage-passed-for-a-slow-answer.md)
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
@@ -33,6 +35,7 @@
 - [A write hid that its copies were reverted with their memory](a-write-hid-a-revert.md)
 - [An absence was counted after the server had caught up](absence-counted-after-catching-up.md)
 - [A manager that was away hid a write](absent-manager-hid-a-write.md)
+- [`accept-loss` beat a relief](accept-loss-beat-a-relief.md)
 - [`accept-loss --volume` was refused while the server was offered for another volume](accept-loss-of-one-volume-was-refused.md)
 - [A copy was accepted as whole just as its resync began](accept-loss-raced-a-resync.md)
 - [`accept-loss` spoke of copies set aside when there were none](accept-loss-spoke-of-copies-set-aside.md)
@@ -139,8 +142,10 @@
 - [A resync overwrote sound blocks whose checksums were bad on the primary](resync-overwrote-blocks-with-bad-checksums.md)
 - [A resync waited out only its first read errors](resync-spent-its-retries-once.md)
 - [A clone's returned disk could not read its parent after a flattening](returned-copy-of-a-flattened-clone.md)
+- [A copy that returned from a cut tried to relieve a sound primary](returning-copy-blamed-its-primary.md)
 - [A leader never asked a manager that returned for its floors](returning-managers-floors-were-not-asked-for.md)
 - [The right disk was refilled with old data](right-disk-was-refilled.md)
+- [Rot in a deputy's log looked like a torn end](rot-that-looked-like-a-torn-end.md)
 - [A second `disk-lost` let `remove` forget a copy that might be the only one](second-disk-lost-forgot-a-copy.md)
 - [A secondary that took the lead had nothing to prove a source's blocks with](secondary-got-no-proofs.md)
 - [Sector writes behind a failed one stopped the unit](sector-writes-behind-a-failed-one-stopped-the-unit.md)

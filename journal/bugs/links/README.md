@@ -12,7 +12,9 @@
 - [A lossy rack passed for one behind a queue](a-lossy-rack-passed-for-a-queue.md)
 - [A paused server was not given up in a sparse network](a-paused-server-in-a-sparse-network.md)
 - [Under heavy loss, each repeat of a read waited for a new quorum](a-resent-read-waited-for-a-new-quorum.md)
+- [A roll of the managers stalled writes for 200 ms](a-roll-of-the-managers-stalled-writes.md)
 - [A sample within one rack hid a bad row](a-sample-within-one-rack.md)
+- [A table of descriptors grew, and whole processes stood still](a-table-of-descriptors-grew.md)
 - [`attach` stayed at a lossy gateway](attach-stayed-at-a-lossy-gateway.md)
 - [A rack that flapped briefly got verdicts on single links](brief-flaps-get-link-verdicts.md)
 - [Changes of route put off a deadline](changes-of-route-put-off-a-deadline.md)

@@ -12,9 +12,11 @@
 - [A clone's error came at twice the deadline](a-clone-had-two-deadlines.md)
 - [A clone's own blocks waited for its parent](a-clone-waited-for-its-parent.md)
 - [A deep queue cost QEMU its iSCSI session](a-closed-window-cost-the-session.md)
+- [A gateway took three times the memory of its requests](a-gateway-took-three-times-its-requests.md)
 - [A healed cut passed for a queue](a-healed-cut-passed-for-a-queue.md)
 - [One narrow server passed for a gateway's narrow port](a-narrow-server-passed-for-a-slow-gateway.md)
 - [A queue on the way in had no length until it had passed](a-queue-on-the-way-in.md)
+- [A starved node, and a flood's first moment](a-starved-node-and-a-floods-start.md)
 - [A sudden queue passed for loss](a-sudden-queue-passed-for-loss.md)
 - [A trial for another gateway passed for the clients' load](a-trial-for-another-gateway-passed-for-load.md)
 - [A healthy server is marked down when all ports narrow at once](all-ports-narrow-at-once.md)
@@ -25,6 +27,7 @@
 - [An owner that hung and then lost power was refused on its return](dead-owner-with-a-full-window.md)
 - [A server that went deaf among full ports made clients fail](deaf-server-among-full-ports.md)
 - [Deep queues collapsed a gateway](deep-queues.md)
+- [A gateway's doubts fed a flood of reads](doubts-fed-a-flood.md)
 - [Fast reads filled the connection for heartbeats, and a live owner was fenced](fast-reads-filled-the-heartbeats-lane.md)
 - [Fenced gateways' pieces were outside a gateway's budget](fenced-gateways-and-memory.md)
 - [Three floods that stay unfair](floods-that-stay-unfair.md)
@@ -87,6 +90,7 @@
 - [Trimming an incomplete unit flooded its primary](trim-floods-its-primary.md)
 - [Long trims outgrew a connection's memory](trims-outgrow-memory.md)
 - [Reads that waited for an absent copy held up sound reads](waiting-reads-filled-their-flow.md)
+- [Windows starved clients among machines that hiccup](windows-starved-clients-among-hiccups.md)
 - [A lost rack and a server's return make too much work](work-that-grows-with-a-fleet.md)
 - [Writes that had lost their session held up a gateway's other units](writes-with-no-session-held-a-gateways-connection.md)
 <!-- end -->

@@ -50,4 +50,6 @@ No story had shown it, since the simulated network tells both ends of a delay in
 ## Cost, and what remains
 
 Two readings of `TCP_INFO` at most every 45 ms, on a connection whose ping is over 1.5 s old and which still brings bytes.
-A queue of over a deadline that comes at once, and holds under four packets of any one connection, still looks like a cut. We could not make one.
+A queue of over a deadline that comes at once, and holds under four packets of any one connection, still looks like a cut. We could not make one, but an independent tester (a model) then did: 768 reads of 4 KiB in flight over 24 servers (`port-narrows-under-many-small-reads`).
+On idle cores, reads got `EIO` after 15 s in 4 labs of 6 at 64 and 128 KiB/s, and in none of 6 at 256 KiB/s. On busy cores they did in 6 labs of 7, at 64 to 256 KiB/s. It is no regression: at 256 KiB/s, ca46262b failed in 3 labs of 3, and c42e6f0d in 1.
+The cause was not traced, but the last option above is the one to try.

@@ -158,7 +158,8 @@ type trial struct {
 func (t *trial) run(ctx context.Context) (err error) {
 	o := t.config.Lab
 	if p := t.part; !p.large {
-		o.Racks, o.Servers, o.Gateways, o.Capacity, o.Disks = p.racks, p.servers, p.gateways, p.capacity, 1
+		o.Racks, o.Servers, o.Gateways, o.Capacity = p.racks, p.servers, p.gateways, p.capacity
+		o.Disks, o.OneProcess = 1, false
 	}
 	began := time.Now()
 	if t.Cluster, err = bench.Start(ctx, o, history.Light); err != nil {

@@ -132,11 +132,12 @@ func (t *trial) watch(ctx context.Context, names string, d time.Duration) (readi
 }
 
 // names lists the nodes of a role.
+// names returns a node of each process of a role.
 func (t *trial) names(role cluster.Role) []string {
 	var names []string
 	for _, n := range t.nodes {
 		if n.Role == role {
-			names = append(names, n.Name)
+			names = append(names, n.AllServers()[0]) // any fault of the lab's strikes the others too
 		}
 	}
 	return names
@@ -200,17 +201,18 @@ func (t *trial) bytesRead(name string) (uint64, error) {
 }
 
 // proportionalBytes returns the memory of all nodes, with each shared page divided among its users.
-func (t *trial) proportionalBytes() (total uint64, err error) {
+func (t *trial) proportionalBytes() (map[cluster.Role]float64, error) {
+	total := map[cluster.Role]float64{}
 	for _, n := range t.nodes {
 		process, err := procfs.NewProc(n.PID)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		memory, err := process.ProcSMapsRollup()
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		total += memory.Pss
+		total[n.Role] += float64(memory.Pss)
 	}
 	return total, nil
 }

@@ -32,6 +32,11 @@ func (t *trial) idle(ctx context.Context) error {
 		return err
 	}
 	t.record("every link is up after", (t.startUp + time.Since(began)).Seconds(), "s")
+	used, err := t.CPU()
+	if err != nil {
+		return err
+	}
+	t.recordByRole("CPU until then", used, 1, "s")
 	if err := t.atRest(ctx, "at rest"); err != nil {
 		return err
 	}
@@ -89,8 +94,15 @@ func (t *trial) atRest(ctx context.Context, when string) error {
 	t.atMost(4, "CPU "+when, (used[1]-used[0])/at[1].Sub(at[0]).Seconds(), "cores")
 	t.atMost(24, "resident memory "+when, all.sum(residentBytes)/gib, "GiB")
 	shared, err := t.proportionalBytes()
-	t.record("the same, counting shared pages once", float64(shared)/gib, "GiB")
+	t.recordByRole("the same, counting shared pages once", shared, gib, "GiB")
 	return err
+}
+
+// recordByRole records a sum, and notes its parts.
+func (t *trial) recordByRole(name string, parts map[cluster.Role]float64, per float64, unit string) {
+	managers, servers, gateways := parts[cluster.Manager]/per, parts[cluster.Server]/per, parts[cluster.Gateway]/per
+	t.record(name, managers+servers+gateways, unit)
+	t.notef("of that, managers %.1f, servers %.1f and gateways %.1f", managers, servers, gateways)
 }
 
 // clients connects every workstation at once, and has each read and write its own volume.
@@ -171,7 +183,7 @@ func (t *trial) thin(ctx context.Context) error {
 	if err := t.commands(ctx); err != nil {
 		return err
 	}
-	return t.timeRestart(ctx, "s1")
+	return t.timeRestart(ctx, t.names(cluster.Server)[0])
 }
 
 func (t *trial) provision(ctx context.Context, prefix string, volumes, units int, unitSize int64) error {
@@ -193,6 +205,7 @@ func (t *trial) commands(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	onSecond := strings.NewReplacer(" s2", " "+t.names(cluster.Server)[1])
 	var slowest string
 	var longest time.Duration
 	for _, command := range []string{
@@ -201,7 +214,7 @@ func (t *trial) commands(ctx context.Context) error {
 		"volume resize one-more --size 4TB", "volume delete one-more --yes", "maintenance on s2", "maintenance off s2 --no-wait", "maintenance off s2",
 		"moves pause", "node drain s2 --no-wait", "node undrain s2", "moves resume", "lab nodes",
 	} {
-		cmd := exec.CommandContext(ctx, cmp.Or(t.config.Lab.Binary, self), append(strings.Fields(command), "--dir", t.Lab.Dir())...)
+		cmd := exec.CommandContext(ctx, cmp.Or(t.config.Lab.Binary, self), append(strings.Fields(onSecond.Replace(command)), "--dir", t.Lab.Dir())...)
 		var complaint strings.Builder
 		cmd.Stderr = &complaint
 		began := time.Now()

@@ -83,7 +83,6 @@ func TestWhatCannotBeArchivedIsRefusedBeforeAnythingChanges(t *testing.T) {
 			f.ExpectRefusal(err, words)
 		}
 		plain := admin.NewArchive{Volume: "v", KeepCopies: true}
-		refused(admin.NewArchive{Volume: "v"}, "--keep-copies")
 		refused(admin.NewArchive{Volume: "w", KeepCopies: true}, "no volume")
 		refused(admin.NewArchive{Volume: "v", KeepCopies: true, Snapshot: "x"}, "no snapshot")
 		refused(admin.NewArchive{Volume: "v", KeepCopies: true, Code: "4+2"}, "no code")

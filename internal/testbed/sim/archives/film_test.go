@@ -74,7 +74,12 @@ func tellArchived(t *testing.T, shape sim.Shape, script func(f *film)) {
 
 func (f *film) begin() {
 	f.Helper()
-	a, err := f.Admin().CreateArchive(f.Context(), admin.NewArchive{Volume: "v", KeepCopies: true})
+	f.create(admin.NewArchive{Volume: "v", KeepCopies: true})
+}
+
+func (f *film) create(n admin.NewArchive) {
+	f.Helper()
+	a, err := f.Admin().CreateArchive(f.Context(), n)
 	f.Must(err)
 	f.export = cluster.SnapshotExport("v", a.Name)
 	f.View(func(s *placement.State) {

@@ -8,7 +8,6 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
-	"causeway/internal/testbed/known"
 )
 
 func (f *film) moves() int { return f.Decided(string(placement.ActionShardMove)) }
@@ -245,7 +244,7 @@ func TestMoreThanThreeLostShardsAreBuiltFromTheSnapshot(t *testing.T) {
 	})
 }
 
-// A digest covers a whole shard, so one row that cannot be decoded keeps a new shard from ever matching it.
+// A digest covers a whole shard, so a new one that lacks a block cannot match it without a remainder.
 func TestShardsAreRebuiltAroundARowThatIsLost(t *testing.T) {
 	tellArchived(t, wide, func(f *film) {
 		time.Sleep(time.Minute)
@@ -258,7 +257,74 @@ func TestShardsAreRebuiltAroundARowThatIsLost(t *testing.T) {
 		f.start(wiped...)
 		time.Sleep(30 * time.Second)
 		f.Must(f.read(f.open("g1"), 8*mib, 8*mib))
-		a := f.listed()
-		known.Bug(f, known.Always, a.Lost > 0, a.Waits)
+		if a := f.listed(); a.Lost > 0 {
+			f.Fatalf("%d shards are not rebuilt: %s", a.Lost, a.Waits)
+		}
+
+		f.Restart(wiped...)
+		f.kill(f.holders()[4:7]...)
+		f.expectAllBut(10 * block)
+	})
+}
+
+// expectAllBut takes blocks of the first shard that the second has lost too. All that the other shards have elsewhere must be read.
+func (f *film) expectAllBut(lost ...int) {
+	f.Helper()
+	c := f.open("g1")
+	for _, at := range lost {
+		if !f.GaveEIO(f.read(c, at+mib, block)) {
+			f.Errorf("the block at %d was read, though too few shards have it", at+mib)
+		}
+	}
+	for at := 0; at+block <= len(f.image); at += block {
+		inRow := at % (8 * mib)
+		if !slices.Contains(lost, at-inRow+inRow%mib) {
+			f.Must(f.read(c, at, block))
+		}
+	}
+}
+
+// A server that is only away may still have the blocks, so they are given up only once its disk is.
+func TestLostBlocksAreGivenUpOnlyWhenNoShardIsAway(t *testing.T) {
+	tellArchived(t, wide, func(f *film) {
+		time.Sleep(time.Minute)
+		f.rot(10 * block)
+		f.rot(16*mib + 20*block)
+		lost := f.holders()[1:4]
+		f.kill(lost...)
+		time.Sleep(10 * time.Second)
+		f.declareLost(lost[0])
+		f.declareLost(lost[1])
+		time.Sleep(time.Minute)
+		if f.holders()[1] != lost[0] {
+			f.Fatal("a shard was rebuilt without blocks that a server which is away may have")
+		}
+		f.declareLost(lost[2])
+		f.Await("the rebuilds", func() bool { a := f.listed(); return a.Lost+a.Away+a.Moving == 0 })
+		f.kill(f.holders()[4:7]...)
+		f.expectAllBut(10*block, 16*mib+20*block)
+	})
+}
+
+func TestASalvagedRowIsMendedOnceItsBlockCanBeReadAgain(t *testing.T) {
+	tellArchived(t, wide, func(f *film) {
+		time.Sleep(time.Minute)
+		putBack := f.CopyDisks(f.holders()[0])
+		f.rot(10 * block)
+		f.rot(16*mib + 20*block)
+		wiped := f.holders()[1:4]
+		f.kill(wiped...)
+		for _, server := range wiped {
+			f.Must(f.Wipe(server))
+		}
+		f.start(wiped...)
+		f.Await("the salvage", func() bool { a := f.listed(); return a.Damaged == 4 })
+		putBack()
+		f.awaitSpare(3)
+		f.expectSound()
+		f.Restart(wiped...)
+		f.awaitSpare(3)
+		f.kill(f.holders()[4:7]...)
+		f.expectArchive()
 	})
 }

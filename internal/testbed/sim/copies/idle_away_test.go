@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -60,6 +61,37 @@ func TestIdleUnitsKeepBothCopiesThroughABriefAbsence(t *testing.T) {
 			s.Errorf("after the return the units are %+v, with %d more approvals", u, s.Decided("degrade")-approvals)
 		}
 		s.Expect(c, '2')
+	})
+}
+
+// Its record's change describes the volume to the servers again, as a command's does.
+func TestOneUnitsFailoverWakesNoOtherOfItsVolume(t *testing.T) {
+	withIdleUnits(t, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		loseServer(s, s.A)
+		s.Write(c, '2')
+		time.Sleep(verdictTime)
+		if u := unitCounts(s); u.Degraded != 1 {
+			s.Errorf("%d units have failed over", u.Degraded)
+		}
+	})
+}
+
+func TestUnitsInUseFailOverBeforeTheirNextRequest(t *testing.T) {
+	withIdleUnits(t, func(s *sim.Story) {
+		const inUse = 20
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		time.Sleep(3 * verdictTime)
+		for i := range int64(inUse) {
+			s.Must(c.Write(make([]byte, 4096), i*sim.MiB))
+		}
+		s.Must(s.Stop(s.A, true))
+		time.Sleep(verdictTime)
+		if u := unitCounts(s); u.Degraded != inUse {
+			s.Errorf("%d units have failed over, and %d were in use", u.Degraded, inUse)
+		}
 	})
 }
 
@@ -150,5 +182,20 @@ func TestIdleUnitsAreServedWithoutManagersOnceTheAbsenceHasLasted(t *testing.T) 
 		}
 		s.Write(c, '2')
 		s.Expect(c, '2')
+	})
+}
+
+func TestIdleUnitsAreServedWithoutManagersSoonAfterAServerIsLost(t *testing.T) {
+	withIdleUnits(t, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		loseServer(s, s.A)
+		for _, manager := range s.Named("m") {
+			s.Must(s.Stop(manager, true))
+		}
+		known.Bug(s, known.Always, s.GaveEIO(c.Write(sim.BlockOf('2'), 0)), "a write to an idle unit got EIO")
+		s.Restart(append(s.Named("m"), s.A)...) // managers that have all restarted must hear the server too
+		s.Write(c, '3')
+		s.Expect(c, '3')
 	})
 }

@@ -66,7 +66,7 @@ func TestAFormerPrimaryGivesOnlyTheBlocksThatItDidNotWriteAlone(t *testing.T) {
 			s.Net.Cut(s.A, other)
 		}
 		s.Must(c.Start(&nbdclient.Request{Command: load.Write, Offset: 4096, Data: sim.BlockOf('x'), Done: func(error) {}}))
-		time.Sleep(20 * time.Millisecond)
+		time.Sleep(8 * time.Millisecond)
 		s.Must(s.Kill("g1")) // so that the write is not sent again
 		s.Must(s.Kill(s.A))
 		s.Await("the takeover", func() bool { return s.Unit().Degraded })
@@ -82,6 +82,7 @@ func TestAFormerPrimaryGivesOnlyTheBlocksThatItDidNotWriteAlone(t *testing.T) {
 
 func TestAResyncKeepsTheBlocksThatItCannotReplace(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
+		s.WithoutDeputies()
 		s.Must(s.Kill(s.B))
 		s.Must(c.Write(sim.BlockOf('x'), 2*sim.MiB+4096))
 		time.Sleep(time.Minute / 3) // for a checkpoint
@@ -118,6 +119,7 @@ func TestAResyncThatCannotKeepABlockLeavesItAlone(t *testing.T) {
 
 // Where there are servers to compare it with, the stale one may be found slow. Its block must then outlast the rebuild.
 func failToKeepABlock(s *sim.Story, c *nbdclient.Client) {
+	s.WithoutDeputies()
 	s.Must(s.Kill(s.B))
 	s.Must(c.Write(sim.BlockOf('x'), 0))
 	time.Sleep(time.Minute / 3)
@@ -151,6 +153,7 @@ func failToKeepABlock(s *sim.Story, c *nbdclient.Client) {
 
 func TestAPrimaryThatReadsNothingDestroysNothing(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
+		s.WithoutDeputies()
 		s.Must(s.Kill(s.B))
 		s.Must(c.Write(sim.ChunkOf(7), sim.MiB))
 		time.Sleep(time.Minute / 3)
@@ -176,6 +179,7 @@ func TestAPrimaryThatReadsNothingDestroysNothing(t *testing.T) {
 
 func TestEachPassingErrorInAResyncIsWaitedOut(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
+		s.WithoutDeputies()
 		s.Must(s.Kill(s.B))
 		s.Fill(c, sim.FilledChunks, 'x')
 		time.Sleep(time.Minute / 3)
@@ -212,6 +216,7 @@ func TestEachPassingErrorInAResyncIsWaitedOut(t *testing.T) {
 
 func TestAReadThatWaitsForAnotherCopyHoldsUpNoWrite(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
+		s.WithoutDeputies()
 		s.Must(s.Kill(s.B))
 		s.Must(c.Write(sim.BlockOf('x'), 0))
 		time.Sleep(time.Minute / 3)

@@ -150,6 +150,7 @@ func TestABriefHangGetsNoVerdict(t *testing.T) {
 	for hang, dropped := range map[time.Duration]bool{300 * time.Millisecond: false, 900 * time.Millisecond: true} {
 		t.Run(hang.String(), func(t *testing.T) {
 			sim.Tell(t, sim.Spread, func(s *sim.Story) {
+				s.WithoutDeputies()
 				w := writeSteadily(s, s.Connect("w1", "g1"), 24, 4096, 10*time.Millisecond)
 				s.Disk(s.A).HangSyncs(true)
 				time.Sleep(hang)
@@ -162,6 +163,23 @@ func TestABriefHangGetsNoVerdict(t *testing.T) {
 				if w.stop(); s.Decided("sideline") > 0 {
 					s.Error("it got a verdict")
 				}
+			})
+		})
+		t.Run(hang.String()+", with deputies", func(t *testing.T) {
+			sim.Tell(t, sim.Spread, func(s *sim.Story) {
+				w := writeSteadily(s, s.Connect("w1", "g1"), 24, 4096, 10*time.Millisecond)
+				s.Disk(s.A).HangSyncs(true)
+				time.Sleep(hang)
+				s.Disk(s.A).HangSyncs(false)
+				time.Sleep(time.Second)
+				if degraded, drops := s.Status().Units.Degraded, s.Decided("drop-copy"); degraded > 0 || drops == 0 {
+					s.Errorf("%d units have one copy, after %d quick drops", degraded, drops)
+				}
+				time.Sleep(3 * time.Second)
+				if w.stop(); s.Decided("sideline") > 0 {
+					s.Error("it got a verdict")
+				}
+				s.ExpectNoWriteOnOneDisk()
 			})
 		})
 	}

@@ -401,3 +401,73 @@ func TestNoClientStaysInformedAcrossAGap(t *testing.T) {
 		expectInformed(s, c, '1')
 	})
 }
+
+func TestAReadOfAnOwnersOpenWriteMakesNoRoundOfItsOwn(t *testing.T) {
+	sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+		c := s.Open(dial)
+		s.Write(c, '0')
+		s.SlowDisks(2 * time.Millisecond)
+		expectInformed(s, c, '0')
+		made := roundsDuring(s, func() {
+			for _, b := range []byte("123456789") {
+				written := s.BeginWrite(c, 0, 4096, b)
+				time.Sleep(time.Millisecond)
+				s.Expect(c, b)
+				s.Must(written())
+			}
+		})
+		if made != 9 {
+			s.Errorf("9 writes and 9 reads made %d rounds", made)
+		}
+	})
+}
+
+// One round is late, so its writes go to the primary, whose receipts then come between the gateway's.
+func TestABusyOwnersRoundsSoonReturnToItsGateway(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		c := s.Open(s.Dial("w1", "g1"))
+		s.Write(c, '1')
+		for _, manager := range s.Named("m") {
+			s.Net.Delay(manager, time.Millisecond)
+		}
+		var writes []func() error
+		writeFor := func(span time.Duration) {
+			for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Millisecond) {
+				writes = append(writes, s.BeginWrite(c, int64(len(writes)%200)<<12, 4096, '2'))
+			}
+		}
+		writeFor(50 * time.Millisecond)
+		for _, paused := range []bool{true, false} {
+			for _, manager := range s.Named("m") {
+				s.Must(s.Pause(manager, paused))
+			}
+			writeFor(30 * time.Millisecond)
+		}
+		writeFor(time.Second)
+		before := s.Total(serversRounds)
+		writeFor(200 * time.Millisecond)
+		if made := s.Total(serversRounds) - before; made > 0 {
+			s.Errorf("a second after the pause, the servers still made %d rounds", made)
+		}
+		for _, written := range writes {
+			s.Must(written())
+		}
+	})
+}
+
+// The read has given up waiting at the gateway, and waits at the primary. Its reply comes just after the write's.
+func TestAnOwnerTellsOfItsSlowWriteBeforeItReadsThat(t *testing.T) {
+	sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+		c := s.Open(dial)
+		s.SlowDisks(20 * time.Millisecond)
+		s.Write(c, '1')
+		time.Sleep(3 * time.Second)
+		expectInformed(s, c, '1')
+		loseTheLastWrite(s, func() {
+			s.BeginWrite(c, 0, 4096, '2')
+			time.AfterFunc(15*time.Millisecond, func() { s.CutBetween(true, s.Named("g"), s.Named("m")) })
+			time.Sleep(time.Millisecond)
+			s.Expect(c, '2')
+		})
+	})
+}

@@ -14,6 +14,7 @@ import (
 func TestASwapThatTakesTooLongLeavesNoOnlyCopyInMaintenance(t *testing.T) {
 	const writes = 60
 	sim.Tell(t, admin.NewVolume{Size: writes * sim.MiB, UnitSize: writes * sim.MiB}, func(s *sim.Story) {
+		s.WithoutDeputies() // or one would take the narrow server's place before the swap
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		s.Net.Throttle(s.B, writes*sim.MiB/5)

@@ -12,6 +12,7 @@ import (
 func TestASwapBehindALongQueueDropsNoCopy(t *testing.T) {
 	const size = 24 << 20
 	sim.Tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *sim.Story) {
+		s.WithoutDeputies() // or one would take the narrow server's place, and there would be no queue
 		c := s.Connect("w1", "g1")
 		s.Net.Throttle(s.B, narrowLink)
 		defer startHeavyLoad(s, size, c.Write).stop()

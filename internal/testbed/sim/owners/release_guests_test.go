@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
 
@@ -160,5 +161,23 @@ func TestASecondReleaseForgetsASharedVolumesCrashedGuest(t *testing.T) {
 		if s.Release(true); len(s.Volume().Away) != 0 {
 			s.Errorf("after two releases the volume is %+v", s.Volume().Ownership)
 		}
+	})
+}
+
+// Its second connection claims nothing, and is merged into the record of its first.
+func TestAReleaseForgetsNoListedTagThatOnlyReadDuringItsQuestion(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		open := func() *nbdclient.Client { return s.Tagged(s.Dial("w1", "g1"), "cache") }
+		first := open()
+		s.Write(first, '1')
+		first.Disconnect(s.Context())
+		time.Sleep(time.Second)
+		shown := s.Volume()
+		second := open()
+		s.Expect(second, '1')
+		second.Disconnect(s.Context())
+		s.Must(releaseAsShown(s, shown))
+		s.TakeTurn('2')
+		expectReadOnly(s, open())
 	})
 }

@@ -62,3 +62,32 @@ func TestARestoreServesNoCopyThatAServerWhichIsGoneMayHaveRelieved(t *testing.T)
 		s.ExpectIn("v", map[int64]byte{0: '2'})
 	})
 }
+
+// Only one of the two disks that took the write is old, and the restore sees the other.
+func TestARestoreTakesFromItsDeputysLogWhatAnOldDiskLacks(t *testing.T) {
+	t.Parallel()
+	for name, catalogs := range map[string]bool{"with catalogs": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			tellOfADeputy(t, func(s *sim.Story, client *nbdclient.Client, restore func(bool, ...string)) {
+				deputy := s.Deputy()
+				time.Sleep(3 * time.Second)
+				revert, err := s.CopyDisk(s.A)
+				s.Must(err)
+				s.Write(client, '3')
+				s.Must(s.Stop(s.A, true))
+				s.Must(revert())
+				s.Must(s.Stop(s.B, true))
+				s.Isolate(false, s.B)
+				restore(catalogs)
+				s.FinishRestore()
+				s.ExpectIn("v", map[int64]byte{0: '3'})
+				s.Whole()
+				if files := s.DeputyFiles(deputy); len(files) > 0 {
+					s.Errorf("%s still has %v", deputy, files)
+				}
+				s.FailOver(s.A)
+				s.ExpectIn("v", map[int64]byte{0: '3'})
+			})
+		})
+	}
+}

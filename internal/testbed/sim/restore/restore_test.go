@@ -256,6 +256,7 @@ func TestARestoreServesThePartnerOfAnOldDisk(t *testing.T) {
 // The disk is of its server's last start, so only the gateway, which has run on, knows better.
 func TestARestoreHeedsAGatewaysReceipt(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Size: sim.MiB, Shared: true}, func(s *sim.Story) {
+		s.WithoutDeputies()
 		backup, err := s.Admin().Backup(s.Context())
 		s.Must(err)
 		s.Must(s.Kill(s.B))

@@ -368,6 +368,7 @@ func discardAside(s *sim.Story, server string) error {
 // The merge moves the unreadable block down, and the next snapshot's layer has the number that the file names.
 func TestAKeptFileStaysUntilItsBlockCanBeReadWhateverLayerHasThat(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		s.WithoutDeputies()
 		o, e := &operator{Story: s}, newEditor(s)
 		o.snapshot()
 		e.edit(change{0, sim.MiB, 'a'})
@@ -393,6 +394,7 @@ func TestAKeptFileStaysUntilItsBlockCanBeReadWhateverLayerHasThat(t *testing.T) 
 
 func TestAMergeWaitsUntilASourceThatWasGivenUpHasBeenSaved(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		s.WithoutDeputies()
 		o, e := &operator{Story: s}, newEditor(s)
 		o.snapshot()
 		e.edit(change{0, sim.MiB, 'a'})

@@ -38,7 +38,7 @@ func TestBriefDelaysCostNoCopyForLong(t *testing.T) {
 					s.Whole()
 					s.Expect(c, '1')
 				}
-				s.BlamesNobody()
+				s.BlamesNobodyForLong()
 			})
 		})
 	}

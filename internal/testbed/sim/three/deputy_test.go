@@ -3,6 +3,7 @@ package three
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,12 +55,11 @@ func TestAPauseDuringAHiccupOfTwoCopiesIsBrief(t *testing.T) {
 			t.Run(role+" hiccups, and "+second+" pauses", func(t *testing.T) {
 				sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 					w, first := startWriters(s), s.Unit().Copies[place]
-					pauseWithNothingUnsent(s, first)
+					s.Must(s.Pause(first, true))
 					time.Sleep(55 * time.Millisecond)
 					paused := map[string]string{"the only copy": s.Unit().Copies[0], "the deputy": s.Deputy()}[second]
 					s.Must(s.Pause(paused, true))
 					time.Sleep(15 * time.Millisecond)
-					s.Net.Reset("g1", first) // a simulated pause stops no timer, so the server would not know to hold the writes that wait
 					s.Must(s.Pause(first, false))
 					time.Sleep(time.Second)
 					s.Must(s.Pause(paused, false))
@@ -69,14 +69,6 @@ func TestAPauseDuringAHiccupOfTwoCopiesIsBrief(t *testing.T) {
 			})
 		}
 	}
-}
-
-// pauseWithNothingUnsent first lets a server pass on what it has ordered. A primary that has not can relieve nobody.
-func pauseWithNothingUnsent(s *sim.Story, server string) {
-	s.Must(s.Pause("g1", true))
-	time.Sleep(time.Millisecond)
-	s.Must(s.Pause(server, true))
-	s.Must(s.Pause("g1", false))
 }
 
 // tellOfADeputy has '1' at 0 on both copies, and '2' over that only on a and its deputy. b is cut off.
@@ -202,6 +194,24 @@ func TestADeputyOnAnOldDiskServesNoOldData(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		s.GiveUpDisk(s.A)
 		s.ExpectUnavailable(c)
+	})
+}
+
+// Accepting the stale copy would be a loss, and there need be none.
+func TestStatusPointsToARestartedDeputysLog(t *testing.T) {
+	tellOfADeputy(t, func(s *sim.Story, c *nbdclient.Client, deputy string) {
+		s.Must(s.Stop(s.A, true))
+		s.Must(s.Stop(deputy, true))
+		s.Must(s.Start(deputy))
+		s.Isolate(false, s.B)
+		time.Sleep(10 * time.Second)
+		said := fmt.Sprintf("%+v", s.Status())
+		if !strings.Contains(said, "node disk-lost "+s.A) || strings.Contains(said, "accept") {
+			s.Errorf("status is %s", said)
+		}
+		s.GiveUpDisk(s.A)
+		s.AwaitRelief(s.B)
+		s.ExpectAt(c, afterTheDrop)
 	})
 }
 
@@ -350,4 +360,31 @@ func TestNoDeputyIsNamedUntilTheUpgradeIsFinished(t *testing.T) {
 		w.end(frame)
 		w.expectAcked()
 	})
+}
+
+// Its server answers pings, and so each partner must race it against a deputy.
+func TestAHungDiskOrANarrowPortOfTwoCopiesIsBrief(t *testing.T) {
+	t.Parallel()
+	narrow := func(rate int64) fault {
+		return func(s *sim.Story, server string) func() {
+			s.Must(s.Throttle(server, rate<<20))
+			return func() { s.Must(s.Throttle(server, 0)) }
+		}
+	}
+	for name, begin := range map[string]fault{"hung disk": faults["hung disk"], "1 MiB a second": narrow(1), "10 MiB a second": narrow(10)} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, sim.Spread, func(s *sim.Story) {
+				stop := ingest(s, time.Millisecond, 128)
+				end := begin(s, s.A)
+				time.Sleep(2 * time.Second)
+				expectStall(s, stop(), 100*time.Millisecond)
+				if drops := dropsBy(s); len(drops) != 1 || drops[s.A] == 0 {
+					s.Errorf("%s is at fault, and the drops are %v", s.A, drops)
+				}
+				s.ExpectNoWriteOnOneDisk()
+				end()
+				s.Whole()
+			})
+		})
+	}
 }

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package host
+
+// ReserveDescriptors is needed only on Linux.
+func ReserveDescriptors() {}
