@@ -84,6 +84,10 @@ func (a *agreement) lastChange(read span) cluster.Head {
 	return a.head
 }
 
+// hasAgreedOnDisk reports whether a read of the store would show every change that is known to be agreed.
+// A replay brings changes that were agreed long ago to a copy that was reverted, and those move its head before they reach its disk.
+func (l *local) hasAgreedOnDisk() bool { return l.durableHead.Compare(l.agreed.head) >= 0 }
+
 // agreedHorizon is the writer table's horizon as every required copy is known to have it.
 func (l *local) agreedHorizon() cluster.Generation {
 	if l.agreed.unagreed.Len() > 0 {

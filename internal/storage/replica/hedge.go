@@ -48,7 +48,7 @@ func (r *Replica) Hedge(q *Request, agreed cluster.Head) {
 	l.agreed.reach(c.rec.Floor)
 	l.agreed.reach(agreed)
 	_, hasSnapshot := l.layers.Layers.Of(q.IO.Snapshot)
-	answerable := hasSnapshot && l.conforms() && l.agreed.covers(q.span()) && q.IO.Fence <= l.agreedHorizon()
+	answerable := hasSnapshot && l.conforms() && l.hasAgreedOnDisk() && l.agreed.covers(q.span()) && q.IO.Fence <= l.agreedHorizon()
 	if q.IO.Epoch != c.rec.Epoch || !r.standsIn() || r.lacks(q.IO.Seen) || !answerable {
 		c.refuse(q)
 		return

@@ -1,11 +1,13 @@
 package replica_test
 
 import (
+	"strings"
 	"testing"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
+	"causeway/internal/storage/store"
 )
 
 func (p *process) askManagers(r *replica.Replica) {
@@ -105,6 +107,59 @@ func TestAHedgeOfASnapshotThatTheCopyLacksIsRefused(t *testing.T) {
 	s.run("create 2", "write A 0 1")
 	if q := s.hedged(wire.IO{Snapshot: 7}); q.Code != wire.Busy {
 		t.Errorf("the secondary said %v", q.Code)
+	}
+}
+
+// B starts on an old disk, and A replays a write to it. B's head then has the write before its disk does.
+func TestAHedgeWaitsUntilAReplayedWriteIsOnTheDisk(t *testing.T) {
+	s := &script{t: t}
+	s.run("create 3", "crash C", "write A 0 1", "wait 500ms", "save B", "write A 0 2", "crash B", "restore B")
+	s.servers[2].start()
+	s.pauseDiskInReplay()
+	s.run("crash A", "start A", "wait 20ms") // the new Open finds the heads equal, and vouches for B
+	s.wantNoOldHedge()
+}
+
+// The same with two copies, of which B is reverted with its memory. It has acknowledged write 2, and forgotten that.
+func TestAHedgeWaitsUntilAForgottenWriteIsOnTheDiskAgain(t *testing.T) {
+	s := &script{t: t}
+	s.run("create 2", "write A 0 1", "cut A B", "write A 0 2", "write A 1 1")
+	session, _ := s.servers[2].process.replica.Following()
+	s.servers[1].process.do(func(r *replica.Replica) { r.Acked(session, 2) })
+	if out := s.run("wait 0s", "lose A", "heal"); !strings.Contains(out, "write A 0 2: ok") {
+		t.Fatal(out)
+	}
+	s.servers[1].process.do(func(r *replica.Replica) { r.Refused(s.now, session) })
+	s.pauseDiskInReplay()
+	s.wantNoOldHedge()
+}
+
+// pauseDiskInReplay lets B answer an Open, and then stops its disk.
+func (s *script) pauseDiskInReplay() {
+	b := s.servers[2]
+	b.hung, b.unnoticed = true, true
+	for range 10 {
+		s.tick()
+		for s.settle(); len(b.disk.pending) > 0 && b.disk.pending[0].Kind == store.Barrier; s.settle() {
+			b.hung = false
+			b.sync()
+			b.hung = true
+		}
+		if len(b.disk.pending) > 0 {
+			return
+		}
+	}
+	s.t.Fatal("nothing was replayed:", s.out.String())
+}
+
+func (s *script) wantNoOldHedge() {
+	io := wire.IO{Seen: s.receipt}
+	if q := s.hedged(io); q.Code == wire.OK && q.read != 2 {
+		s.t.Errorf("B read %d, after write 2 was acknowledged", q.read)
+	}
+	s.run("resume B", "wait 100ms")
+	if q := s.hedged(io); q.Code != wire.OK || q.read != 2 {
+		s.t.Errorf("with the write on its disk, B said %v and read %d\n%s", q.Code, q.read, s.out.String())
 	}
 }
 
