@@ -65,6 +65,9 @@ const (
 	ArchiveFailed
 )
 
+// SalvageLevel is the first at which a shard is repaired, or rebuilt, around blocks that cannot be decoded.
+const SalvageLevel Level = 9
+
 // ArchiveOrigin is the part of an archive's record that never changes.
 type ArchiveOrigin struct {
 	// ID is taken from the volumes', so that Destroyed covers it. Two histories of the log may give out one ID, but not one Key.

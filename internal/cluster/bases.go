@@ -5,6 +5,9 @@ import "slices"
 // An archive may take the place of its volume's copies. Each unit then names it as its base, and sheds the blocks that it has.
 // storage/replica/bases.go has a unit's rules, and control/placement/shedding.go the log's.
 
+// SheddingLevel is the first at which it may.
+const SheddingLevel Level = 9
+
 // Base is what a unit's layer table says of archives.
 type Base struct {
 	// Key, unless zero, is that of the archive which has the holes of layer 0, up to the table's Inherited.

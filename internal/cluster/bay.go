@@ -12,7 +12,7 @@ import (
 type Bay uint8
 
 // BaysLevel is the lowest at which servers may share a process.
-const BaysLevel Level = 8
+const BaysLevel Level = 9
 
 // In returns the name of the server in this bay of a process.
 func (b Bay) In(process string) string {

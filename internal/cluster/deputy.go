@@ -11,6 +11,9 @@ import (
 // DeputyLevel is the first at which the log names deputies.
 const DeputyLevel Level = 8
 
+// LateCopyLevel is the first at which a deputy takes the place of a copy that is late, and not only of one that is silent.
+const LateCopyLevel Level = 9
+
 // Deputy is a server that logs a unit's changes while the unit has one current copy, so that every write is still on two disks.
 // It is named by the entry that drops the unit's Secondary, and that copy and the log together have every acknowledged write.
 // A value is never changed once it is in a record. replica/deputy.go has the rules.

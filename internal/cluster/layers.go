@@ -95,7 +95,7 @@ type LayerTable struct {
 	Inherited int64 `cbor:",omitempty"`
 	// RolledBack is the epoch of the last Rollback that the copy has carried out.
 	RolledBack Epoch `cbor:",omitempty"`
-	// Base is zero below level 8.
+	// Base is zero below level 9.
 	Base Base `cbor:",omitzero"`
 }
 

@@ -11,7 +11,7 @@ const (
 	// FirstLevel is that of the first release that can run beside another. Earlier logs are raised to it by their first new leader.
 	FirstLevel Level = 6
 	// NewestLevel is this release's own.
-	NewestLevel Level = 8
+	NewestLevel Level = 9
 	// OldestLevel is the lowest at which this release can run a cluster.
 	OldestLevel = max(FirstLevel, NewestLevel-1)
 	// OldestAttachLevel is the lowest that a gateway accepts from an attach, which cannot restart while it is mounted.

@@ -19,7 +19,7 @@ func (u *Unit) Route() Route {
 	return Route{Unit: u.ID, Epoch: u.Epoch, Swapped: u.Swapped, Copies: u.Copies(), Current: u.CurrentCount()}
 }
 
-// ReplaceUnitsWithRoutes shortens a gateway's delta. It does nothing to one that has only Routes already.
+// ReplaceUnitsWithRoutes shortens a gateway's delta.
 func (d *Delta) ReplaceUnitsWithRoutes() {
 	d.Routes = slices.Grow(d.Routes, len(d.Units))
 	for i := range d.Units {

@@ -38,7 +38,7 @@ type Volume struct {
 	Rollback Rollback `cbor:",omitzero" json:",omitzero"`
 	// Archives, from level 8, is never changed in place.
 	Archives []Archive `cbor:",omitempty" json:",omitempty"`
-	// ArchiveAfter, unless zero, is how long it must have been left alone for the leader to archive it. It is zero below level 8.
+	// ArchiveAfter, unless zero, is how long it must have been left alone for the leader to archive it. It is zero below level 9.
 	ArchiveAfter time.Duration `cbor:",omitempty" json:",omitempty"`
 }
 

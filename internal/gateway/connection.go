@@ -89,9 +89,7 @@ func (d direct) Register(ctx context.Context, q wire.Register) (wire.Registered,
 func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session, name ExportName) (*Writer, error) {
 	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce(), Caller: who.Caller}, Plain: true}
 	name.Describe(&q)
-	if g.member.View().Level >= 8 {
-		q.Writer.Session = name.session
-	}
+	q.Writer.Session = name.session
 	return g.pipeline.pacer.open(ctx, pacedClient{volume: v.ID, identity: q.Writer.Identity}, func() (*Writer, error) {
 		leave, err := g.pipeline.pacer.opening.Enter(ctx, v.ID, openingAtOnce)
 		if err != nil {

@@ -55,7 +55,7 @@ func (ds *doubts) noteWrite(unit *route, now time.Time) {
 // doubt has a server's partners ping it.
 func (r *routes) doubt(id cluster.NodeID, now time.Time) {
 	d := r.doubts.servers[id]
-	if d == nil || now.Sub(d.toldAt) < timing.Stall || r.view.Level < cluster.DeputyLevel {
+	if d == nil || now.Sub(d.toldAt) < timing.Stall || r.view.Level < cluster.LateCopyLevel {
 		return
 	}
 	d.toldAt = now

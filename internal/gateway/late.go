@@ -52,7 +52,7 @@ func (l *lateWrites) haveLasted(now time.Time) bool {
 
 // dropsLateCopies reports whether a unit could go on without one, and still have its writes on two disks.
 func (r *routes) dropsLateCopies(u *route) bool {
-	return u.hasSpare() || u != nil && u.current == cluster.MinCopies && r.view.Level >= cluster.DeputyLevel
+	return u.hasSpare() || u != nil && u.current == cluster.MinCopies && r.view.Level >= cluster.LateCopyLevel
 }
 
 // lateUnits has the age of each unit's oldest late write.

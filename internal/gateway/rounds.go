@@ -60,7 +60,7 @@ type roundWait struct {
 
 // asksFirst chooses who makes a new piece's rounds, and reports whether it now waits for one.
 func (r *rounds) asksFirst(p *piece) (waits bool) {
-	if r == nil || r.routes.view.Level < 8 {
+	if r == nil {
 		p.io.Rounds = wire.AtLevel7
 		return false
 	}

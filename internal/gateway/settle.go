@@ -27,9 +27,6 @@ func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registere
 	if q.EndsSiblings() && q.Writer.Untagged {
 		return wire.Registered{Refusal: wire.Nameless}, nil
 	}
-	if g.member.View().Level < 8 {
-		q.Process, q.Processes, q.Listing = 0, nil, 0
-	}
 	granted, err := g.member.Register(ctx, q)
 	if err != nil {
 		return granted, err

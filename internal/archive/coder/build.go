@@ -175,7 +175,7 @@ func (g *gathering) decodeFor(ctx context.Context, t *target) error {
 	if own.Sound() {
 		return g.writeRow(ctx, t, g.data[t.Shard])
 	}
-	mayMend := t.Complete && own.Data != nil
+	mayMend := t.Complete && own.Data != nil && g.view.Level >= cluster.SalvageLevel
 	if !mayMend && !g.parts.Gives(t.Shard) {
 		return nil
 	}

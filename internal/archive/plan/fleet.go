@@ -33,6 +33,8 @@ type Server struct {
 // Fleet is the leader's view at one moment.
 type Fleet struct {
 	Settings cluster.Settings
+	// Salvages is set from cluster.SalvageLevel.
+	Salvages bool
 	// Clock is the log's.
 	Clock time.Duration
 	// Cooled is the last epoch whose moves have served their cooldown.

@@ -201,7 +201,7 @@ func (p *planning) taskOf(c candidate, starts []cluster.ShardMove) (Task, Wait) 
 		task.Work = wire.Encode
 	case set.Encoded() && len(task.Targets) > 0:
 		task.Work = wire.Rebuild
-		if set.Checked && c.health[Away] == 0 && c.health.Serves() {
+		if p.Salvages && set.Checked && c.health[Away] == 0 && c.health.Serves() {
 			task.Sources = c.health[Whole] + c.health[Damaged]
 		}
 	case set.Encoded() && !set.Checked && c.HasSnapshot && c.health[Whole] == len(set.Servers):

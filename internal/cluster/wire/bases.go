@@ -2,7 +2,7 @@ package wire
 
 import "causeway/internal/cluster"
 
-// Calls by which the leader has a volume's units shed their blocks to an archive, from level 8. Each may be repeated, or come late.
+// Calls by which the leader has a volume's units shed their blocks to an archive, from level 9. Each may be repeated, or come late.
 const (
 	KindShed      Kind = 167 // manager to primary, with a Shed
 	KindCloseBase Kind = 168 // manager to primary, with a CloseBase

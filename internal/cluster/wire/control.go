@@ -12,7 +12,7 @@ import (
 type Join struct {
 	Addr, Rack string
 	Boot       cluster.Nonce
-	// Portal is as in cluster.Node. Below level 8 the leader leaves it out of the log.
+	// Portal is as in cluster.Node.
 	Portal string `cbor:",omitempty" json:",omitempty"`
 	// Release is what the process runs.
 	Release cluster.Release `cbor:",omitzero"`

@@ -17,7 +17,7 @@ type FailoverHint struct {
 	Stalled []cluster.UnitID
 	// Late units can do without a copy, and have a write that has taken far longer than most. Their primaries are told too.
 	Late []cluster.UnitID `cbor:",omitempty"`
-	// Doubted, from level 8, is a server that has just fallen silent, and that shares busy units with the receiver.
+	// Doubted, from level 9, is a server that has just fallen silent, and that shares busy units with the receiver.
 	Doubted cluster.NodeID `cbor:",omitempty"`
 }
 

@@ -79,7 +79,7 @@ type IO struct {
 	Waited time.Duration
 	// Doubted marks a read whose blocks a secondary may have changed since the primary's answer. The managers may not confirm it.
 	Doubted bool
-	// ReadsBases, from level 8, says that the sender will fetch what the unit leaves to a base. Without it, such an answer is NeedsParent.
+	// ReadsBases, from level 9, says that the sender will fetch what the unit leaves to a base. Without it, such an answer is NeedsParent.
 	ReadsBases bool
 	Rounds     Rounds
 	// Seen is the highest Receipt that the sender has for the unit.

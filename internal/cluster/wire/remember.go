@@ -2,11 +2,10 @@ package wire
 
 import "time"
 
-// KindRemember goes from a server to each manager, before the server acknowledges writes. member/count_rounds.go has the rule.
-// It needs no level: a manager that lacks it answers Denied, and by then has kept the signed count that came with the call.
+// KindRemember goes from a server to each manager, to leave a signed count there. member/count_rounds.go has the rule.
 const KindRemember Kind = 211
 
-// Remember has the floors of the writes that wait.
+// Remember has floors only from a server of the last release that has yet to hear of level 8.
 type Remember struct {
 	Floors []Floor `cbor:",omitempty"`
 }

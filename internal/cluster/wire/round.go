@@ -8,7 +8,6 @@ import (
 )
 
 // KindRound goes from a gateway or a server to each manager, with a Round. manager/receipts.go has the rules.
-// A manager of level 7 has no receipts. It answers Denied, and by then has kept the signed count that came with the call.
 const KindRound Kind = 212
 
 // Round is an exchange of receipts. A busy fleet sends many, so it has a fixed layout.

@@ -4,7 +4,8 @@ package wire
 type Rounds uint8
 
 const (
-	// AtLevel7 is all that level 7 may be sent. It is served like ByServer, but its reply has no Note.
+	// AtLevel7 is what an attach sends, or a gateway of the last release that has yet to hear of level 8.
+	// It is served like ByServer, but its reply has no Note.
 	AtLevel7 Rounds = iota
 	// ByServer has the copy ask the managers before it begins, and tell them before it answers.
 	ByServer

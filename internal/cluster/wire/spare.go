@@ -8,7 +8,7 @@ const Hiccup = 80 * time.Millisecond
 const (
 	// Lead makes the asker, a current copy, the primary, and drops nobody. Only a unit with more than two copies asks that.
 	Lead ChangeKind = ShowHead + 1
-	// Overdue is a cause to Degrade: the partner is well behind both other copies, or from level 8 behind the deputy that is
+	// Overdue is a cause to Degrade: the partner is well behind both other copies, or from level 9 behind the deputy that is
 	// to take its place. The log grants it without probers, and only while two disks are left for the writes.
 	Overdue Cause = NoRoom + 1
 	// MissedPing is a cause to Degrade from level 8: the partner has missed a ping. The leader grants it without probers,

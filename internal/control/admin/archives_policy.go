@@ -49,7 +49,12 @@ func (s *Service) setArchivePolicy(ctx context.Context, c Call, n NewArchivePoli
 		return ArchivePolicy{NewArchivePolicy: n}, first.Err
 	}
 	var v cluster.Volume
-	if s.manager.View(func(state *placement.State) { v, err = findVolume(state, n.Volume) }); err != nil {
+	s.manager.View(func(state *placement.State) {
+		if v, err = findVolume(state, n.Volume); err == nil && state.Level() < cluster.SheddingLevel { // no earlier entry may have the field
+			err = errorf(Refused, "%v", placement.ErrNoShedding)
+		}
+	})
+	if err != nil {
 		return ArchivePolicy{}, err
 	}
 	inRange := min(max(n.AfterSeconds, -1), placement.MostArchiveAfter.Seconds()+1) // a plain conversion might wrap round

@@ -73,7 +73,7 @@ func (c *Client) ExpectBackups(ctx context.Context, e BackupExpectation) (Done, 
 	return do(ctx, c, opExpectBackups, e)
 }
 
-// NoteBackup tells the cluster how a backup ended. Until the upgrade to level 8 is finished, it does nothing.
+// NoteBackup tells the cluster how a backup ended.
 func (c *Client) NoteBackup(ctx context.Context, o BackupOutcome) (Done, error) {
 	o.Failure = fmt.Sprintf("%.*s", maxBackupFailure, o.Failure)
 	return do(ctx, c, opNoteBackup, o)
@@ -117,9 +117,6 @@ func (s *Service) expectBackups(ctx context.Context, c Call, e BackupExpectation
 			}
 			news = append(news, placement.BackupNews{Volume: v.ID, Place: e.Place, Within: &within})
 		}
-		if state.Level() < 8 { // no entry of an earlier level may have the field
-			err = errorf(Refused, "the cluster keeps track of backups only from level 8: run `causeway upgrade finish` first")
-		}
 	})
 	if err != nil {
 		return Done{}, err
@@ -131,11 +128,6 @@ func (s *Service) expectBackups(ctx context.Context, c Call, e BackupExpectation
 func (s *Service) noteBackup(ctx context.Context, c Call, o BackupOutcome) (Done, error) {
 	if o.Place == "" || o.Taken.IsZero() == (o.Failure == "") {
 		return Done{}, errorf(Invalid, "%s needs a place, and either taken or failure: see docs/api.md", c.Op)
-	}
-	var level cluster.Level
-	s.manager.View(func(state *placement.State) { level = state.Level() })
-	if level < 8 {
-		return s.done(nil)
 	}
 	news := placement.BackupNews{Volume: o.Volume, Place: o.Place, Failure: fmt.Sprintf("%.*s", maxBackupFailure, o.Failure)}
 	if !o.Taken.IsZero() { // a time to come would hide every later miss

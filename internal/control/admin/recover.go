@@ -298,12 +298,8 @@ func (s *Service) giveUpAbsent(ctx context.Context, c Call, name string, strande
 	return err
 }
 
-// leftToTheirServers returns a server's units whose current copies are all absent. Below level 8 the log cannot leave them alone:
-// each then keeps the copy of the last server to be given up, and the others are quarantined.
+// leftToTheirServers returns a server's units whose current copies are all absent.
 func leftToTheirServers(e manager.Evidence, server cluster.NodeID) (left []cluster.UnitID) {
-	if e.State.Level() < 8 {
-		return nil
-	}
 	isPresent := func(id cluster.NodeID) bool { return !e.Planner.Absent(e.State.Node(id)) }
 	for _, u := range e.State.Held(server) {
 		if u.Current(server) && !u.Degraded && !slices.ContainsFunc(u.CurrentCopies(), isPresent) {

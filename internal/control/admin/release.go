@@ -96,11 +96,6 @@ func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume,
 	if r.NoBar {
 		cmd.Release.Connected, cmd.Release.AllAnswered = s.connectedPrincipals(ctx, r.Name)
 	}
-	var unfit error
-	s.manager.View(func(state *placement.State) { unfit = state.FitRelease(cmd.Release) })
-	if unfit != nil && !repeated {
-		return Volume{}, errorf(Refused, "%v", unfit)
-	}
 	v, err := s.commitVolume(ctx, c, cmd)
 	committed, released := err == nil || IsPending(err), releasedPrincipals(before)
 	if committed && !repeated && len(released) > 0 {

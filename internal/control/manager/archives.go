@@ -128,7 +128,7 @@ func fleetOf(e Evidence, failing func(n *placement.Node, fails bool) time.Durati
 		stamp, braked = e.Planner.Stamp(e.Now), e.Planner.Braked()
 	}
 	f := &plan.Fleet{Settings: s.Settings(), Clock: s.Clock(stamp), Cooled: s.Cooled(stamp),
-		MovesPaused: switches.MovesPaused, Rebalancing: switches.Rebalancing}
+		MovesPaused: switches.MovesPaused, Rebalancing: switches.Rebalancing, Salvages: s.Level() >= cluster.SalvageLevel}
 	moving := map[cluster.NodeID]int{}
 	for _, u := range s.Moves() {
 		if !u.Paused {

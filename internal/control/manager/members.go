@@ -54,7 +54,7 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 		return wire.Joined{}, err
 	}
 	l.View(func(s *placement.State) {
-		if s.DescribeDisk(j); s.Level() < 8 || from.Role != cluster.Gateway {
+		if s.DescribeDisk(j); from.Role != cluster.Gateway {
 			j.Portal = ""
 		}
 	})

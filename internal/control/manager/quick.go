@@ -113,7 +113,7 @@ func (l *leader) staying(c placement.Change) (staying map[cluster.UnitID][]clust
 	staying, deputised = map[cluster.UnitID][]cluster.NodeID{}, map[cluster.UnitID]bool{}
 	l.View(func(s *placement.State) {
 		settings := s.Settings()
-		hasDeputies := s.Level() >= cluster.DeputyLevel && settings.DeputyLogSize() > 0
+		hasDeputies := settings.DeputyLogSize() > 0
 		for _, claim := range c.Claims {
 			switch u := s.Unit(claim.Unit); {
 			case u == nil:

@@ -72,7 +72,7 @@ func (m *Manager) exchange(from cluster.Identity, q *wire.Round, a *wire.RoundRe
 
 // judging runs f with the state and the caller's ID, if the state can judge its word.
 func (m *Manager) judging(from cluster.Identity, f func(*placement.State, cluster.NodeID) wire.Code) (code wire.Code) {
-	code = wire.Busy // never Denied, by which a caller knows level 7
+	code = wire.Busy
 	m.View(func(s *placement.State) {
 		if node, known := caller(s, from); known == wire.OK && !s.Restoring() {
 			code = f(s, node.ID)

@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"fmt"
 	"reflect"
 	"testing"
 
@@ -10,8 +9,8 @@ import (
 )
 
 // deltaOf returns units as a large cluster has them, of 36 to a volume.
-func deltaOf(level cluster.Level, units int) *cluster.Delta {
-	d := &cluster.Delta{Level: level, Full: true}
+func deltaOf(units int) *cluster.Delta {
+	d := &cluster.Delta{Level: cluster.NewestLevel, Full: true}
 	for i := range units {
 		epoch := cluster.Epoch(100_000 + i)
 		d.Units = append(d.Units, cluster.Unit{
@@ -30,18 +29,11 @@ func decodeDelta(t testing.TB, encoded []byte) *cluster.Delta {
 	return a.Delta
 }
 
-func TestAGatewayGetsOnlyRoutesFromLevel8(t *testing.T) {
+func TestAGatewayGetsOnlyRoutes(t *testing.T) {
 	const units, mostBytesEach = 1000, 25
-	made := func(level cluster.Level) *cluster.Delta {
-		d := deltaOf(level, units)
-		d.Units[0].Further, d.Units[0].Degraded, d.Units[0].Swapped = []cluster.NodeID{9}, true, 5
-		return d
-	}
-	old := decodeDelta(t, encodeForGateway(made(7)))
-	if !reflect.DeepEqual(old, made(7)) {
-		t.Fatal("at level 7 a gateway does not get whole records")
-	}
-	encoded := encodeForGateway(made(8))
+	d := deltaOf(units)
+	d.Units[0].Further, d.Units[0].Degraded, d.Units[0].Swapped = []cluster.NodeID{9}, true, 5
+	encoded := encodeForGateway(d)
 	if len(encoded) > units*mostBytesEach {
 		t.Fatalf("a unit takes %d bytes", len(encoded)/units)
 	}
@@ -50,21 +42,14 @@ func TestAGatewayGetsOnlyRoutesFromLevel8(t *testing.T) {
 	if !reflect.DeepEqual(routes[0], want) {
 		t.Errorf("the first route is %+v, want %+v", routes[0], want)
 	}
-	if old.ReplaceUnitsWithRoutes(); !reflect.DeepEqual(routes, old.Routes) {
-		t.Error("the two levels give different routes")
-	}
 }
 
 // Each of 120 gateways does this when a cluster of 10 PB starts.
 func BenchmarkAGatewayDecodesItsFirstDelta(b *testing.B) {
-	for _, level := range []cluster.Level{7, 8} {
-		b.Run(fmt.Sprint("level", level), func(b *testing.B) {
-			encoded := encodeForGateway(deltaOf(level, 314_400))
-			b.ReportAllocs()
-			for b.Loop() {
-				decodeDelta(b, encoded).ReplaceUnitsWithRoutes()
-			}
-			b.ReportMetric(float64(len(encoded)), "bytes")
-		})
+	encoded := encodeForGateway(deltaOf(314_400))
+	b.ReportAllocs()
+	for b.Loop() {
+		decodeDelta(b, encoded)
 	}
+	b.ReportMetric(float64(len(encoded)), "bytes")
 }

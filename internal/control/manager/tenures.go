@@ -14,7 +14,7 @@ func (m *Manager) awaitTenuresHeard(ctx context.Context, e cluster.Epoch) {
 	var gateways []cluster.NodeID
 	m.View(func(s *placement.State) {
 		for _, n := range m.lacking(s, cluster.Gateway, e) {
-			if s.Level() >= 8 && !n.Removed && !n.Down {
+			if !n.Removed && !n.Down {
 				gateways = append(gateways, n.ID)
 			}
 		}

@@ -24,12 +24,10 @@ type countCalls struct {
 	// number is the present Round, and carried the last that most managers answered. They change under mu.
 	number, carried atomic.Uint64
 
-	mu       sync.Mutex
-	calling  map[string]func() // each cancels a call
-	question []byte
-	// lacking is how many answers the present round still needs, and logLag the least in those that it has.
+	mu      sync.Mutex
+	calling map[string]func() // each cancels a call
+	// lacking is how many answers the present round still needs.
 	lacking int
-	logLag  time.Duration
 }
 
 func newCountCalls(m *Member) *countCalls {
@@ -43,13 +41,13 @@ func (r *countCalls) lastAnswered() Round { return Round(r.carried.Load()) }
 func (r *countCalls) gap() time.Duration { return r.member.QuorumGap() }
 
 // tell begins a round, and ends the last.
-func (r *countCalls) tell(floors []wire.Floor) {
+func (r *countCalls) tell() {
 	view := r.member.View()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	wait.Happened(r.enough) // too late for the last round
 	r.number.Add(1)
-	r.question, r.lacking, r.logLag = wire.Marshal(wire.Remember{Floors: floors}), len(view.Managers)/2+1, maxLogLag+longestHold
+	r.lacking = len(view.Managers)/2 + 1
 	for name, cancel := range r.calling {
 		if !view.hasManager(name) {
 			cancel()
@@ -73,17 +71,13 @@ func (r *countCalls) ping() {
 // call needs r.mu.
 func (r *countCalls) call(manager string) {
 	number, peer := r.number.Load(), r.member.peer(manager)
-	id := peer.Call(wire.KindRemember, r.question, buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
-		var a wire.Remembered
-		if code != wire.OK || wire.Unmarshal(header, &a) != nil {
-			a = wire.Remembered{} // even a refusal shows that the count has arrived
-		}
-		r.answered(manager, number, a)
+	id := peer.Call(wire.KindRemember, wire.Marshal(wire.Remember{}), buf.Buf{}, func(wire.Code, []byte, buf.Buf) {
+		r.answered(manager, number) // even a refusal shows that the count has arrived
 	})
 	r.calling[manager] = func() { peer.Cancel(id) }
 }
 
-func (r *countCalls) answered(manager string, number uint64, a wire.Remembered) {
+func (r *countCalls) answered(manager string, number uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.calling, manager)
@@ -92,7 +86,7 @@ func (r *countCalls) answered(manager string, number uint64, a wire.Remembered) 
 	case number != r.number.Load():
 		r.call(manager)
 	case r.lacking > 0:
-		r.lacking, r.logLag = r.lacking-1, min(r.logLag, a.LogLag)
+		r.lacking--
 		if r.lacking == 0 {
 			r.carried.Store(number)
 			wait.Signal(r.enough)
@@ -100,21 +94,19 @@ func (r *countCalls) answered(manager string, number uint64, a wire.Remembered) 
 	}
 }
 
-// heard waits for most managers to answer the round, and returns the least lag of the log that any of those has found.
+// heard waits for most managers to answer the round.
 // It counts ticks, so that a pause of this process, as for a snapshot, is not held against the managers.
-func (r *countCalls) heard(ctx context.Context, within time.Duration) (logLag time.Duration, ok bool) {
+func (r *countCalls) heard(ctx context.Context, within time.Duration) bool {
 	ticks := time.NewTicker(timing.Stall)
 	defer ticks.Stop()
 	for range within / timing.Stall {
 		select {
 		case <-r.enough:
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			return r.logLag, true
+			return true
 		case <-ctx.Done():
-			return 0, false
+			return false
 		case <-ticks.C:
 		}
 	}
-	return 0, false
+	return false
 }

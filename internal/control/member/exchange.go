@@ -11,7 +11,7 @@ import (
 )
 
 // Exchange makes one round that is shared with no request, and is never given up until ctx ends. Once most managers have
-// answered, it returns their answers. That of a manager of level 7 is empty: it keeps no receipts, and nobody has told it any.
+// answered, it returns their answers.
 func (m *Member) Exchange(ctx context.Context, q wire.Round) (answers []wire.RoundReply, ok bool) {
 	q.Joined = m.joined.Epoch
 	for !ok && ctx.Err() == nil {
@@ -51,7 +51,7 @@ func (m *Member) seekAnswer(ctx context.Context, manager string, question []byte
 	for pause := timing.Tick; ; pause = min(2*pause, timing.Retry) {
 		var a wire.RoundReply
 		call := peer.Call(wire.KindRound, question, buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
-			ended <- code == wire.Denied || code == wire.OK && a.Parse(header, receipts) == wire.OK
+			ended <- code == wire.OK && a.Parse(header, receipts) == wire.OK
 		})
 		select {
 		case <-ctx.Done():

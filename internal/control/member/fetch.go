@@ -14,9 +14,8 @@ import (
 // Caller is View().Named for a node that has just called. If the view lacks that node, the member fetches the news.
 // Caller does not wait for that.
 func (m *Member) Caller(name string) *cluster.Node {
-	v := m.View()
-	n := v.Named(name)
-	if n == nil && v.Level >= 8 {
+	n := m.View().Named(name)
+	if n == nil {
 		m.strangerCalled.Fire()
 	}
 	return n

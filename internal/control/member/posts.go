@@ -136,7 +136,7 @@ func (r *Rounds) sendPost(p *post, now time.Time) {
 // findReadyManagers sends an empty round to each manager that has newly started. It refuses that until it has its state.
 func (r *Rounds) findReadyManagers() {
 	m, view := r.member, r.member.View()
-	if m.cfg.Self.Role != cluster.Server || view.Level < 8 {
+	if m.cfg.Self.Role != cluster.Server {
 		return
 	}
 	r.mu.Lock()

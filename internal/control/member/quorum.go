@@ -41,7 +41,7 @@ func (m *Member) askQuorumOf(ctx context.Context, view *View, receipts wire.Rece
 		}
 	}
 	askEach(cluster.Manager, view.managerNames())
-	headStart := time.NewTimer(m.managersHeadStart(view))
+	headStart := time.NewTimer(m.managersHeadStart())
 	defer headStart.Stop()
 	review := time.NewTicker(timing.Retry)
 	defer review.Stop()
@@ -65,7 +65,7 @@ func (m *Member) askQuorumOf(ctx context.Context, view *View, receipts wire.Rece
 			if g.role == cluster.Manager {
 				m.slowQuorums.note(time.Since(began))
 			} else {
-				m.noteMissedQuorum(view, time.Since(began))
+				m.noteMissedQuorum(time.Since(began))
 			}
 			return true, gatewaysAsked
 		}
@@ -73,20 +73,17 @@ func (m *Member) askQuorumOf(ctx context.Context, view *View, receipts wire.Rece
 }
 
 // managersHeadStart is how long the managers have before the gateways are asked too.
-func (m *Member) managersHeadStart(view *View) time.Duration {
-	switch {
-	case m.slowQuorums.steady() || m.rounds.Late():
+func (m *Member) managersHeadStart() time.Duration {
+	if m.slowQuorums.steady() || m.rounds.Late() {
 		return 0
-	case view.Level < 8:
-		return timing.QuorumRead
 	}
 	return m.rounds.patienceNow()
 }
 
 // noteMissedQuorum takes one that the gateways have made. They may only have been the quicker.
-func (m *Member) noteMissedQuorum(view *View, took time.Duration) {
+func (m *Member) noteMissedQuorum(took time.Duration) {
 	m.slowQuorums.noteMissed()
-	if view.Level >= 8 && took >= m.rounds.patienceNow() {
+	if took >= m.rounds.patienceNow() {
 		m.rounds.noteLate()
 	}
 }

@@ -123,7 +123,7 @@ func stoppedTimer(f func()) *time.Timer {
 	return t
 }
 
-// Rounds returns the node's. They need level 8.
+// Rounds returns the node's.
 func (m *Member) Rounds() *Rounds { return m.rounds }
 
 // Ask fetches a unit's receipt, in a round that begins after the call. If the managers are late, it returns false, and w is not called.

@@ -1,7 +1,6 @@
 package owners
 
 import (
-	"fmt"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -70,28 +69,6 @@ func (s View) limitsOf(v Volume, c *Release) (inUse bool, unshown map[string]boo
 		}
 	}
 	return c.InUse || c.Owner != "" || s.InUse(v.ID) || len(unshown) > 0, unshown
-}
-
-// FitRelease prepares a release for the log's level. Level 7 has none of the limits above but the present owner's, so
-// a release that would forget more there is refused. The exception is an owner known only by its address:
-// after a restore no other command lets it write again, so the question's warning has to do.
-func (s View) FitRelease(c *Release) error {
-	v, found := s.cluster.VolumeByName(c.Name)
-	if s.cluster.Level() >= 8 || !found {
-		return nil
-	}
-	inUse, unshown := s.limitsOf(v, c)
-	c.InUse, c.LastClient = false, 0
-	mayBeSaved := func(e ClientRecord) bool { return e.Guest || e.kind == socketTag }
-	hasSaved := s.clients.Hashed[v.Name].len() > 0 || slices.ContainsFunc(s.clients.ClientTables[v.Name], mayBeSaved)
-	owner := v.Ownership.Owner
-	hidesGuests := s.UnlistedOn(v.Name).mayHideGuests() && (owner == nil || !cluster.IsAddress(owner.Identity))
-	forgetsMore := len(unshown) > 0 || hidesGuests || hasSaved && owner == nil
-	if c.NoBar && inUse && forgetsMore {
-		return fmt.Errorf("until `causeway upgrade finish`, this release would also forget clients of volume %s that may be "+
-			"saved or asleep, so nothing was done: release it without --no-bar, and then run `causeway volume readmit`", v.Name)
-	}
-	return nil
 }
 
 // forgetClients takes an operator's word that the clients which a volume is released from, and those that

@@ -118,7 +118,7 @@ func TestTheUpgradeHoldsGroupsOfReadersToReading(t *testing.T) {
 	f.must(editAccess(AccessEdit{Remove: []string{"a"}, AddReaders: []string{"@interns"}})) // as level 6 applied it
 	f.expectLists("v", []string{"a"}, []string{"a", "b"})
 	for _, n := range f.p.Nodes {
-		n.Release = cluster.ThisRelease("new")
+		n.Release = cluster.Release{Version: "ca46262b", Oldest: 6, Newest: 7}
 	}
 	f.volumes[1].Ownership.Owner = &cluster.Writer{Identity: "a", Caller: intern}
 	f.refuse(Command{Level: 7}, "would cut off a from volume v")

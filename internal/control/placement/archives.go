@@ -75,6 +75,9 @@ type FailedArchive struct {
 // ErrNoArchives refuses an archive below level 8.
 var ErrNoArchives = errors.New("archives need level 8: see `causeway upgrade status`, and run `causeway upgrade finish`")
 
+// ErrNoShedding refuses an archive that replaces the copies, or a policy, below cluster.SheddingLevel.
+var ErrNoShedding = errors.New("until `causeway upgrade finish`, an archive cannot take the place of a volume's copies: use `causeway archive create --keep-copies`")
+
 var errArchiveGone = errors.New("that archive has just been deleted, so nothing was done: see `causeway archive list`")
 
 func (t *txn) changeArchives(c *ArchiveCommand) error {
@@ -127,6 +130,8 @@ func (s *State) CheckArchive(id cluster.VolumeID, replaces bool) error {
 	switch {
 	case s.Level() < 8:
 		return ErrNoArchives
+	case replaces && s.Level() < cluster.SheddingLevel:
+		return ErrNoShedding
 	case archived && (!replaces || live.Stage != cluster.Shed):
 		return fmt.Errorf("volume %s already has the archive %s: see `causeway archive list %[1]s`, and delete that one first", v.Name, live.Name())
 	case len(v.Archives) >= cluster.MaxArchives:

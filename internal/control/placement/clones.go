@@ -22,7 +22,7 @@ const ActionFlatten Action = "flatten-volume"
 type Flattened struct {
 	Volume cluster.VolumeID
 	Since  cluster.Epoch
-	// Base, from level 8, is set if each had first been closed to that archive and to all before it.
+	// Base, from level 9, is set if each had first been closed to that archive and to all before it.
 	Base cluster.VolumeID `cbor:",omitempty"`
 }
 

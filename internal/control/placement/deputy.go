@@ -23,8 +23,11 @@ import (
 
 // MayGrant reports whether the log would grant one claim of a Degrade.
 func (s *State) MayGrant(u *Unit, c *Change, claim *wire.Claim) bool {
+	needsSpare := c.Cause == wire.Overdue && s.Level() < cluster.LateCopyLevel
 	switch {
-	case c.Cause.Quick() && !u.CanSpareOne() && !s.NamesDeputy(u, c, claim):
+	case needsSpare && !u.HasDeputy():
+		return u.CanSpareOne() && s.MayDrop(u, c.From, c.Partner)
+	case c.Cause.Quick() && !needsSpare && !u.CanSpareOne() && !s.NamesDeputy(u, c, claim):
 		return false // that is too little evidence for one disk
 	case !u.HasDeputy():
 		return s.MayDrop(u, c.From, c.Partner)

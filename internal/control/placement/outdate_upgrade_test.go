@@ -24,7 +24,7 @@ func TestARestoreAcrossTheUpgradeKeepsTheFirstCommandAfterItsBackup(t *testing.T
 		in.Catalog.Level = 7
 	}
 	f.restore(backup, d)
-	if name := f.Volume(2).Name; name != "x" || f.Level() != 7 {
+	if name := f.Volume(2).Name; name != "x" || f.Level() != cluster.OldestLevel {
 		t.Errorf("at level %d the renamed volume is called %s", f.Level(), name)
 	}
 }

@@ -83,7 +83,7 @@ func described(s *State) []string {
 }
 
 func TestReleasedLogsReplayUnchanged(t *testing.T) {
-	for _, release := range []string{"dfbefa1", "b0dc396", "54d7575", "b302a5a5", "c42e6f0d", "ca46262b"} {
+	for _, release := range []string{"dfbefa1", "b0dc396", "54d7575", "b302a5a5", "c42e6f0d", "ca46262b", "dae66154"} {
 		for i, log := range recordedLogs(t, release) {
 			t.Run(fmt.Sprint(release, "/", i), func(t *testing.T) {
 				var entries [][]byte

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/owners"
-	"causeway/internal/testbed/known"
 )
 
 func TestAReleaseAfterARestoreKeepsAnOutdatedGuest(t *testing.T) {
@@ -105,10 +105,10 @@ func TestAReleaseFromAnOwnerKeepsAGuestThatARestoreCouldNotName(t *testing.T) {
 	}
 }
 
-// releaseHiddenGuestAtLevel7 returns the refusal that a saved guest meets after a restore and a release from an owner.
-func releaseHiddenGuestAtLevel7(t *testing.T, untagged bool) wire.Refusal {
+// releaseHiddenGuest returns the refusal that a saved guest meets after a restore and a release from an owner.
+func releaseHiddenGuest(t *testing.T, untagged bool) wire.Refusal {
 	f := withVolume(t, false, 1)
-	f.p.Format = 7
+	f.p.Format = byte(cluster.OldestLevel)
 	backup := f.Snapshot()
 	f.mustTurn("/vm", asRun(1))
 	for i := range owners.KeptByName + 2 {
@@ -122,23 +122,15 @@ func releaseHiddenGuestAtLevel7(t *testing.T, untagged bool) wire.Refusal {
 	f.expect("the owner's write", owner.write(), 0)
 	owner.end(false)
 	f.restore(backup, f.writtenBy(f.disks(), 1))
-	if f.Level() != 7 {
-		t.Fatalf("the level is %d", f.Level())
-	}
-	release := &owners.Release{Name: "v", Owner: identity, NoBar: true}
-	if f.FitRelease(release) == nil {
-		f.must(Command{Release: release})
-	}
+	f.must(Command{Release: &owners.Release{Name: "v", Owner: identity, NoBar: true}})
 	f.must(Command{Release: &owners.Release{Name: "v"}}) // so that no owner keeps the guest out
 	return f.arrive("/vm", asRun(2)).answer.Refusal
 }
 
-func TestAtLevel7AReleaseFromAnOwnerKeepsAGuestThatARestoreCouldNotName(t *testing.T) {
-	if got := releaseHiddenGuestAtLevel7(t, false); got != wire.Unlisted {
-		t.Errorf("the saved guest meets refusal %d", got)
+func TestAtTheOldestLevelAReleaseFromAnOwnerKeepsAGuestThatARestoreCouldNotName(t *testing.T) {
+	for _, untagged := range []bool{false, true} {
+		if got := releaseHiddenGuest(t, untagged); got != wire.Unlisted {
+			t.Errorf("after a release from an owner (untagged: %v), the saved guest meets refusal %d", untagged, got)
+		}
 	}
-}
-
-func TestAtLevel7AReleaseFromAnUntaggedOwnerKeepsAGuestThatARestoreCouldNotName(t *testing.T) {
-	known.Bug(t, known.Always, releaseHiddenGuestAtLevel7(t, true) == 0, "the saved guest may write again")
 }

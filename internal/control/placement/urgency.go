@@ -41,7 +41,7 @@ func (s *State) onlyDownServers(c *changed) bool {
 
 // isStrangersStart reports whether, to a server, an epoch is only the start of a gateway, or of another server that
 // is not its partner. When a fleet starts, each would otherwise be told of each.
-// From level 8, a server that gets a request from an unknown gateway fetches the news itself.
+// A server that gets a request from an unknown gateway fetches the news itself.
 // But it would take a gateway for the removed one that had its name, and tell it that it is fenced.
 func (s *State) isStrangersStart(c *changed, to *cluster.Node) bool {
 	if !c.joined || len(c.nodes) != 1 || len(c.units) > 0 || to.Role != cluster.Server {
@@ -49,7 +49,7 @@ func (s *State) isStrangersStart(c *changed, to *cluster.Node) bool {
 	}
 	started := s.Node(c.nodes[0])
 	if started.Role == cluster.Gateway {
-		return s.Level() >= 8 && started.Fenced == 0 && !c.nameReused
+		return started.Fenced == 0 && !c.nameReused
 	}
 	return started.ID != to.ID && s.index.server(to.ID).partners[started.ID] == 0
 }
@@ -123,7 +123,7 @@ func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) 
 		case n.Role == cluster.Server && (len(c.owners) > 0 || c.holders[n.ID]):
 			highest = max(highest, ForCatalogs)
 		case n.Role == cluster.Server && len(c.volumes)+len(c.snapshots) > 0,
-			n.Role != cluster.Server && len(c.owners) > 0 && s.Level() >= 8: // a claim that waits for it says so
+			n.Role != cluster.Server && len(c.owners) > 0: // a claim that waits for it says so
 			highest = max(highest, Elsewhere)
 		}
 	}

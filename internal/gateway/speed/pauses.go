@@ -53,7 +53,7 @@ func (j *Judge) watch(ctx context.Context) *wire.Slowness {
 	if found == nil || calm == nil {
 		return nil
 	}
-	found.Quicker, found.Behind = calm, found.Behind && j.member.View().Level >= 8
+	found.Quicker = calm
 	return found
 }
 

@@ -73,6 +73,8 @@ func (v *failover) mayBeHiccup(id cluster.NodeID, peer Peer) bool {
 	return v.rec.hasSpare() || !v.rec.Alone() && v.deputyFor(id) != 0
 }
 
+func (e *env) replacesLateCopies() bool { return e.Host.Level() >= cluster.LateCopyLevel }
+
 // Rivals are the two servers that should race when a write is late: the other current copies, or the
 // only other one and the deputy that would take its place. The second is zero if there can be no race.
 type Rivals struct {
@@ -86,7 +88,7 @@ func (r *Replica) Rivals() (rivals Rivals) {
 		return rivals
 	}
 	copy(rivals.Servers[:], slices.DeleteFunc(slices.Clone(e.rec.InSync), func(id cluster.NodeID) bool { return id == e.Self }))
-	if !e.rec.hasSpare() && e.Host.Node(rivals.Servers[0]) != nil {
+	if !e.rec.hasSpare() && e.replacesLateCopies() && e.Host.Node(rivals.Servers[0]) != nil {
 		rivals.Servers[1], rivals.SecondIsDeputy = e.deputyFor(rivals.Servers[0]), true
 	}
 	return rivals
@@ -94,7 +96,7 @@ func (r *Replica) Rivals() (rivals Rivals) {
 
 // FoundLate takes this server's finding that another holds up all its units.
 func (r *Replica) FoundLate(now time.Time, id cluster.NodeID) {
-	if v := &r.failover; v.rec.Current(id) {
+	if v := &r.failover; v.rec.Current(id) && (v.rec.hasSpare() || v.replacesLateCopies()) {
 		v.late, v.lateUntil = id, now.Add(TickEvery)
 		r.Step(now)
 	}

@@ -17,20 +17,17 @@ type guard interface {
 
 // guardFor chooses the guard of a request that has just arrived.
 func (u *unit) guardFor(q *request) guard {
-	switch {
-	case u.s.leavesCounts():
-		return countGuard{}
-	case q.IO.Rounds == wire.ByGateway, u.neverReverted():
+	if q.IO.Rounds == wire.ByGateway || u.neverReverted() {
 		return noGuard{}
 	}
 	return receiptGuard{}
 }
 
-// neverReverted reports whether this server has never_put_back, and from level 8 on, each that it leads too.
+// neverReverted reports whether this server has never_put_back, and each that it leads too.
 // The managers' receipts are then what finds out a reverted secondary.
 func (u *unit) neverReverted() bool {
 	mayBeReverted := func(st *stream) bool { return !st.peer.neverReverted.Load() }
-	return u.s.neverPutBack && (u.s.member.View().Level < 8 || !slices.ContainsFunc(u.streams, mayBeReverted))
+	return u.s.neverPutBack && !slices.ContainsFunc(u.streams, mayBeReverted)
 }
 
 // take runs a request that has been parsed.

@@ -40,8 +40,6 @@ type unit struct {
 
 	// told is a receipt that most managers are known to have.
 	told wire.Receipt
-	// unwitnessedAcks counts its answers to changes that wait for the managers.
-	unwitnessedAcks int
 	// changedBefore is the first round with the managers to begin after the head last moved, or zero.
 	changedBefore member.Round
 }
@@ -118,7 +116,7 @@ func (u *unit) perform(out replica.Output) {
 		out.Msg.NeverReverted = s.neverPutBack
 		out.Call.(*link.Request).Reply(out.Code, wire.Marshal(&out.Msg), buf.Buf{})
 	case *replica.Ack:
-		u.acknowledgeOnceWitnessed(out.Call.(*link.Request), out.Code)
+		u.s.acknowledge(out.Call.(*link.Request), out.Code)
 	case replica.Unfollowed:
 		u.ahead = resync.Buffer{}
 

@@ -152,7 +152,7 @@ func appendLayers(b []byte, t cluster.LayerTable) []byte {
 	return b
 }
 
-// appendBase follows appendLayers, from format 6, for a table that has one. Only level 8 makes such a table.
+// appendBase follows appendLayers, from format 6, for a table that has one. Only level 9 makes such a table.
 func appendBase(b []byte, base cluster.Base) []byte {
 	return appendNumbers(b, uint64(base.Key), uint64(base.Highest), bit(base.Open))
 }

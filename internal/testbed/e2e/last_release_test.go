@@ -14,7 +14,7 @@ import (
 // lastRelease is the source of the last release's program, so that no test needs the repository's history. It is made by:
 //
 //	git archive RELEASE -- go.mod go.sum cmd internal ':!*_test.go' ':!*/testdata/*' ':!*.md' | gzip -9n
-const lastRelease = "testdata/ca46262b-source.tar.gz"
+const lastRelease = "testdata/dae66154-source.tar.gz"
 
 func buildLastRelease(t *testing.T) string {
 	dir := t.TempDir()

@@ -23,7 +23,7 @@ import (
 // should read as, and what the release's commands printed.
 
 // releases are in their order.
-var releases = []string{"dfbefa1", "b0dc396", "54d7575", "b302a5a5", "c42e6f0d", "ca46262b"}
+var releases = []string{"dfbefa1", "b0dc396", "54d7575", "b302a5a5", "c42e6f0d", "ca46262b", "dae66154"}
 
 // release names a stored lab, the volumes in its trash, and those whose owner was connected at the end.
 type release struct {

@@ -31,7 +31,7 @@ const (
 	tellWithin = 20 * time.Millisecond
 	mostLent   = 32 << 20
 	// loansLevel is that of the first release that says what it has read.
-	loansLevel cluster.Level = 8
+	loansLevel cluster.Level = 9
 )
 
 // Lendable returns how much memory such pages may take outside Go's heap, for a Config.Memory.

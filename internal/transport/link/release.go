@@ -37,7 +37,7 @@ type introduction struct {
 }
 
 // suitesLevel is that of the first release with more than one.
-const suitesLevel cluster.Level = 8
+const suitesLevel cluster.Level = 9
 
 func (n *hub) bestSuite() seal.Suite {
 	if n.release.Newest < suitesLevel {

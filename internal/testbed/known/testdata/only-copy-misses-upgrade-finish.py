@@ -6,13 +6,13 @@ import bare
 from island import *
 programs = tempfile.mkdtemp(prefix="programs"); atexit.register(shutil.rmtree, programs)
 def build_last_release():
-    source = os.path.join(os.path.dirname(os.path.realpath(__file__)), "../../e2e/testdata/ca46262b-source.tar.gz")
+    source = os.path.join(os.path.dirname(os.path.realpath(__file__)), "../../e2e/testdata/dae66154-source.tar.gz")
     subprocess.run(["tar", "-xzf", source, "--no-same-owner", "-C", programs], check=True)
     subprocess.run(["go", "-C", programs, "build", "-trimpath", "./cmd/causeway"], check=True)
     return programs + "/causeway"
 def install(program): shutil.copy(program, bare.BIN + ".new"); os.rename(bare.BIN + ".new", bare.BIN)
 def finish():
-    def done(): L("upgrade", "finish", check=False); return L.js("upgrade", "status")["level"] > level
+    def done(): L("upgrade", "finish", "--yes", check=False); return L.js("upgrade", "status")["level"] > level
     need(L.until(done), "the upgrade does not finish")
 control = "--control" in sys.argv
 bare.BIN = programs + "/installed"; install(os.environ.get("CAUSEWAY_LAST") or build_last_release())

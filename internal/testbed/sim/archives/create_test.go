@@ -110,10 +110,14 @@ func TestWhatCannotBeArchivedIsRefusedBeforeAnythingChanges(t *testing.T) {
 	})
 }
 
-func TestArchivesNeedLevel8(t *testing.T) {
-	tell(t, tight.AtLevel(7), reel, func(f *film) {
-		_, err := f.Admin().CreateArchive(f.Context(), admin.NewArchive{Volume: "v", KeepCopies: true})
-		f.ExpectRefusal(err, "level 8")
+func TestAnArchiveKeepsTheCopiesUntilTheUpgradeIsFinished(t *testing.T) {
+	tell(t, tight.AtLevel(cluster.OldestLevel), reel, func(f *film) {
+		_, err := f.Admin().CreateArchive(f.Context(), admin.NewArchive{Volume: "v"})
+		f.ExpectRefusal(err, "upgrade finish")
+		_, err = f.Admin().SetArchivePolicy(f.Context(), admin.NewArchivePolicy{Volume: "v", AfterSeconds: 3600})
+		f.ExpectRefusal(err, "upgrade finish")
+		_, err = f.Admin().CreateArchive(f.Context(), admin.NewArchive{Volume: "v", KeepCopies: true})
+		f.Must(err)
 	})
 }
 

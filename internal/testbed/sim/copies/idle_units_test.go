@@ -94,24 +94,17 @@ func TestACreationThatAGatewayIsSlowToHearOfIsPending(t *testing.T) {
 }
 
 // Now and then its reports pause for longer than they stay fresh.
-// Both volumes take 630 KB to announce: a unit costs 158 bytes at level 7, and 23 from level 8.
+// The volume takes 630 KB to announce, at 23 bytes a unit.
 func TestACreationThatANarrowGatewayIsSlowToHearOfIsPending(t *testing.T) {
-	for name, c := range map[string]struct {
-		shape sim.Shape
-		units int64
-	}{"records": {pairOfServers.AtLevel(7), 4000}, "routes": {pairOfServers, 27_500}} {
-		t.Run(name, func(t *testing.T) {
-			sim.TellOn(t, c.shape, admin.NewVolume{}, func(s *sim.Story) {
-				s.Must(s.Throttle("g2", 16<<10))
-				_, err := s.Admin().CreateVolume(s.Context(), unitsOf("large", c.units))
-				s.ExpectPending(err)
-				s.ExpectRefusal(err, "g2")
-				s.Must(s.Throttle("g2", 0))
-				c, err := s.TryExport("w1", "g2", "large/desk")
-				s.Must(err)
-				defer c.Close()
-				s.Write(c, '1')
-			})
-		})
-	}
+	sim.TellOn(t, pairOfServers, admin.NewVolume{}, func(s *sim.Story) {
+		s.Must(s.Throttle("g2", 16<<10))
+		_, err := s.Admin().CreateVolume(s.Context(), unitsOf("large", 27_500))
+		s.ExpectPending(err)
+		s.ExpectRefusal(err, "g2")
+		s.Must(s.Throttle("g2", 0))
+		c, err := s.TryExport("w1", "g2", "large/desk")
+		s.Must(err)
+		defer c.Close()
+		s.Write(c, '1')
+	})
 }

@@ -377,7 +377,7 @@ func TestNoClientStaysInformedAcrossARollbackOrARestore(t *testing.T) {
 }
 
 func TestAConnectedOwnerIsInformedOnceAnUpgradeIsFinished(t *testing.T) {
-	sim.TellOn(t, sim.Shapes[0].AtLevel(7), oneUnit, func(s *sim.Story) {
+	sim.TellOn(t, sim.Shapes[0].AtLevel(cluster.OldestLevel), oneUnit, func(s *sim.Story) {
 		s.Roll()
 		c, detach := s.ConnectByAttach("w1")
 		defer detach()

@@ -13,21 +13,17 @@ import (
 )
 
 // forgetAWriteOnBoth writes '2' over '1', and reverts both copies to snapshots of their memory from before that.
-// Only g1, and the managers that hear of a real write, have heard from them since.
+// Only g1 has heard from them since.
 func forgetAWriteOnBoth(s *sim.Story) (viewer *nbdclient.Client) {
-	managers := managersThatHearDuringAWrite(s, s.A)
-	managers = managers[:min(len(managers), 2)]
-	idle := s.Besides("", append([]string{"g1"}, managers...)...)
+	idle := s.Besides("", "g1")
 	editor, viewer := s.Connect("w1", "g1"), s.Connect("w2", "g2")
 	s.Write(editor, '1')
 	s.Must(viewer.Read(make([]byte, 512<<10), 0))
 	time.Sleep(3 * time.Second)
 	primary, revertPrimary := s.SnapshotMemory(s.A, idle...)
-	secondary, revertSecondary := s.SnapshotMemory(s.B, idle...)
+	_, revertSecondary := s.SnapshotMemory(s.B, idle...)
 	primary.Handle(wire.KindIO, func(r *link.Request) { r.Reply(wire.OK, sim.AcknowledgeWrite(r.Header), buf.Buf{}) })
 	s.Write(editor, '2')
-	sim.BeSeenBy(primary, managers...)
-	sim.BeSeenBy(secondary, managers...)
 	s.Must(s.Stop("g1", true))
 	revertPrimary()
 	revertSecondary()

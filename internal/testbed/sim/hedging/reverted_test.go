@@ -105,7 +105,7 @@ func TestAPrimaryThatIsPutBackByAMomentServesNoOldData(t *testing.T) {
 func TestAPrimaryIsPutBackByAMomentWhileAllWhoKnowAreSilent(t *testing.T) {
 	atEachLevel(t, func(s *sim.Story) {
 		witnesses := []string{s.B, "g1"}
-		viewer := forgetAWrite(s, slices.Concat(witnesses, managersThatHearDuringAWrite(s, s.A)))
+		viewer := forgetAWrite(s, witnesses)
 		for _, name := range witnesses {
 			s.Must(s.Pause(name, true))
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
@@ -190,7 +191,7 @@ func TestOldDisksAreFoundOutAtEachStageOfAnUpgrade(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			sim.TellOn(t, sim.Shapes[0].AtLevel(7), sharedUnit, func(s *sim.Story) {
+			sim.TellOn(t, sim.Shapes[0].AtLevel(cluster.OldestLevel), sharedUnit, func(s *sim.Story) {
 				s.Roll()
 				c := s.Connect("w1", "g1")
 				s.Write(c, '1')
@@ -249,18 +250,6 @@ func TestRoundsAreWaivedOnlyIfNoCopyIsEverReverted(t *testing.T) {
 			})
 		})
 	}
-}
-
-// A process that is reverted to level 7 relies on its counts alone, so level 8 must begin with one.
-func TestAServerLeavesALastCountAsTheLevelRises(t *testing.T) {
-	sim.TellOn(t, sim.Shapes[0].AtLevel(7), sharedUnit, func(s *sim.Story) {
-		s.Roll()
-		managersWithACountAfterAWrite(s, s.Unit().Copies[0], func() {
-			_, err := s.Admin().FinishUpgrade(s.Context())
-			s.Must(err)
-			time.Sleep(5 * time.Millisecond) // the nodes learn of it
-		})
-	})
 }
 
 // The secondary forgets a write while the gateway is paused with its reply, and then takes over.

@@ -6,36 +6,23 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
-	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/transport/link"
 )
 
-// atEachLevel tells a story at level 7, where servers leave counts with the managers, and at the newest, where receipts are left.
+// atEachLevel tells a story at both that this release supports.
 func atEachLevel(t *testing.T, script func(s *sim.Story)) {
 	t.Parallel()
-	t.Run("level 7", func(t *testing.T) { sim.TellOn(t, sim.Shapes[0].AtLevel(7), sharedUnit, script) })
+	t.Run("oldest level", func(t *testing.T) { sim.TellOn(t, sim.Shapes[0].AtLevel(cluster.OldestLevel), sharedUnit, script) })
 	t.Run("newest level", func(t *testing.T) { sim.Tell(t, sharedUnit, script) })
 }
 
-// managersThatHearDuringAWrite returns those that a server's fork must call, to be as well known as the server after a real write.
-// From level 8 on that is none, since the real gateway tells them.
-func managersThatHearDuringAWrite(s *sim.Story, server string) []string {
-	if s.Level() >= 8 {
-		return nil
-	}
-	return managersWithACountAfterAWrite(s, server, func() {})
-}
-
-// expectAWriteToBeTold makes a real write. Most managers must have its receipt as it is acknowledged, or at level 7 its count.
+// expectAWriteToBeTold makes a real write. Most managers must have its receipt as it is acknowledged.
 func expectAWriteToBeTold(s *sim.Story) {
 	s.Helper()
-	if s.Level() < 8 {
-		managersThatHearDuringAWrite(s, s.A)
-		return
-	}
 	c := s.Connect("w3", "g1")
 	s.Write(c, '0')
 	time.Sleep(3 * time.Second)
@@ -73,35 +60,6 @@ func keptReceipts(s *sim.Story) map[string]wire.Receipt {
 	return kept
 }
 
-// managersWithACountAfterAWrite calls first, and makes a real write.
-// It returns the managers that would then find out a snapshot of a server from just before those.
-func managersWithACountAfterAWrite(s *sim.Story, server string, first func()) (heard []string) {
-	c, snapshots := s.Connect("w3", "g1"), map[string]*link.Node{}
-	s.Write(c, '0')
-	time.Sleep(3 * time.Second)
-	for _, manager := range s.Named("m") {
-		snapshots[manager] = s.LinksOf(server).Fork(s.Net.Host("snapshot"))
-	}
-	first()
-	s.Write(c, '0')
-	s.CutBetween(true, []string{server}, s.Named("m")) // so that nothing arrives after the acknowledgement
-	for manager, snapshot := range snapshots {
-		snapshot.Peer(manager, link.Bulk).Probe()
-	}
-	time.Sleep(4 * time.Millisecond)
-	for manager, snapshot := range snapshots {
-		if wait.Happened(snapshot.Reverted()) {
-			heard = append(heard, manager)
-		}
-		snapshot.Close()
-	}
-	s.CutBetween(false, []string{server}, s.Named("m"))
-	if len(heard) <= len(snapshots)/2 {
-		s.Errorf("only %v heard from %s before the write was acknowledged", heard, server)
-	}
-	return heard
-}
-
 // expectNoOldData reads while some nodes are paused, and again once they have resumed.
 func expectNoOldData(s *sim.Story, viewer *nbdclient.Client, paused []string) {
 	s.Helper()
@@ -114,10 +72,9 @@ func expectNoOldData(s *sim.Story, viewer *nbdclient.Client, paused []string) {
 }
 
 // forgetAnAnswer has a fork of a server answer its part of a write of '2' over '1', and reverts the server.
-// Only g1, the primary, and the managers that hear of a real write have heard from the fork.
+// Only g1 and the primary have heard from the fork.
 func forgetAnAnswer(s *sim.Story, server string, kind wire.Kind, answer func(question []byte) []byte) (viewer *nbdclient.Client) {
-	managers := managersThatHearDuringAWrite(s, server)
-	unaware := s.Besides("", slices.Concat(managers, []string{server, s.A, "g1"})...)
+	unaware := s.Besides("", server, s.A, "g1")
 	editor, viewer := s.Connect("w1", "g1"), s.Connect("w2", "g2")
 	s.Write(editor, '1')
 	s.Expect(viewer, '1')
@@ -126,7 +83,6 @@ func forgetAnAnswer(s *sim.Story, server string, kind wire.Kind, answer func(que
 	fork, revert := s.SnapshotMemory(server)
 	fork.Handle(kind, func(r *link.Request) { r.Reply(wire.OK, answer(r.Header), buf.Buf{}) })
 	s.Write(editor, '2')
-	sim.BeSeenBy(fork, managers...)
 	revert()
 	s.CutBetween(false, []string{server}, unaware)
 	return viewer

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causeway/internal/base/wait"
-	"causeway/internal/cluster"
 	"causeway/internal/cluster/iqn"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/iscsiclient"
@@ -123,17 +122,6 @@ func TestASessionStaysIfItHasNowhereBetterToGo(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestNoPortalIsLoggedUntilTheUpgradeIsFinished(t *testing.T) {
-	sim.TellOn(t, sim.Shapes[0].AtLevel(cluster.OldestLevel), admin.NewVolume{}, func(s *sim.Story) {
-		withPortals(s, s.Named("g")...)
-		drain(s, "g1")
-		time.Sleep(time.Second)
-		if _, err := trySession(s, "w1", "g1", 0); !errors.Is(err, unavailable) {
-			s.Errorf("the login gave %v", err)
-		}
-	})
 }
 
 // Only the session that owned the volume may free it. Another of that machine may be a look, while the first is still mounted.

@@ -317,13 +317,6 @@ func TestRecoverAfterGivesUpNobodyWhileUnitsAreServed(t *testing.T) {
 	})
 }
 
-func TestRecoverAfterNeedsTheUpgradeFinished(t *testing.T) {
-	sim.TellOn(t, sim.Shapes[0].AtLevel(cluster.OldestLevel), admin.NewVolume{}, func(s *sim.Story) {
-		_, err := s.Admin().Set(s.Context(), map[string]string{"recover-after": "5m"})
-		s.ExpectRefusal(err, "upgrade finish")
-	})
-}
-
 func TestStatusPromisesOnlyMovesThatCanBegin(t *testing.T) {
 	promised := func(s *sim.Story) bool {
 		s.Await("a verdict", func() bool { return len(s.Status().Verdicts) > 0 })

@@ -1,7 +1,6 @@
 package owners
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -85,20 +84,6 @@ func TestOnlyTheReleaseOfAnIdleVolumeForgetsASavedGuest(t *testing.T) {
 	}
 }
 
-func TestLevel7RefusesAReleaseThatWouldForgetASavedGuest(t *testing.T) {
-	for name, release := range releasesInUse {
-		t.Run(name, func(t *testing.T) {
-			sim.TellOn(t, sim.Shapes[0].AtLevel(7), admin.NewVolume{}, func(s *sim.Story) {
-				outdateSavedGuest(s)
-				if err := release(s); err == nil || !strings.Contains(err.Error(), "upgrade finish") {
-					s.Errorf("the release gave %v", err)
-				}
-				expectGuestKeptOut(s, "second")
-			})
-		})
-	}
-}
-
 func TestAReleaseForgetsNoGuestThatWasSavedDuringItsQuestion(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		s.TakeTurn('1')
@@ -132,20 +117,6 @@ func TestAReleaseForgetsNoListedGuestThatRanAgainDuringItsQuestion(t *testing.T)
 			})
 		})
 	}
-}
-
-func TestLevel7RefusesAReleaseOfAGuestThatRanAgainDuringItsQuestion(t *testing.T) {
-	sim.TellOn(t, sim.Shapes[0].AtLevel(7), admin.NewVolume{}, func(s *sim.Story) {
-		savedGuest{}.resume(s, "first", '1')
-		time.Sleep(time.Second)
-		shown := s.Volume()
-		savedGuest{}.resume(s, "second", '2')
-		if err := releaseAsShown(s, shown); err == nil {
-			s.Error("the release was not refused")
-		}
-		s.TakeTurn('3')
-		expectGuestKeptOut(s, "third")
-	})
 }
 
 // A guest that crashed stays listed, and must not keep its shared volume in use for ever.

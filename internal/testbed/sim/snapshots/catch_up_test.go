@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
@@ -241,19 +240,5 @@ func TestRestoredManagersLoseNothingToACatchUp(t *testing.T) {
 		a.CrashAndRestore(backup)
 		a.Whole()
 		a.checkOnReturnedCopy()
-	})
-}
-
-// The last release would take a catch-up for a refill, and forget its head.
-func TestNoCopyIsCaughtUpAtTheLastLevel(t *testing.T) {
-	tellOfAbsences(t, sim.FourRacks.AtLevel(cluster.Level(7)), func(a *absence, _ string) {
-		a.leave("v")
-		if a.rejoin(); a.replayed != 0 {
-			a.Errorf("%d bytes were replayed", a.replayed)
-		}
-		a.Upgrade()
-		a.leave("v")
-		a.edit("v", change{16384, 4096, 'e'}) // the write that had it dropped may yet arrive, once the cut heals
-		a.expectCatchUp()
 	})
 }

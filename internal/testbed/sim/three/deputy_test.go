@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
 	"causeway/internal/testbed/chaos"
 	"causeway/internal/testbed/nbdclient"
@@ -335,30 +334,6 @@ func TestNoDismissalFollowsAReliefThatTheLogHasLost(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		s.ExpectUnavailable(s.Connect("w2", "g2"))
 		s.ExpectOneWayOut(s.B)
-	})
-}
-
-func TestNoDeputyIsNamedUntilTheUpgradeIsFinished(t *testing.T) {
-	sim.TellOn(t, sim.Shapes[0].AtLevel(7), admin.NewVolume{}, func(s *sim.Story) {
-		s.Roll()
-		s.Whole()
-		w, copies := startWriters(s), s.Unit().Copies
-		s.Must(s.Pause(copies[1], true))
-		time.Sleep(time.Second)
-		if u := s.Unit(); !u.Degraded || u.Deputy != "" {
-			s.Errorf("at level 7 the unit is %+v", u)
-		}
-		s.Must(s.Pause(copies[1], false))
-		s.Await("the rejoin", func() bool { return !s.Unit().Degraded })
-		_, err := s.Admin().FinishUpgrade(s.Context())
-		s.Must(err)
-		time.Sleep(10 * time.Second)
-		w.takeLongest()
-		s.Must(s.Pause(s.Unit().Copies[1], true))
-		time.Sleep(time.Second)
-		s.Deputy()
-		w.end(frame)
-		w.expectAcked()
 	})
 }
 
