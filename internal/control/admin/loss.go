@@ -311,7 +311,7 @@ func unitsOfVolumes(state *placement.State, units []*placement.Unit) string {
 // noteLosses adds what is left of accepted losses and of restores.
 func (s *Status) noteLosses(state *placement.State, quarantined quarantinedData) {
 	for _, n := range state.Nodes() {
-		if spares := state.SpareFor(n.ID); len(spares) > 0 {
+		if spares := state.UnitsWith(n.ID, placement.SpareCopy); len(spares) > 0 {
 			s.Notes = append(s.Notes, fmt.Sprintf("%s keeps a spare of %s, which moved while on one copy. It is freed once a server in another rack has a current copy too.", n.Name, unitsOfVolumes(state, spares)))
 		}
 		s.Notes = append(s.Notes, quarantineNotes(state, n, quarantined)...)

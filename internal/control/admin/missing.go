@@ -90,7 +90,7 @@ func (e evidence) missingByUnit() map[cluster.UnitID]*Missing {
 		return all[u.ID]
 	}
 	for _, n := range e.State.Nodes() {
-		for _, u := range e.State.SourceFor(n.ID) {
+		for _, u := range e.State.UnitsWith(n.ID, placement.SourceCopy) {
 			of(u)
 		}
 		if report, _ := e.Matrix.Latest(n.ID); report != nil {

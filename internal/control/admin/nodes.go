@@ -58,14 +58,14 @@ func describeNode(e evidence, n *placement.Node) Node {
 		}
 	}
 	load, declaredLost := e.State.Load(n.ID), n.DiskLost && !n.Failed
-	spares := len(e.State.SpareFor(n.ID))
+	spares := len(e.State.UnitsWith(n.ID, placement.SpareCopy))
 	var machine string
 	if n.Role == cluster.Server {
 		machine = n.Machine().Name
 	}
 	return Node{Name: n.Name, Role: n.Role, Rack: n.Rack, Machine: machine, Addr: n.Addr, Version: n.Release.Version,
 		State: cmp.Or(strings.Join(states, ","), stateUp), Reporting: reporting, Draining: n.Draining,
-		Shards: e.State.ShardsOn(n.ID), Copies: load.Copies, Primaries: load.Primaries, Spares: spares, Aside: len(e.State.QuarantinedUnits(n.ID)) - spares, KeptFiles: said.Kept || n.KeptFiles,
+		Shards: e.State.ShardsOn(n.ID), Copies: load.Copies, Primaries: load.Primaries, Spares: spares, Aside: len(e.State.UnitsWith(n.ID, placement.QuarantinedCopy)), KeptFiles: said.Kept || n.KeptFiles,
 		Undecided:   e.State.Undecided(n.ID),
 		Connections: max(said.Traffic.Connections, said.Clients) * one(reporting),
 		UseUnknown:  useUnknown(e.Evidence, n),

@@ -36,7 +36,7 @@ func (d quarantinedData) isBlank(n *placement.Node, u *placement.Unit) bool {
 }
 
 func quarantinedForOperator(state *placement.State, n *placement.Node) []*placement.Unit {
-	return slices.DeleteFunc(state.QuarantinedUnits(n.ID), func(u *placement.Unit) bool { return u.QuarantinedOn(n.ID).Spare })
+	return state.UnitsWith(n.ID, placement.QuarantinedCopy)
 }
 
 func (s *Service) knownQuarantinedData() quarantinedData {

@@ -114,7 +114,7 @@ func (u *Unit) reviewDeputy(before *Unit) {
 
 // giveUpForDeputies notes an operator's word that a server's disk is lost, in the units where it is the deputy or has one.
 func (t *txn) giveUpForDeputies(id cluster.NodeID) {
-	for _, u := range slices.Concat(t.DeputyFor(id), t.Held(id)) {
+	for _, u := range slices.Concat(t.UnitsWith(id, DeputyLog), t.Held(id)) {
 		if !u.HasDeputy() {
 			continue
 		}
@@ -125,9 +125,6 @@ func (t *txn) giveUpForDeputies(id cluster.NodeID) {
 		}
 	}
 }
-
-// DeputyFor returns the units of which a server is the deputy, in the order of their IDs.
-func (s *State) DeputyFor(id cluster.NodeID) []*Unit { return s.index.server(id).deputyFor.sorted() }
 
 // audienceOf lists the servers that are told of a unit's record. It may repeat one.
 func audienceOf(u *cluster.Unit) []cluster.NodeID {

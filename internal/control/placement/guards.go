@@ -56,9 +56,7 @@ func (t *txn) guardQuarantined(u *Unit, spared []cluster.SnapshotID) error {
 // guardedOnLostDisk reports whether a set-aside copy may leave the records with its server, as it could never be discarded:
 // a disk that is lost cannot say that it lacks a snapshot. That deletes nothing, and if the disk turns up the copy is set aside again.
 func (s *State) guardedOnLostDisk(u *Unit, server cluster.NodeID) bool {
-	n := s.Node(server)
-	declaredLost := n.DiskLost && (!n.Failed || n.Declared > n.Joined)
-	return declaredLost && !u.inDoubt() && len(s.Guarded(u.ID.Volume())) > 0
+	return s.Node(server).DeclaredLost() && !u.inDoubt() && len(s.Guarded(u.ID.Volume())) > 0
 }
 
 // WouldServe reports whether a unit would serve a snapshot once a server's copy, which holds h, is accepted.

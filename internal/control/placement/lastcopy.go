@@ -67,8 +67,3 @@ func (u *Unit) Spares() (ids []cluster.NodeID) {
 	}
 	return ids
 }
-
-// SpareFor returns the units of which a server keeps a spare, in the order of their IDs.
-func (s *State) SpareFor(id cluster.NodeID) []*Unit {
-	return slices.DeleteFunc(s.QuarantinedUnits(id), func(u *Unit) bool { return !u.QuarantinedOn(id).Spare })
-}

@@ -83,13 +83,6 @@ func (s *State) OnlyCopies(server cluster.NodeID, copies Copies) []Risk {
 // onlyOn reports whether the server has the only current copy. One that is Lost counts: a failed disk may yet come back.
 func (u *Unit) onlyOn(server cluster.NodeID) bool { return u.Degraded && u.Primary == server }
 
-// worksWithout reports whether another server has a current copy, and nothing is known against it.
-func (s *State) worksWithout(u *Unit, server cluster.NodeID) bool {
-	return !u.Lacking && slices.ContainsFunc(u.CurrentCopies(), func(id cluster.NodeID) bool {
-		return id != server && u.Current(id) && !s.Node(id).Down && !s.Node(id).DiskLost
-	})
-}
-
 func (s *State) lastAtHand(u *Unit, server cluster.NodeID) fact.Fact {
 	return fact.Fact{Kind: fact.RisksLastAtHand, Name: s.Name(server), Other: s.Name(u.Other(server))}
 }

@@ -151,10 +151,10 @@ func (t *txn) remove(name string) error {
 	if err := t.checkNoShards(n); err != nil {
 		return err
 	}
-	if kept := t.SourceFor(n.ID); len(kept) > 0 {
+	if kept := t.UnitsWith(n.ID, SourceCopy); len(kept) > 0 {
 		return fmt.Errorf("%s may have blocks of %s that it could not read for their new copies: mend its disk, or run `causeway node give-up %[1]s`", name, words.Count(len(kept), "unit"))
 	}
-	if spares := t.SpareFor(n.ID); len(spares) > 0 {
+	if spares := t.UnitsWith(n.ID, SpareCopy); len(spares) > 0 {
 		return fmt.Errorf("%s keeps a spare of %s that moved while on one copy: give them a second copy first, as `causeway status` says", name, words.Count(len(spares), "unit"))
 	}
 	if quarantined := slices.DeleteFunc(t.QuarantinedUnits(n.ID), func(u *Unit) bool { return t.forgettable(u, n.ID) }); len(quarantined) > 0 {

@@ -23,9 +23,7 @@ type Discard struct {
 }
 
 // QuarantinedUnits returns the units of which a server has a quarantined copy, in the order of their IDs.
-func (s *State) QuarantinedUnits(id cluster.NodeID) []*Unit {
-	return slices.DeleteFunc(s.index.server(id).retained.sorted(), func(u *Unit) bool { return u.QuarantinedOn(id) == nil })
-}
+func (s *State) QuarantinedUnits(id cluster.NodeID) []*Unit { return s.UnitsWith(id, SetAside) }
 
 // QuarantineChoice is the advice for a server that cannot go while it has copies set aside. Whatever else
 // was given up on it, nothing shows that those are needless.

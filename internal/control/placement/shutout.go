@@ -19,10 +19,7 @@ func (s *State) shutsOut(v *cluster.Volume, w cluster.Writer) bool {
 
 // MayAnswer reports whether a server could have a say in a request to the unit: it has a current copy,
 // or is up and may be getting one. Any other gets the fence with its catch-up point.
-func (u *Unit) MayAnswer(n *Node) bool {
-	holds := u.HasCopy(n.ID) || n.ID == u.Target
-	return u.Current(n.ID) || holds && !n.Down
-}
+func (u *Unit) MayAnswer(n *Node) bool { return u.DutyOf(n.ID).MayAnswer(n) }
 
 // Answerers returns the names of the servers that may answer for one of a volume's units.
 func (s *State) Answerers(id cluster.VolumeID) map[string]bool {

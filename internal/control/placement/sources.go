@@ -22,14 +22,9 @@ type GiveUp struct {
 	Units  []Ref
 }
 
-// SourceFor returns the units of which a server keeps a copy only as a source, in the order of their IDs.
-func (s *State) SourceFor(id cluster.NodeID) []*Unit {
-	return slices.DeleteFunc(s.index.server(id).retained.sorted(), func(u *Unit) bool { return !slices.Contains(u.Sources, id) })
-}
-
 // SourceRisks is the dry run of GiveUp. missing says what a unit's current copies lack.
 func (s *State) SourceRisks(id cluster.NodeID, missing func(*Unit) fact.Fact) (risks []Risk) {
-	for _, u := range s.SourceFor(id) {
+	for _, u := range s.UnitsWith(id, SourceCopy) {
 		risks = append(risks, s.risk(u, fact.Fact{Kind: fact.RisksSource, Name: s.Name(id), Cause: new(missing(u))}))
 	}
 	return risks
