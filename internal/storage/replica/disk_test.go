@@ -140,17 +140,24 @@ func (d *disk) sync() store.Op {
 	return submitted
 }
 
-func (d *disk) Usage() store.Usage                                      { return d.usage }
-func (d *disk) State(cluster.UnitID) (cluster.Head, writers.Table)      { return d.head, d.writers.Clone() }
-func (d *disk) LastVersions(cluster.UnitID) []store.Version             { return []store.Version{d.lastVersion} }
-func (d *disk) Terms(cluster.UnitID) cluster.Terms                      { return d.terms }
-func (d *disk) PendingReplicas(cluster.UnitID) cluster.PendingReplicas  { return d.pendingReplicas }
-func (d *disk) Layers(cluster.UnitID) cluster.LayerTable                { return d.layers }
-func (d *disk) LayerBytes(cluster.UnitID) map[cluster.LayerNumber]int64 { return nil }
-func (d *disk) Reached(cluster.UnitID) cluster.Head                     { return d.reached }
-func (d *disk) Shortfall(cluster.UnitID) store.Shortfall                { return store.Shortfall{} }
-func (d *disk) Overtaken(cluster.UnitID) time.Duration                  { return 0 }
-func (d *disk) LogsChanges(cluster.UnitID) bool                         { return d.changes.Chunks != nil }
+func (d *disk) Usage() store.Usage                                     { return d.usage }
+func (d *disk) State(cluster.UnitID) (cluster.Head, writers.Table)     { return d.head, d.writers.Clone() }
+func (d *disk) LastVersions(cluster.UnitID) []store.Version            { return []store.Version{d.lastVersion} }
+func (d *disk) Terms(cluster.UnitID) cluster.Terms                     { return d.terms }
+func (d *disk) PendingReplicas(cluster.UnitID) cluster.PendingReplicas { return d.pendingReplicas }
+func (d *disk) Layers(cluster.UnitID) cluster.LayerTable               { return d.layers }
+func (d *disk) Reached(cluster.UnitID) cluster.Head                    { return d.reached }
+func (d *disk) Shortfall(cluster.UnitID) store.Shortfall               { return store.Shortfall{} }
+func (d *disk) Overtaken(cluster.UnitID) time.Duration                 { return 0 }
+func (d *disk) LogsChanges(cluster.UnitID) bool                        { return d.changes.Chunks != nil }
+
+// LayerBytes lists only the lowest layer.
+func (d *disk) LayerBytes(cluster.UnitID) map[cluster.LayerNumber]int64 {
+	if d.versions == [chunks]store.Version{} {
+		return nil
+	}
+	return map[cluster.LayerNumber]int64{0: int64(len(d.values)) * cluster.BlockSize}
+}
 
 func (d *disk) Backed(id cluster.UnitID, chunk int64) store.Mask {
 	_, stored, _ := d.Chunk(id, chunk)

@@ -107,7 +107,16 @@ func (t *relief) takeToRelieve(mayBeHiccup bool) bool {
 	return false
 }
 
-func (t *relief) mayBeHalfFilled() bool { return !t.trust.trusted && t.local.head == cluster.Head{} }
+// mayBeHalfFilled reports whether a copy with no head may hold anything but a unit that was never written.
+// An empty one can take a log that begins with the unit's first change, unless an accepted loss has begun the count anew.
+func (t *relief) mayBeHalfFilled() bool {
+	l, id := t.local, t.rec.ID
+	if t.trust.trusted || l.head != (cluster.Head{}) {
+		return false
+	}
+	isEmpty := l.durable == l.submitted && t.Store.Reached(id) == cluster.Head{} && len(t.Store.LayerBytes(id)) == 0 && l.layers.IsZero()
+	return !isEmpty || t.rec.Accepted != 0
+}
 
 // TakesLog reports whether the copy may yet gain writes from the deputy's log, if it is left to relieve the primary.
 func (r *Replica) TakesLog() bool {

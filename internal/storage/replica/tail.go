@@ -108,10 +108,10 @@ func (t *tail) mostAwaited() int {
 	return maxAwaitedBytes
 }
 
-// wanted reports whether another copy may come to need this one's changes.
+// wanted reports whether another copy may come to need this one's changes. A primary that is relieved may lack the last of its deputy's.
 func (t *tail) wanted() bool {
 	mayDropPartner := t.rec.Current(t.Self) && t.rec.MayDropQuickly() && t.Host.Level() >= catchUpLevel
-	return t.rec.levelsCopies() || mayDropPartner || len(t.awaited) > 0
+	return t.rec.levelsCopies() || mayDropPartner || t.rec.MayRelieve(t.Self) || len(t.awaited) > 0
 }
 
 // trim forgets the changes that every current or awaited copy has. It takes the newest.

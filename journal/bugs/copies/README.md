@@ -31,6 +31,7 @@
 - [A rebuild waited for a cooldown after its target died](a-rebuild-waited-after-its-target-died.md)
 - [A replay landed on an older disk than the one that had shown its head](a-replay-landed-on-an-older-disk.md)
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
+- [A second relief failed after a power cut](a-second-relief-failed-after-a-power-cut.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [A volume's short last block, once lost, could never be written](a-short-last-block-could-never-be-written.md)
 - [A write hid that its copies were reverted with their memory](a-write-hid-a-revert.md)
@@ -45,6 +46,7 @@
 - [The runbook's advice could discard only copies](advice-to-empty-a-disk.md)
 - [The `accept-loss` that `status` printed also took empty copies](advised-acceptance-took-empty-copies.md)
 - [The earlier of a unit's two losses was never compared](an-earlier-loss-was-never-compared.md)
+- [A unit that was empty when its copy crashed was never relieved](an-empty-unit-was-never-relieved.md)
 - [An evacuated server stopped a later rebuild in its rack](an-evacuated-server-stopped-a-later-rebuild.md)
 - [An idle server went on doing without managers that were prompt again](an-idle-server-went-on-skipping-the-managers.md)
 - [A disk from just before a snapshot was trusted](an-old-disk-lost-a-snapshot.md)
