@@ -98,7 +98,7 @@ func TestThePromisesNameTestsThatExist(t *testing.T) {
 // `disk-lost` quarantines only copies too, and no command can warn somebody who empties a disk.
 func TestNoPageAdvisesEmptyingADiskThatWasDeclaredLost(t *testing.T) {
 	files, advice := sources(t), regexp.MustCompile(`(?i)start (it|the server) on an empty disk`)
-	for _, page := range []string{"docs/runbook.md", "docs/operations.md", "CHANGELOG.md", "docs/releases/b302a5a5.md", "docs/releases/ca46262b.md"} {
+	for _, page := range []string{"docs/runbook.md", "docs/operations.md", "CHANGELOG.md", "docs/releases/b302a5a5.md", "docs/releases/ca46262b.md", "docs/releases/dae66154.md"} {
 		if found := advice.FindString(files[page]); found != "" || files[page] == "" {
 			t.Errorf("%s is missing, or says %q", page, found)
 		}
