@@ -61,6 +61,12 @@ groups:
         annotations:
           summary: "The last backup of volume {{ $labels.volume }} failed: `causeway backup status` says why."
           runbook: docs/backup.md#schedule-and-watch
+      - alert: CausewayBackupDamaged
+        expr: max by (volume) (last_over_time(causeway_cluster_backup_damaged[2m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A backup of volume {{ $labels.volume }} is damaged: `causeway backup status` says where."
+          runbook: docs/backup.md#damage
       - alert: CausewaySnapshotsMissed
         expr: (max(causeway_cluster_snapshot_schedules_behind) or max(last_over_time(causeway_cluster_snapshot_schedules_behind[2m]))) > 0
         for: 15m

@@ -17,7 +17,7 @@ import (
 	"causeway/internal/backup/place"
 	"causeway/internal/backup/volumes"
 	"causeway/internal/base/wait"
-	"causeway/internal/control/admin"
+	"causeway/internal/base/words"
 )
 
 const placeHelp = "PLACE is a directory or s3://BUCKET/PREFIX. For S3, set AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and\n" +
@@ -44,6 +44,8 @@ type backupRun struct {
 	watcher       backup.Watcher
 	// quiet ends the lines of progress.
 	quiet func()
+	// clusterIsSilent is set once news for the cluster has met no answer.
+	clusterIsSilent bool
 }
 
 func (r *backupRun) archive() (*backup.Archive, error) { return r.archiveOf(r.volume) }
@@ -159,7 +161,7 @@ func (a *app) backupRestore() *cobra.Command {
 				err = cmp.Or(r.keys.CheckOpen(b), c.CheckTarget(ctx, b, target)) // before hours of waiting
 			}
 			if err == nil && recall {
-				err = archive.Recall(ctx, b, how.options)
+				err = archive.Recall(ctx, how.options, b)
 			}
 			if err != nil {
 				return err
@@ -171,23 +173,39 @@ func (a *app) backupRestore() *cobra.Command {
 				return err
 			}
 			restored := struct {
-				admin.Volume
+				volumes.Restored
 				Backup backup.Backup `json:"backup"`
 			}{v, b}
 			return a.emit(restored, func() {
 				a.printf("Restored %s (snapshot %s, taken %s) as %s: %s.\nAccess: %s.\n",
-					b.Ref(), b.Snapshot.Name, backupTime(b), v.Name, describeLayout(v), describeAccess(v))
-				a.printLimits(v)
-				a.printBarred(v)
+					b.Ref(), b.Snapshot.Name, backupTime(b), v.Name, describeLayout(v.Volume), describeAccess(v.Volume))
+				a.printLimits(v.Volume)
+				a.printBarred(v.Volume)
+				a.printHoles(v.Holes)
 			})
 		})
 	cmd.Flags().StringVar(&target.Name, "as", "", "the new volume's `name` (default: the old one's)")
 	cmd.Flags().BoolVar(&recall, "recall", false, "first recall whatever is in an archive class, and wait for that")
+	cmd.Flags().BoolVar(&target.SkipDamaged, "skip-damaged", false, "leave zeros wherever the backup is damaged, and list those ranges")
 	how.add(cmd)
 	identityFlag(cmd, "a `file` with a secret key of the encrypted backup")
 	accessFlags(cmd, &target.Readers, &target.Writers)
 	cmd.Flags().BoolVar(&target.Open, "open", false, "let every admitted client write; without this or a list, access is as in the backup")
 	return cmd
+}
+
+func (a *app) printHoles(holes []backup.Hole) {
+	if len(holes) == 0 {
+		return
+	}
+	lost := backup.Incomplete{Holes: holes}
+	a.printf("It is not whole: %s in %s is lost, and reads as zeros. Check its file system before you use it.\n",
+		formatSize(lost.Bytes()), words.Count(len(holes), "range"))
+	a.table("OFFSET\tLENGTH\tCAUSE", func(row func(...any)) {
+		for _, h := range holes {
+			row(h.Offset, h.Length, printable(h.Fault))
+		}
+	})
 }
 
 func backupTime(b backup.Backup) string {

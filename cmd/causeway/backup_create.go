@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -8,6 +9,8 @@ import (
 
 	"causeway/internal/backup"
 	"causeway/internal/backup/place"
+	"causeway/internal/backup/volumes"
+	"causeway/internal/base/quantity"
 )
 
 // backupCreation has the flags of `backup create`.
@@ -16,6 +19,8 @@ type backupCreation struct {
 	options    backup.Options
 	recipients recipientFlags
 	noReadBack bool
+	// within is nil without its flag.
+	within *string
 }
 
 func (a *app) backupCreate() *cobra.Command {
@@ -26,43 +31,45 @@ func (a *app) backupCreate() *cobra.Command {
 	cmd.Flags().BoolVar(&c.noReadBack, "no-read-back", false, "trust a directory's disk, which is faster; verify the backup later")
 	cmd.Flags().StringVar(&c.options.StorageClass, "storage-class", "", "store the data in this S3 `class`, such as STANDARD_IA or DEEP_ARCHIVE")
 	cmd.Flags().BoolVar(&c.options.Plain, "plain", false, "do not encrypt, though the last backup there was encrypted")
+	cmd.Flags().Func("within", "have the cluster raise the alarm once the latest backup there has this `age`", func(text string) error {
+		c.within = &text // a bad one is refused only after the backup
+		return nil
+	})
 	c.recipients.add(cmd)
 	cmd.MarkFlagsMutuallyExclusive("plain", "recipient")
 	cmd.MarkFlagsMutuallyExclusive("plain", "recipients-file")
 	return cmd
 }
 
-// run tells the cluster of any outcome but an interruption, from the moment that it knows the volume.
+// run tells the cluster of any outcome, from the moment that it knows the volume.
+// A watch that cannot be set is a failure too, since nothing else would show that. But it does not hold up the backup.
 func (c *backupCreation) run(ctx context.Context, r *backupRun) error {
 	archive, err := r.archive()
 	if err != nil {
 		return err
 	}
-	name, err := place.Canonical(r.address)
+	watch, err := c.backupWatch(ctx, r, r.volume)
 	if err != nil {
 		return err
 	}
-	cluster, err := c.backupCluster(ctx)
-	if err != nil {
-		return err
-	}
-	source, err := cluster.Source(ctx, r.volume)
-	if err != nil {
-		return err
-	}
+	unwatched := c.expect(ctx, watch)
 	var result struct {
 		backup.Backup
 		// Resumed has the interrupted backups that were finished first.
 		Resumed []backup.Backup `json:"resumed,omitempty"`
 	}
 	c.options.Snapshot, c.options.Resumed = r.which, func(b backup.Backup) { result.Resumed = append(result.Resumed, b) }
-	result.Backup, err = c.create(ctx, r, archive, source)
-	if ctx.Err() == nil {
-		if untold := cluster.Report(ctx, source, name, result.Backup, err); untold != nil {
-			c.notef("The cluster has not been told how this backup ended: %v.\n", untold)
-		}
+	result.Backup, err = c.create(ctx, r, archive)
+	if err == nil {
+		c.tell(ctx, func(ctx context.Context) error {
+			return cmp.Or(watch.Made(ctx, result.Backup), watch.Survey(ctx, archive, false))
+		})
+	}
+	if err == nil && unwatched != nil {
+		err = fmt.Errorf("backup %s is made, but no alarm will follow a missed one, since --within (a timer's WITHIN) failed: %w", result.Ref(), unwatched)
 	}
 	if err != nil {
+		c.tell(ctx, func(ctx context.Context) error { return watch.Failed(ctx, err) })
 		return err
 	}
 	return c.emit(result, func() {
@@ -74,7 +81,26 @@ func (c *backupCreation) run(ctx context.Context, r *backupRun) error {
 	})
 }
 
-func (c *backupCreation) create(ctx context.Context, r *backupRun, archive *backup.Archive, source backup.Source) (b backup.Backup, err error) {
+func (c *backupCreation) expect(ctx context.Context, watch *volumes.Watch) error {
+	if c.within == nil {
+		return nil
+	}
+	within, err := quantity.ParseDurationWithUnit(*c.within)
+	if err != nil {
+		return err
+	}
+	return watch.Expect(ctx, within)
+}
+
+func (c *backupCreation) create(ctx context.Context, r *backupRun, archive *backup.Archive) (b backup.Backup, _ error) {
+	cluster, err := c.backupCluster(ctx)
+	if err != nil {
+		return b, err
+	}
+	source, err := cluster.Source(ctx, r.volume)
+	if err != nil {
+		return b, err
+	}
 	if c.options.Recipients, err = c.recipients.read(); err != nil {
 		return b, err
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,7 @@ import (
 	"causeway/internal/base/words"
 )
 
-// The commands in this file need no cluster.
+// The commands in this file need no cluster. They tell one what they have done, if --dir names it.
 
 // gather returns what f makes of the backups that the argument names, or without one, of every volume's.
 func (r *backupRun) gather(ctx context.Context, f func(*backup.Archive, []backup.Backup) ([]backup.Backup, error)) ([]backup.Backup, error) {
@@ -51,7 +50,9 @@ func (r *backupRun) gather(ctx context.Context, f func(*backup.Archive, []backup
 func (a *app) backupList() *cobra.Command {
 	return a.backupCommand("list [VOLUME] --from PLACE", "List the backups of a volume, or of all", "from", cobra.MaximumNArgs(1),
 		func(ctx context.Context, r *backupRun) error {
-			all, err := r.gather(ctx, func(_ *backup.Archive, found []backup.Backup) ([]backup.Backup, error) { return found, nil })
+			all, err := r.gather(ctx, func(a *backup.Archive, found []backup.Backup) ([]backup.Backup, error) {
+				return a.WithFindings(ctx, found)
+			})
 			if directory, isDirectory := r.place.(*place.Directory); isDirectory && err == nil && len(all) == 0 {
 				err = directory.CheckParent()
 			}
@@ -76,11 +77,10 @@ func (a *app) printBackups(all []backup.Backup) {
 		}
 	})
 	faults := faultsOf(all)
-	archived := func(fault string) bool { return strings.Contains(fault, place.ErrArchived.Error()) }
-	first := slices.IndexFunc(faults, archived)
+	first := slices.IndexFunc(faults, isArchived)
 	var hidden int // an archived backup has a fault for each pack
 	for i, fault := range faults {
-		if archived(fault) && i != first {
+		if isArchived(fault) && i != first {
 			hidden++
 		} else {
 			a.printf("%s.\n", fault)
@@ -91,6 +91,8 @@ func (a *app) printBackups(all []backup.Backup) {
 	}
 }
 
+func isArchived(fault string) bool { return strings.Contains(fault, place.ErrArchived.Error()) }
+
 func faultsOf(all []backup.Backup) (faults []string) {
 	for _, b := range all {
 		faults = append(faults, b.Faults...)
@@ -99,84 +101,40 @@ func faultsOf(all []backup.Backup) (faults []string) {
 	return slices.Compact(faults)
 }
 
-func (a *app) backupVerify() *cobra.Command {
-	var listingOnly bool
-	cmd := a.backupCommand("verify [VOLUME[@SNAPSHOT|@ID]] --from PLACE", "Read backups whole, and name each object that is damaged or missing",
-		"from", cobra.MaximumNArgs(1), func(ctx context.Context, r *backupRun) error {
-			verify, extent := (*backup.Archive).Verify, func() string { return "Read " + formatSize(r.watcher.Done.Load()) }
-			if listingOnly {
-				verify, extent = (*backup.Archive).VerifyListing, func() string { return "Read no pack, but only the listing" }
-			} else {
-				r.showProgress(ctx, "checked")
-			}
-			all, err := r.gather(ctx, func(a *backup.Archive, found []backup.Backup) ([]backup.Backup, error) { return verify(a, ctx, found) })
-			r.quiet()
-			if err != nil {
-				return err
-			}
-			count := map[backup.State]int{}
-			for _, b := range all {
-				count[b.State]++
-			}
-			if count[backup.Unfinished] == len(all) {
-				return fmt.Errorf("there is no finished backup to check in %s: see `causeway backup list`", r.place.Name(r.volume))
-			}
-			err = a.emit(all, func() {
-				a.printBackups(all)
-				a.printf("%s: %d whole, %d damaged, %d unfinished",
-					extent(), count[backup.Whole], count[backup.Damaged], count[backup.Unfinished])
-				if n := count[backup.Unreadable]; n > 0 {
-					a.printf(", %d unreadable", n)
-				}
-				a.printf(".\n")
-			})
-			return cmp.Or(verifyFailure(all), err)
-		})
-	cmd.Flags().BoolVar(&listingOnly, "listing-only", false, "only check that each pack is there at its size, which needs no recall")
-	identityFlag(cmd, "also decrypt each pack, with a secret key from this `file`")
-	cmd.MarkFlagsMutuallyExclusive("listing-only", "identity")
-	return cmd
-}
-
-// verifyFailure advises a new backup only for damage.
-func verifyFailure(all []backup.Backup) error {
-	in := func(state backup.State) []backup.Backup {
-		return slices.DeleteFunc(slices.Clone(all), func(b backup.Backup) bool { return b.State != state })
-	}
-	if damaged := in(backup.Damaged); len(damaged) > 0 {
-		faults := faultsOf(damaged)
-		return fmt.Errorf("%s in %s, the first being that %s: make a new one with `causeway backup create --full`",
-			words.Count(len(faults), "fault"), words.Count(len(damaged), "backup"), faults[0])
-	}
-	if unreadable := in(backup.Unreadable); len(unreadable) > 0 {
-		return fmt.Errorf("%s could not be checked, and may be sound: %s: %s",
-			words.Count(len(unreadable), "backup"), faultsOf(unreadable)[0], backup.OnceReadable)
-	}
-	return nil
-}
-
 func (a *app) backupPrune() *cobra.Command {
-	var keep int
+	var retention backup.Retention
 	var yes bool
 	cmd := a.backupCommand("prune VOLUME --from PLACE --keep NUMBER", "Delete all but a volume's latest backups", "from", cobra.ExactArgs(1),
 		func(ctx context.Context, r *backupRun) error {
 			if r.which != "" {
 				return errors.New("prune takes a volume's name alone: `causeway backup delete` deletes one backup")
 			}
-			if keep < 1 {
+			if retention.Keep < 1 {
 				return errors.New("say how many backups stay: add --keep with 1 or more")
 			}
 			archive, err := r.archive()
 			if err != nil {
 				return err
 			}
-			doomed, err := archive.Surplus(ctx, keep)
-			if err != nil {
-				return err
+			r.showProgress(ctx, "checked")
+			doomed, err := archive.Surplus(ctx, retention)
+			r.quiet()
+			r.watcher.Done.Store(0)
+			if err == nil {
+				if err := a.confirmDeletion(ctx, doomed, yes); err != nil {
+					return err
+				}
+				err = a.deleteBackups(ctx, r, archive, doomed)
 			}
-			return a.deleteBackups(ctx, r, archive, doomed, yes)
+			var failure error
+			if err != nil { // a timer's unit fails unseen
+				failure = fmt.Errorf("prune: %w", err)
+			}
+			a.tellOfPlace(ctx, r, r.volume, false, failure)
+			return err
 		})
-	cmd.Flags().IntVar(&keep, "keep", 0, "keep this `number` of whole backups, for each volume that has had the name")
+	cmd.Flags().IntVar(&retention.Keep, "keep", 0, "keep this `number` of whole backups, for each volume that has had the name")
+	cmd.Flags().BoolVar(&retention.ListingOnly, "listing-only", false, "read no pack first, and so trust those of the backups that stay")
 	return yesFlag(cmd, &yes)
 }
 
@@ -195,22 +153,28 @@ func (a *app) backupDelete() *cobra.Command {
 			if r.which == "" || len(doomed) > 1 {
 				return fmt.Errorf("say which backup to delete, as `causeway backup list` names it, such as %s", doomed[0].Ref())
 			}
-			return a.deleteBackups(ctx, r, archive, doomed, yes)
+			if err := a.confirmDeletion(ctx, doomed, yes); err != nil {
+				return err
+			}
+			err = a.deleteBackups(ctx, r, archive, doomed)
+			a.tellOfPlace(ctx, r, r.volume, err == nil, nil)
+			return err
 		}), &yes)
 }
 
-func (a *app) deleteBackups(ctx context.Context, r *backupRun, archive *backup.Archive, doomed []backup.Backup, yes bool) error {
+func (a *app) confirmDeletion(ctx context.Context, doomed []backup.Backup, yes bool) error {
+	if len(doomed) == 0 {
+		return nil
+	}
 	var names, details []string
 	for _, b := range doomed {
 		names = append(names, b.Ref())
 		details = append(details, fmt.Sprintf("%s, %s, taken %s", b.Ref(), b.State, backupTime(b)))
 	}
-	if len(doomed) > 0 {
-		loss := fmt.Sprintf("this destroys %s (%s) for good", words.Count(len(doomed), "backup"), some(names))
-		if err := a.confirm(ctx, yes, loss, details...); err != nil {
-			return err
-		}
-	}
+	return a.confirm(ctx, yes, fmt.Sprintf("this destroys %s (%s) for good", words.Count(len(doomed), "backup"), some(names)), details...)
+}
+
+func (a *app) deleteBackups(ctx context.Context, r *backupRun, archive *backup.Archive, doomed []backup.Backup) error {
 	r.showProgress(ctx, "freed")
 	freed, err := archive.Delete(ctx, doomed)
 	r.quiet()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -118,6 +119,10 @@ func (a *app) printBackupStates(states []admin.BackupState) {
 		if b.Failure != "" {
 			a.printf("%s to %s failed at %s: %s\n", b.Volume, printable(b.Place), localTime(b.Failed), printable(b.Failure))
 		}
+		if b.Damaged > 0 {
+			a.printf("%s has %s in %s: `causeway backup list` names the bad objects, and the next backup replaces them.\n",
+				b.Volume, words.Count(b.Damaged, "damaged backup"), printable(b.Place))
+		}
 	}
 }
 
@@ -128,13 +133,19 @@ func (a *app) printVolumeBackups(states []admin.BackupState) {
 }
 
 func describeBackupState(b admin.BackupState) string {
+	var faults []string
+	if b.Overdue {
+		faults = append(faults, "overdue")
+	}
+	if b.Failure != "" {
+		faults = append(faults, "failed")
+	}
+	if b.Damaged > 0 {
+		faults = append(faults, strconv.Itoa(b.Damaged)+" damaged")
+	}
 	switch {
-	case b.Overdue && b.Failure != "":
-		return "overdue, failed"
-	case b.Overdue:
-		return "overdue"
-	case b.Failure != "":
-		return "failed"
+	case len(faults) > 0:
+		return strings.Join(faults, ", ")
 	case b.WithinSeconds == 0:
 		return "not expected"
 	case b.Taken.IsZero():

@@ -93,7 +93,7 @@ func (e *BadObject) Error() string {
 func isDamage(err error) bool {
 	wrongContent := errors.Is(err, errChecksum) || errors.Is(err, errInvalid) || errors.Is(err, errUndecryptable) || errors.Is(err, place.ErrTooLarge)
 	missing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, errNotPresent)
-	return wrongContent || missing || errors.Is(err, syscall.EIO)
+	return wrongContent || missing || errors.Is(err, syscall.EIO) || errors.Is(err, errFoundDamaged)
 }
 
 func list(ctx context.Context, p place.Place, dir string) (map[string]int64, error) {

@@ -14,7 +14,7 @@ import (
 	"causeway/internal/base/words"
 )
 
-// State is what a backup's records say of it. Only Verify looks further.
+// State is what a backup's records say of it. Only Verify and WithFindings look further.
 type State string
 
 // The states.
@@ -42,7 +42,7 @@ type Backup struct {
 	Faults []string `json:"faults,omitempty"`
 	// record is its manifest, or else its begun record, or else empty.
 	record record
-	// doubt is why a record could not be read, if that may be the fault of the way to it.
+	// doubt is why an object could not be read, if that may be the fault of the way to it.
 	doubt error
 }
 
@@ -253,6 +253,8 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 		sibling := otherVolume && b.Cluster == chosen.Cluster
 		mayBeLater := b.number() >= chosen.number() || notOlder || !chosen.fresh() && (b.unknown() || sibling && !b.predates(chosen))
 		otherCluster := b.Cluster != chosen.Cluster && chosen.Cluster != intoCluster
+		// After a disaster, a timer may back up an empty volume that was made under the old name.
+		muchFuller := otherVolume && b.Data > 2*chosen.Data
 		switch {
 		case b.State == Damaged && mayBeLater:
 			return Backup{}, fmt.Errorf("the latest backup is not whole, since %s: %s", words.And(b.Faults), remedy)
@@ -260,7 +262,7 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 			return Backup{}, fmt.Errorf("%s may be the latest backup, but %w: %s, or %s", b.Ref(), b.doubt, OnceReadable, remedy)
 		case b.State == Unfinished && mayBeLater:
 			a.Notef("Backup %s is unfinished: there is no %s.", b.Ref(), a.place.Name(a.recordKey(b.ID, manifestSuffix)))
-		case b.State == Whole && (otherCluster || otherVolume && name != ""):
+		case b.State == Whole && (otherCluster || muchFuller || otherVolume && name != ""):
 			return Backup{}, fmt.Errorf("%s and %s are backups of different volumes with one name: %s", b.Ref(), chosen.Ref(), remedy)
 		case b.State == Whole && (notOlder || sibling && mayBeLater):
 			return Backup{}, fmt.Errorf("nothing shows which of %s and %s has the later data: %s", b.Ref(), chosen.Ref(), remedy)

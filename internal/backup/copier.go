@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -28,7 +29,9 @@ type copier struct {
 	// since is the base's snapshot, or nil if nothing may be shared.
 	since *Snapshot
 	// wary trusts no pack of an earlier run without reading it.
-	wary  bool
+	wary bool
+	// found has the findings by segment. No pack that one is against is used.
+	found map[int64]findings
 	blind sync.Once
 }
 
@@ -113,6 +116,7 @@ func (c *copier) copySegment(ctx context.Context, segment, counted int64) (strin
 	if err != nil {
 		return "", nil, err
 	}
+	maps.DeleteFunc(present, func(name string, _ int64) bool { return c.found[segment].against(name) != nil })
 	if c.wary {
 		if err := c.forgetRotten(ctx, segment, present); err != nil {
 			return "", nil, err
@@ -214,14 +218,16 @@ func (c *copier) copiedEarlier(ctx context.Context, segment int64, present map[s
 }
 
 // share returns the base's packs that still serve, and the ranges that the base does not answer for.
-// Those include what it has lost, so that a new backup never inherits a missing object.
+// Those include what it has lost, so that a new backup never inherits an object that is missing, or known to be bad.
 func (c *copier) share(segment int64, old index, changed Ranges, present map[string]int64) (index, Ranges) {
 	var shared index
 	unshared := slices.Clone(changed)
 	for _, p := range old {
 		p = p.without(changed)
 		lost := present[p.Name] != p.Size
-		if lost {
+		if recorded := c.found[segment].against(p.Name); recorded != nil {
+			c.Notef("%v. This backup does without it, but earlier ones cannot.", c.bad(c.objectKey(segment, p.Name), recorded))
+		} else if lost {
 			c.Notef("%s is missing, or has another size. This backup does without it, but earlier ones cannot.",
 				c.place.Name(c.objectKey(segment, p.Name)))
 		}

@@ -245,6 +245,7 @@ func (c *creation) begin(ctx context.Context, o Options) (record, error) {
 
 // finish takes a backup from its begun record to its manifest.
 func (c *creation) finish(ctx context.Context, begun record, o Options) (Backup, error) {
+	known := c.usable(Whole)
 	done, failure := c.copyAndCommit(ctx, begun, o)
 	if err := c.look(ctx); err != nil && failure == nil {
 		c.Notef("Earlier backups' snapshots stay until the next: %v.", err)
@@ -261,7 +262,8 @@ func (c *creation) finish(ctx context.Context, begun record, o Options) (Backup,
 	overtaken := false
 	for _, b := range slices.Backward(c.backups) {
 		later := o.Snapshot == "" && b.Snapshot.ID > begun.Snapshot.ID && c.holds(b)
-		if b.State != Whole || b.ID != begun.ID && !later || !o.suits(b) {
+		passedOver := errors.Is(failure, ErrUnreadable) && slices.ContainsFunc(known, func(k Backup) bool { return k.ID == b.ID })
+		if b.State != Whole || b.ID != begun.ID && !later || !o.suits(b) || passedOver {
 			continue
 		}
 		wasIncremental := b.ID == begun.ID && b.Base != "" // so Create goes on to a full one
@@ -309,6 +311,9 @@ func (c *creation) copyAndCommit(ctx context.Context, begun record, o Options) (
 		}
 	}
 	run.wary = o.Full && run.since == nil // a full backup is the remedy for rot
+	if run.found, err = c.readFindings(ctx); err != nil {
+		return Backup{}, err
+	}
 	manifest, err := run.copyAll(ctx)
 	if err != nil {
 		return Backup{}, err

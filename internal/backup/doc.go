@@ -16,4 +16,6 @@
 //     deleted itself. It asks for any other maker's records by name. A record that is listed and cannot be read stops it.
 //  5. Nor does silence. A deletion first stores a mark (see marks.go), and a sweep frees only the objects of marked makers.
 //     It frees nothing while there is data that neither a record nor a mark accounts for (see scan.go).
+//
+// Rot is silent, so a check records what it finds (see findings.go), and a prune first reads a backup that is to stay (see heir.go).
 package backup

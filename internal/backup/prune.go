@@ -8,11 +8,26 @@ import (
 	"slices"
 )
 
+// Retention says which backups a prune keeps.
+type Retention struct {
+	// Keep counts whole backups, for each volume that has had the name.
+	Keep int
+	// ListingOnly reads no pack. That saves reading about one incremental for each prune, which a bucket may charge for.
+	// It is off because a pack that has rotted since the last verification could then cost the last backup that restores
+	// (journal/design/rot-and-pruning.md). Turn it on if the bucket checks its objects itself.
+	ListingOnly bool
+}
+
 // Surplus returns the backups that are known to be older than so many whole ones, and the unfinished ones that a whole one
 // has superseded. So a volume's backups never push out those of another with its name, or any that may be newer.
-// It fails if one that may be the latest lacks an object, since an older one may then be all that can be restored.
-func (a *Archive) Surplus(ctx context.Context, keep int) (surplus []Backup, _ error) {
+// A backup with a finding against it does not count as whole.
+//
+// It fails if one that may be the latest lacks an object, or if checkHeirs does. An older one may then be all that can be restored.
+func (a *Archive) Surplus(ctx context.Context, r Retention) (surplus []Backup, _ error) {
 	all, err := a.Named(ctx, "")
+	if err == nil {
+		all, err = a.WithFindings(ctx, all)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -23,7 +38,7 @@ func (a *Archive) Surplus(ctx context.Context, keep int) (surplus []Backup, _ er
 			continue
 		}
 		newer := filter(kept, func(o Backup) bool { return b.precedes(o) && !disputed(b, o, kept) })
-		tooOld := b.State != Unfinished && len(newer) >= keep // a deletion that was interrupted leaves a damaged one
+		tooOld := b.State != Unfinished && len(newer) >= r.Keep // a deletion that was interrupted leaves a damaged one
 		superseded := b.State == Unfinished && slices.ContainsFunc(newer, func(o Backup) bool { return b.number() < o.number() })
 		if tooOld || superseded {
 			surplus = append(surplus, b)
@@ -38,14 +53,24 @@ func (a *Archive) Surplus(ctx context.Context, keep int) (surplus []Backup, _ er
 		if !slices.ContainsFunc(surplus, func(old Backup) bool { return old.Origin == b.Origin }) {
 			continue
 		}
-		if err := a.checkPresent(ctx, b); isDamage(err) {
-			return nil, fmt.Errorf("nothing was deleted, since %s may not be whole: %w: make a new backup first", b.Ref(), err)
-		} else if err != nil {
-			return nil, fmt.Errorf("nothing was deleted, since %s could not be checked: %w: %s", b.Ref(), err, OnceReadable)
+		if err := a.checkPresent(ctx, b); err != nil {
+			return nil, notPruned(b, err)
+		}
+	}
+	if !r.ListingOnly {
+		if err := a.checkHeirs(ctx, kept, surplus); err != nil {
+			return nil, err
 		}
 	}
 	slices.Reverse(surplus)
 	return surplus, nil
+}
+
+func notPruned(b Backup, fault error) error {
+	if isDamage(fault) {
+		return fmt.Errorf("nothing was deleted, since %s may not be whole: %w: make a new backup first", b.Ref(), fault)
+	}
+	return fmt.Errorf("nothing was deleted, since %s could not be checked: %w: %s", b.Ref(), fault, OnceReadable)
 }
 
 var errNotPresent = errors.New("is missing, or has another size")

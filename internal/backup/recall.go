@@ -114,12 +114,12 @@ func (a *Archive) RecallRecords(ctx context.Context, o RecallOptions) error {
 	return a.recall(ctx, keys, "record", o)
 }
 
-// Recall makes every object of a backup readable. It asks for none that is already.
-func (a *Archive) Recall(ctx context.Context, b Backup, o RecallOptions) error {
-	packs, archived, err := a.listPacks(ctx, b)
+// Recall makes every object of some backups readable. It asks for none that stays so for long enough.
+func (a *Archive) Recall(ctx context.Context, o RecallOptions, backups ...Backup) error {
+	packs, archived, err := a.listPacks(ctx, backups)
 	if err == nil && len(archived) > 0 {
 		if err = a.recall(ctx, archived, "index file", o); err == nil {
-			packs, archived, err = a.listPacks(ctx, b)
+			packs, archived, err = a.listPacks(ctx, backups)
 		}
 	}
 	if err == nil && len(archived) > 0 {
@@ -131,24 +131,33 @@ func (a *Archive) Recall(ctx context.Context, b Backup, o RecallOptions) error {
 	return a.recall(ctx, packs, "pack", o)
 }
 
-// listPacks returns the keys of a backup's packs, and those of the indexes that are archived.
-func (a *Archive) listPacks(ctx context.Context, b Backup) (packs, archived []string, _ error) {
+// listPacks returns the keys of some backups' packs, and those of the indexes that are archived.
+// It passes over a damaged index, which a restore or a verification then names.
+func (a *Archive) listPacks(ctx context.Context, backups []Backup) (packs, archived []string, _ error) {
 	var mu sync.Mutex
-	used := slices.Sorted(maps.Keys(b.record.Indexes))
-	err := each(ctx, len(used), questionsAtOnce, func(ctx context.Context, i int) error {
-		segment, name := used[i], b.record.Indexes[used[i]]
-		x, err := a.readIndex(ctx, segment, name)
-		mu.Lock()
-		defer mu.Unlock()
-		if errors.Is(err, place.ErrArchived) {
-			archived, err = append(archived, a.objectKey(segment, name)), nil
+	distinct := map[string]bool{}
+	for _, b := range backups {
+		used := slices.Sorted(maps.Keys(b.record.Indexes))
+		err := each(ctx, len(used), questionsAtOnce, func(ctx context.Context, i int) error {
+			segment, name := used[i], b.record.Indexes[used[i]]
+			x, err := a.readIndex(ctx, segment, name)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, p := range x {
+				distinct[a.objectKey(segment, p.Name)] = true
+			}
+			if errors.Is(err, place.ErrArchived) {
+				archived = append(archived, a.objectKey(segment, name))
+			} else if !isDamage(err) {
+				return err
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, nil, err
 		}
-		for _, p := range x {
-			packs = append(packs, a.objectKey(segment, p.Name))
-		}
-		return err
-	})
-	return packs, archived, err
+	}
+	return slices.Sorted(maps.Keys(distinct)), archived, nil
 }
 
 // The pause between two looks at a recall doubles from the first to the last.
@@ -164,6 +173,10 @@ func (a *Archive) recall(ctx context.Context, keys []string, noun string, o Reca
 		ready := make([]bool, len(keys))
 		err := each(ctx, len(keys), questionsAtOnce, func(ctx context.Context, i int) (err error) {
 			ready[i], err = tiered.Recall(ctx, keys[i], o.Recall)
+			if errors.Is(err, fs.ErrNotExist) { // which must not keep the rest from a restore
+				a.Notef("%v.", a.bad(keys[i], err))
+				ready[i], err = true, nil
+			}
 			return a.bad(keys[i], err)
 		})
 		var waiting []string

@@ -101,9 +101,9 @@ func TestOnlyARestoreNeedsARecall(t *testing.T) {
 				}
 				r.refused(r.Restore(t.Context(), last, newImage()), "causeway backup recall")
 
-				r.refused(r.Recall(t.Context(), last, RecallOptions{NoWait: true}), "under way for 5 packs")
+				r.refused(r.Recall(t.Context(), RecallOptions{NoWait: true}, last), "under way for 5 packs")
 				began := time.Now()
-				r.must(r.Recall(t.Context(), last, RecallOptions{}))
+				r.must(r.Recall(t.Context(), RecallOptions{}, last))
 				if late := time.Since(began) - recallTakes; late > lastRecallPause || cold.questions > 200 {
 					t.Errorf("the wait ended %v late, after %d questions", late, cold.questions)
 				}
@@ -127,7 +127,7 @@ func TestAWholeArchivedPlaceIsNotSentAgainAndCanBeRecalled(t *testing.T) {
 			}
 			r.must(r.RecallRecords(t.Context(), RecallOptions{}))
 		}
-		r.must(r.Recall(t.Context(), b, RecallOptions{}))
+		r.must(r.Recall(t.Context(), RecallOptions{}, b))
 		r.restores(b, v.live)
 		if next := r.create(v); next.Added != 0 {
 			t.Errorf("after the recall, a backup sent %d bytes", next.Added)

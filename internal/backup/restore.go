@@ -1,29 +1,108 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"sync"
 
+	"github.com/dustin/go-humanize"
+
+	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 )
 
-// Restore makes a device of a backup's size read as that backup, whatever it had before.
+// Hole is a range of a volume that a backup cannot supply.
+type Hole struct {
+	Range
+	// Fault names the object that had its data. If that is an index, some of the range may have had none.
+	Fault string `json:"fault"`
+}
+
+// Incomplete is the error of a restore that has written all but some holes. It has left those as the device had them.
+type Incomplete struct {
+	// Holes are in order, and do not overlap.
+	Holes []Hole
+	cause error // of one of them
+}
+
+func (e *Incomplete) Unwrap() error { return e.cause }
+
+// Ranges returns those of the holes.
+func (e *Incomplete) Ranges() (all Ranges) {
+	for _, h := range e.Holes {
+		all = all.Append(h.Range)
+	}
+	return all
+}
+
+// Bytes counts those of the holes.
+func (e *Incomplete) Bytes() int64 { return e.Ranges().bytes() }
+
+func (e *Incomplete) Error() string {
+	return fmt.Sprintf("all is restored but %s in %s, the first at byte %d, since %v",
+		humanize.IBytes(uint64(e.Bytes())), words.Count(len(e.Ranges()), "range"), e.Holes[0].Offset, e.Holes[0].Fault)
+}
+
+// Restore makes a device of a backup's size read as that backup, whatever it had before. It goes on past a bad object, and
+// the error is then an *Incomplete.
 // It fetches no plain pack that the device has already, and so goes on where an earlier call stopped. An encrypted pack is always
 // fetched: a checksum of its data would let whoever reads the place confirm a guess at that data.
 func (a *Archive) Restore(ctx context.Context, b Backup, to Device) error {
 	a.Total.Add(b.Data)
-	return each(ctx, segments(b.Snapshot.Size), questionsAtOnce, func(ctx context.Context, segment int64) error {
+	r := a.newRestoration(ctx)
+	err := each(ctx, segments(b.Snapshot.Size), questionsAtOnce, func(ctx context.Context, segment int64) error {
 		x, written, err := a.compareSegment(ctx, b, segment, to)
 		if err != nil {
-			return err
+			return r.passOver(ctx, segment, b.record.Indexes[segment], Ranges{segmentRange(segment, b.Snapshot.Size)}, err)
 		}
 		if err := to.Zero(ctx, written.without(x.ranges())); err != nil {
 			return err
 		}
 		return each(ctx, len(x), packsAtOnce, func(ctx context.Context, i int) error {
-			return a.withMemory(x[i], func(memory []byte) error { return a.restorePack(ctx, segment, x[i], memory, to, written) })
+			err := a.withMemory(x[i], func(memory []byte) error { return a.restorePack(ctx, segment, x[i], memory, to, written) })
+			return r.passOver(ctx, segment, x[i].Name, x[i].ranges(), err)
 		})
 	})
+	if err != nil || len(r.left.Holes) == 0 {
+		return err
+	}
+	if _, err := a.readRecord(ctx, b.ID, manifestSuffix); err != nil { // the objects were not lost one by one
+		return fmt.Errorf("the backup has been deleted, or its place is away: %v", err)
+	}
+	slices.SortFunc(r.left.Holes, func(x, y Hole) int { return cmp.Compare(x.Offset, y.Offset) })
+	return &r.left
+}
+
+// restoration collects the holes of one restore.
+type restoration struct {
+	found map[int64]findings
+	mu    sync.Mutex
+	left  Incomplete
+}
+
+func (a *Archive) newRestoration(ctx context.Context) *restoration {
+	found, _ := a.readFindings(ctx) // without them a restore only stops sooner
+	return &restoration{found: found}
+}
+
+// passOver makes holes of an object's ranges if its fault is lasting, and returns any other error. An object that the place
+// does not serve may only be out of reach, so it counts as lost only if an earlier check has failed on it too.
+func (r *restoration) passOver(ctx context.Context, segment int64, name string, ranges Ranges, fault error) error {
+	bad, isBad := errors.AsType[*BadObject](fault)
+	failedBefore := len(r.found[segment][name]) > 0 && flawOf(name, fault) != ""
+	if !isBad || ctx.Err() != nil || !bad.IsDamage() && !failedBefore {
+		return fault
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, lost := range ranges {
+		r.left.Holes = append(r.left.Holes, Hole{lost, fault.Error()})
+	}
+	r.left.cause = cmp.Or(r.left.cause, fault)
+	return nil
 }
 
 // compareSegment returns a backup's index of a segment, and the parts of that segment that a device has data in.
@@ -53,11 +132,12 @@ func (a *Archive) Growth(ctx context.Context, b Backup, to Device, layout cluste
 			}
 		}
 	}
+	r := a.newRestoration(ctx)
 	err := each(ctx, segments(b.Snapshot.Size), questionsAtOnce, func(ctx context.Context, segment int64) error {
 		x, written, err := a.compareSegment(ctx, b, segment, to)
 		add(x.ranges(), 1)
 		add(written, -1)
-		return err
+		return r.passOver(ctx, segment, b.record.Indexes[segment], nil, err)
 	})
 	return growth, err
 }

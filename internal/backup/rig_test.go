@@ -338,7 +338,7 @@ func (r rig) all() []Backup {
 }
 
 func (r rig) prune(keep int) error {
-	doomed, err := r.Surplus(r.Context(), keep)
+	doomed, err := r.Surplus(r.Context(), Retention{Keep: keep})
 	if err == nil {
 		_, err = r.Delete(r.Context(), doomed)
 	}

@@ -198,13 +198,17 @@ func (s *sweep) readProposals(ctx context.Context) error {
 	return nil
 }
 
-// tidy removes the proposals and the marks as finished of deleted backups, and the records that killed runs left half written.
+// tidy removes the proposals and the marks as finished of deleted backups, the findings of freed objects,
+// and the records that killed runs left half written.
 func (s *sweep) tidy(ctx context.Context) error {
 	finished, err := list(ctx, s.place, s.finishedDir())
 	if err != nil {
 		return err
 	}
-	var keys []string
+	keys, err := s.spentFindings(ctx)
+	if err != nil {
+		return err
+	}
 	for id := range finished {
 		if s.deleted[id] {
 			keys = append(keys, s.finishedDir()+"/"+id)

@@ -113,7 +113,7 @@ func TestABackupThatIsFinishedWhileAPruneAsksStays(t *testing.T) {
 	r.interrupt(v, Options{Snapshot: "monday"})
 	_, _ = v.Take(t.Context(), "tuesday")
 	latest := r.createOf(v, "tuesday")
-	doomed, err := r.Surplus(t.Context(), 5)
+	doomed, err := r.Surplus(t.Context(), Retention{Keep: 5})
 	r.must(err)
 	monday := r.createOf(v, "monday")
 	_, err = r.Delete(t.Context(), doomed)

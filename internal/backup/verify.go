@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,33 +9,74 @@ import (
 	"sync"
 )
 
-// Verify reads every object that some finished backups need, each once. It returns them with their faults:
-// as Damaged if any of those is damage, and otherwise as Unreadable. One that is deleted meanwhile may be left out.
+// Verify reads every object that some finished backups need, each once, and records what it finds in the place.
+// It returns the backups with their faults: as Damaged if any of those is damage, and otherwise as Unreadable.
+// One that is deleted meanwhile may be left out.
 func (a *Archive) Verify(ctx context.Context, backups []Backup) ([]Backup, error) {
 	for _, b := range backups {
 		if err := a.Keys.CheckOpen(b); err != nil && len(a.Keys) > 0 && b.State != Unfinished {
 			return nil, err
 		}
 	}
-	return a.verify(ctx, backups, a.verifyPacks)
+	return a.verify(ctx, backups, readingPacks)
 }
 
 // VerifyListing is Verify, but only looks whether each pack is listed with its size. So it needs no recall.
 func (a *Archive) VerifyListing(ctx context.Context, backups []Backup) ([]Backup, error) {
-	return a.verify(ctx, backups, a.verifyListed)
+	return a.verify(ctx, backups, listingOnly)
 }
 
-// packCheck returns what is wrong with each of some packs, if anything.
-type packCheck func(ctx context.Context, segment int64, packs []pack) ([]error, error)
+func (a *Archive) verify(ctx context.Context, backups []Backup, d depth) ([]Backup, error) {
+	v, err := a.newVerification(ctx, d)
+	if err != nil {
+		return nil, err
+	}
+	if backups, err = v.run(ctx, backups); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(backups, func(b Backup) bool {
+		deleted := b.State.faulty() && a.isDeleted(ctx, b.ID)
+		if deleted {
+			a.Notef("Backup %s has been deleted.", b.Ref())
+		}
+		return deleted
+	}), nil
+}
 
-func (a *Archive) verify(ctx context.Context, backups []Backup, check packCheck) ([]Backup, error) {
+// depth is how far a verification looks.
+type depth int
+
+const (
+	recordedOnly depth = iota // at the listings of the segments that have findings, and it records nothing
+	listingOnly
+	readingPacks
+)
+
+// verification is one check of some backups.
+type verification struct {
+	*Archive
+	found      map[int64]findings
+	depth      depth
+	unrecorded sync.Once
+}
+
+func (a *Archive) newVerification(ctx context.Context, d depth) (*verification, error) {
+	found, err := a.readFindings(ctx)
+	return &verification{Archive: a, found: found, depth: d}, err
+}
+
+func (v *verification) run(ctx context.Context, backups []Backup) ([]Backup, error) {
 	backups = slices.Clone(backups)
 	users := map[int64]map[string][]int{} // of each index of each segment
 	for i, b := range backups {
 		if b.State == Unfinished {
 			continue
 		}
+		backups[i].Faults = slices.Clone(b.Faults)
 		for segment, name := range b.record.Indexes {
+			if v.depth == recordedOnly && v.found[segment] == nil {
+				continue
+			}
 			if users[segment] == nil {
 				users[segment] = map[string][]int{}
 			}
@@ -45,7 +87,7 @@ func (a *Archive) verify(ctx context.Context, backups []Backup, check packCheck)
 	used := slices.Sorted(maps.Keys(users))
 	err := each(ctx, len(used), segmentsAtOnce, func(ctx context.Context, at int) error {
 		segment := used[at]
-		faults, err := a.verifySegment(ctx, segment, slices.Collect(maps.Keys(users[segment])), check)
+		faults, err := v.checkSegment(ctx, segment, slices.Collect(maps.Keys(users[segment])))
 		mu.Lock()
 		defer mu.Unlock()
 		for name, found := range faults {
@@ -58,16 +100,7 @@ func (a *Archive) verify(ctx context.Context, backups []Backup, check packCheck)
 	for _, b := range backups {
 		slices.Sort(b.Faults)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(backups, func(b Backup) bool {
-		deleted := b.State.faulty() && a.isDeleted(ctx, b.ID)
-		if deleted {
-			a.Notef("Backup %s has been deleted.", b.Ref())
-		}
-		return deleted
-	}), nil
+	return backups, err
 }
 
 func (b *Backup) addFaults(faults []error) {
@@ -76,19 +109,19 @@ func (b *Backup) addFaults(faults []error) {
 		if isDamage(fault) {
 			b.State = Damaged
 		} else if b.State != Damaged {
-			b.State = Unreadable
+			b.State, b.doubt = Unreadable, cmp.Or(b.doubt, fault)
 		}
 	}
 }
 
-// verifySegment returns the faults that each index has or leads to.
-func (a *Archive) verifySegment(ctx context.Context, segment int64, indexes []string, check packCheck) (map[string][]error, error) {
+// checkSegment returns the faults that each index has or leads to.
+func (v *verification) checkSegment(ctx context.Context, segment int64, indexes []string) (map[string][]error, error) {
 	faults := map[string][]error{}
 	users := map[string][]string{} // of each pack
 	var packs []pack
 	for _, name := range indexes {
-		x, err := a.readIndex(ctx, segment, name)
-		if err != nil {
+		x, err := v.readIndex(ctx, segment, name)
+		if v.note(ctx, segment, name, err); err != nil {
 			faults[name] = []error{err}
 		}
 		for _, p := range x {
@@ -98,7 +131,7 @@ func (a *Archive) verifySegment(ctx context.Context, segment int64, indexes []st
 			users[p.Name] = append(users[p.Name], name)
 		}
 	}
-	results, err := check(ctx, segment, packs)
+	results, err := v.checkPacks(ctx, segment, packs)
 	for i, fault := range results {
 		if fault == nil {
 			continue
@@ -108,6 +141,38 @@ func (a *Archive) verifySegment(ctx context.Context, segment int64, indexes []st
 		}
 	}
 	return faults, err
+}
+
+// checkPacks returns what is wrong with each of some packs, if anything. A finding stands unless this check refutes it.
+func (v *verification) checkPacks(ctx context.Context, segment int64, packs []pack) ([]error, error) {
+	check := v.verifyListed
+	if v.depth == readingPacks {
+		check = v.verifyPacks
+	}
+	results, err := check(ctx, segment, packs)
+	for i, fault := range results {
+		name := packs[i].Name
+		if err == nil { // or else some were not checked
+			v.note(ctx, segment, name, fault)
+		}
+		recorded := v.found[segment].against(name)
+		if recorded != nil && (fault == nil || isDamage(recorded) && !isDamage(fault)) {
+			results[i] = v.bad(v.objectKey(segment, name), recorded)
+		}
+	}
+	return results, err
+}
+
+// note records the outcome of an object's check. A place that refuses that can still be checked.
+func (v *verification) note(ctx context.Context, segment int64, name string, fault error) {
+	if v.depth == recordedOnly || ctx.Err() != nil {
+		return
+	}
+	if err := v.record(ctx, segment, name, v.found[segment], fault, v.depth == readingPacks); err != nil {
+		v.unrecorded.Do(func() {
+			v.Notef("What this check finds is not recorded (%v), so only `causeway backup create --full` replaces a damaged pack.", err)
+		})
+	}
 }
 
 func (a *Archive) verifyListed(ctx context.Context, segment int64, packs []pack) ([]error, error) {

@@ -155,6 +155,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A server's return](returns.md)
 - [Operators' roles](roles.md)
 - [Room for the index](room-for-the-index.md)
+- [Pruning backups that may have rotted](rot-and-pruning.md)
 - [Rounds among jitter](rounds-among-jitter.md)
 - [Rebuilding a shard round a lost block](salvaging-a-shard.md)
 - [Reading a range that lies in many layers](scattered-reads.md)

@@ -151,6 +151,7 @@ func (f *Directory) create(h handle, name string, flags int, data []byte) error 
 	if err != nil {
 		return err
 	}
+	h.handOver(name)
 	return errors.Join(f.write(file, data), file.Close())
 }
 
@@ -159,7 +160,9 @@ func makeDirectories(h handle, key string) error {
 	dir, names := "", strings.Split(key, "/")
 	for _, name := range names[:len(names)-1] {
 		dir = filepath.Join(dir, name)
-		if err := h.mkdir(dir); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := h.mkdir(dir); err == nil {
+			h.handOver(dir)
+		} else if !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 		if err := h.sync(filepath.Dir(dir)); err != nil {

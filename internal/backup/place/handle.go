@@ -68,6 +68,23 @@ func (h handle) mkdir(key string) error {
 	return h.at("mkdir", key, func(dir int) error { return unix.Mkdirat(dir, key, 0o700) })
 }
 
+// handOver gives what root has made to the owner of its directory. Otherwise one command by root would shut a timer's user out.
+// That owner could replace the entry anyway, and no link is followed, so nobody gains another's file. A file system may refuse.
+func (h handle) handOver(key string) {
+	if os.Geteuid() != 0 {
+		return
+	}
+	parent, err := h.open(filepath.Dir(key), unix.O_RDONLY|unix.O_DIRECTORY)
+	if err != nil {
+		return
+	}
+	defer func() { _ = parent.Close() }()
+	var info unix.Stat_t
+	if unix.Fstat(int(parent.Fd()), &info) == nil && info.Uid != 0 {
+		_ = unix.Fchownat(int(parent.Fd()), filepath.Base(key), int(info.Uid), int(info.Gid), unix.AT_SYMLINK_NOFOLLOW)
+	}
+}
+
 func (h handle) remove(key string) error {
 	return h.at("remove", key, func(dir int) error { return unix.Unlinkat(dir, key, 0) })
 }

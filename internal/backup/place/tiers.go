@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -14,6 +15,7 @@ type Tiered interface {
 	// PutInClass is Put, into a class such as DEEP_ARCHIVE.
 	PutInClass(ctx context.Context, key string, data []byte, class string) error
 	// Recall reports whether an object that is not empty can be read. If it cannot, it has a readable copy made, unless one is under way.
+	// It prolongs a copy that would expire sooner than is asked for.
 	Recall(ctx context.Context, key string, how Recall) (ready bool, err error)
 }
 
@@ -24,7 +26,7 @@ var ErrArchived = errors.New("it is in an archive class: recall it with `causewa
 type Recall struct {
 	// Tier is Bulk, Standard or Expedited.
 	Tier string
-	// Days is how long the copy stays. It must be zero for the class INTELLIGENT_TIERING, which moves the object itself.
+	// Days is how long the copy stays. The class INTELLIGENT_TIERING moves the object itself, and takes no heed of it.
 	Days int
 }
 
@@ -32,31 +34,55 @@ func (b *bucket) PutInClass(ctx context.Context, key string, data []byte, class 
 	return explainRefusal(b.put(ctx, key, data, minio.PutObjectOptions{StorageClass: class}), http.MethodPut)
 }
 
-// Recall reads one byte. The headers that name an object's class differ from server to server, but this refusal does not.
 func (b *bucket) Recall(ctx context.Context, key string, how Recall) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
+	ready, expires, err := b.probe(ctx, key)
+	const slack = time.Hour // or each look would prolong a copy that has just been made
+	lastsLongEnough := expires.IsZero() || time.Until(expires).Hours()+slack.Hours() >= 24*float64(how.Days)
+	if err != nil || ready && lastsLongEnough {
+		return ready, err
+	}
+	err = b.askForRecall(ctx, key, how)
+	if minio.ToErrorResponse(err).Code == minio.InvalidArgument && how.Days > 0 { // a backup may have packs in several classes
+		err = b.askForRecall(ctx, key, Recall{Tier: how.Tier})
+	}
+	switch minio.ToErrorResponse(err).Code {
+	case "RestoreAlreadyInProgress":
+		return ready, nil
+	case "ObjectAlreadyInActiveTierError", invalidObjectState: // its recall may just have ended
+		if ready, _, err := b.probe(ctx, key); ready || err != nil {
+			return ready, err
+		}
+		return false, err
+	}
+	return ready && err == nil, explainRefusal(err, http.MethodPost)
+}
+
+// probe reads one byte. The headers that name an object's class differ from server to server, but this refusal does not.
+// expires is zero unless the object is a recalled copy.
+func (b *bucket) probe(ctx context.Context, key string) (readable bool, expires time.Time, _ error) {
 	var firstByte minio.GetObjectOptions
 	_ = firstByte.SetRange(0, 0) // which is a valid range
-	body, _, _, err := b.client.GetObject(ctx, b.name, b.object(key), firstByte)
-	switch minio.ToErrorResponse(err).Code {
-	case minio.NoSuchKey:
-		return false, fs.ErrNotExist
-	case invalidObjectState:
-	default:
-		if err != nil {
-			return false, explainRefusal(err, http.MethodGet)
-		}
-		return true, body.Close()
+	body, info, _, err := b.client.GetObject(ctx, b.name, b.object(key), firstByte)
+	switch code := minio.ToErrorResponse(err).Code; {
+	case code == minio.NoSuchKey:
+		return false, expires, fs.ErrNotExist
+	case code == invalidObjectState:
+		return false, expires, nil
+	case err != nil:
+		return false, expires, explainRefusal(err, http.MethodGet)
+	case info.Restore != nil:
+		expires = info.Restore.ExpiryTime
 	}
+	return true, expires, body.Close()
+}
+
+func (b *bucket) askForRecall(ctx context.Context, key string, how Recall) error {
 	var request minio.RestoreRequest
 	request.SetGlacierJobParameters(minio.GlacierJobParameters{Tier: minio.TierType(how.Tier)})
 	if how.Days > 0 {
 		request.SetDays(how.Days)
 	}
-	err = b.client.RestoreObject(ctx, b.name, b.object(key), "", request)
-	if minio.ToErrorResponse(err).Code == "RestoreAlreadyInProgress" {
-		return false, nil
-	}
-	return false, explainRefusal(err, http.MethodPost)
+	return b.client.RestoreObject(ctx, b.name, b.object(key), "", request)
 }

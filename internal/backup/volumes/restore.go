@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"causeway/internal/backup"
+	"causeway/internal/backup/place"
+	"causeway/internal/base/words"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
 	"causeway/internal/gateway"
@@ -19,6 +21,14 @@ type Target struct {
 	Name             string
 	Readers, Writers []string
 	Open             bool
+	// SkipDamaged lets the volume have zeros wherever the backup is damaged.
+	SkipDamaged bool
+}
+
+// Restored is a new volume, with the ranges that are zeros for lack of their data.
+type Restored struct {
+	admin.Volume
+	Holes []backup.Hole `json:"holes,omitempty"`
 }
 
 func (t Target) unfinishedPrefix() string { return fmt.Sprintf("%.100s.restoring-", t.Name) }
@@ -49,13 +59,16 @@ func (c *Cluster) CheckTarget(ctx context.Context, b backup.Backup, t Target) er
 //
 // Until it is whole it has another name, and only this client may open it. That name follows from the backup and the
 // target, so the same command finds it again.
-func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Backup, t Target) (admin.Volume, error) {
+func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Backup, t Target) (Restored, error) {
 	t = t.withListsOf(b)
 	if err := cmp.Or(from.Keys.CheckOpen(b), c.CheckTarget(ctx, b, t)); err != nil {
-		return admin.Volume{}, err
+		return Restored{}, err
+	}
+	if known, err := from.WithFindings(ctx, []backup.Backup{b}); err == nil && known[0].State == backup.Damaged {
+		from.Notef("Backup %s is damaged, since %s. `causeway backup list` shows which are whole.", b.Ref(), words.And(known[0].Faults))
 	}
 	if err := c.adopt(ctx, from, b, t); err != nil {
-		return admin.Volume{}, err
+		return Restored{}, err
 	}
 	name := t.unfinished(b.Cluster, b.Ref())
 	v, err := c.takeOver(ctx, name)
@@ -66,32 +79,37 @@ func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Ba
 		from.Notef("Going on with the unfinished volume %s.", name)
 	}
 	if err != nil {
-		return admin.Volume{}, err
+		return Restored{}, err
 	}
-	err = c.fill(ctx, v, from, b)
+	holes, err := c.fill(ctx, v, from, b, t)
 	if isNew && errors.Is(err, errNoSpace) { // so that the next attempt is placed on the servers that have space then
 		_, notDeleted := c.admin.DeleteVolume(ctx, v, admin.DeleteOptions{Now: true})
 		if logged(notDeleted) == nil {
-			return admin.Volume{}, err
+			return Restored{}, err
 		}
 	}
 	if err == nil {
 		v, err = c.publish(ctx, v, t)
 	}
 	if err != nil {
-		return admin.Volume{}, stoppedRestore(cmp.Or(context.Cause(ctx), err), name)
+		return Restored{}, stoppedRestore(cmp.Or(context.Cause(ctx), err), name)
 	}
 	if err := c.checkPublished(ctx, v); err != nil {
-		return v, err
+		return Restored{}, err
 	}
-	return c.restoreSettings(ctx, v, b, from.Watcher), nil
+	return Restored{c.restoreSettings(ctx, v, b, from.Watcher), holes}, nil
 }
 
 func stoppedRestore(cause error, unfinished string) error {
 	discard := fmt.Sprintf("`causeway volume delete %s --now --force`", unfinished)
-	if bad, found := errors.AsType[*backup.BadObject](cause); found && bad.IsDamage() {
+	if _, hasHoles := errors.AsType[*backup.Incomplete](cause); hasHoles {
 		return fmt.Errorf("%w: put a sound copy of it back, and run the command again to go on. "+
-			"With none, restore a backup that `causeway backup verify` calls whole, and discard this attempt with %s", cause, discard)
+			"With none, add --skip-damaged, which leaves zeros there and lists them. "+
+			"Or else restore a backup that `causeway backup verify` calls whole, and discard this attempt with %s", cause, discard)
+	}
+	if _, unserved := errors.AsType[*backup.BadObject](cause); unserved && !errors.Is(cause, place.ErrArchived) {
+		return fmt.Errorf("%w: run the command again to go on, or give up with %s. "+
+			"If that object stays unreadable, run `causeway backup verify`, after which --skip-damaged passes over it", cause, discard)
 	}
 	return fmt.Errorf("%w: run the command again to go on, or give up with %s", cause, discard)
 }
@@ -245,29 +263,38 @@ func (c *Cluster) create(ctx context.Context, name string, b backup.Backup, w *b
 	return v, first
 }
 
-func (c *Cluster) fill(ctx context.Context, v admin.Volume, from *backup.Archive, b backup.Backup) error {
-	if v.Size > b.Snapshot.Size {
-		return fmt.Errorf("%s has been resized", v.Name)
+func (c *Cluster) fill(ctx context.Context, v admin.Volume, from *backup.Archive, b backup.Backup, t Target) ([]backup.Hole, error) {
+	to, err := c.openAlone(ctx, v, b.Snapshot.Size)
+	if err != nil {
+		return nil, err
+	}
+	defer to.Close()
+	if err := c.checkSpace(ctx, v, from, b, to); err != nil {
+		return nil, err
+	}
+	err = from.Restore(ctx, b, to)
+	if incomplete, hasHoles := errors.AsType[*backup.Incomplete](err); hasHoles && t.SkipDamaged {
+		return incomplete.Holes, to.Zero(ctx, incomplete.Ranges()) // the volume may have an earlier backup's data there
+	}
+	return nil, err
+}
+
+// openAlone opens an unfinished volume at a size, and closes it to every other client.
+func (c *Cluster) openAlone(ctx context.Context, v admin.Volume, size int64) (backup.Device, error) {
+	if v.Size > size {
+		return nil, fmt.Errorf("%s has been resized", v.Name)
 	}
 	// An earlier release, or an operator, may have left it open to others.
 	_, err := c.admin.SetAccess(ctx, admin.Access{Name: v.Name, Writers: []string{c.client}, Force: true})
 	if logged(err) != nil {
-		return err
+		return nil, err
 	}
-	if v.Size < b.Snapshot.Size { // it was made for an earlier backup
-		if _, err := c.admin.ResizeVolume(ctx, v.Name, b.Snapshot.Size); err != nil {
-			return err
+	if v.Size < size { // it was made for an earlier backup
+		if _, err := c.admin.ResizeVolume(ctx, v.Name, size); err != nil {
+			return nil, err
 		}
 	}
-	to, err := c.open(ctx, v.Name, v.ID, 0)
-	if err != nil {
-		return err
-	}
-	defer to.Close()
-	if err := c.checkSpace(ctx, v, from, b, to); err != nil {
-		return err
-	}
-	return from.Restore(ctx, b, to)
+	return c.open(ctx, v.Name, v.ID, 0)
 }
 
 // publish sets the name and the lists in one step, so that no other restore can close the volume in between.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"causeway/internal/backup"
 	"causeway/internal/cluster"
@@ -26,22 +25,6 @@ func (c *Cluster) Source(ctx context.Context, name string) (backup.Source, error
 	}
 	schedule, err := c.admin.SnapshotSchedule(ctx, name)
 	return source{c, v, schedule.Retention}, err
-}
-
-// Report tells the cluster how a backup to a place has ended, so that it can raise the alarm. It takes no heed of a cluster that is too old for that.
-func (c *Cluster) Report(ctx context.Context, of backup.Source, place string, made backup.Backup, failure error) error {
-	origin, _ := of.Describe()
-	outcome := admin.BackupOutcome{Volume: origin.VolumeID, Place: place, Taken: made.Snapshot.Taken}
-	if failure != nil {
-		outcome.Taken, outcome.Failure = time.Time{}, failure.Error()
-	} else if outcome.Taken.IsZero() { // a restore of the managers has forgotten how old the snapshot is
-		return nil
-	}
-	_, err := c.admin.NoteBackup(ctx, outcome)
-	if admin.IsUnknownOperation(err) {
-		return nil
-	}
-	return logged(err)
 }
 
 func (s source) Describe() (backup.Origin, backup.Shape) {

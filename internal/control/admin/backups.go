@@ -14,6 +14,7 @@ var (
 	opVolumeBackups = op[named, []BackupState]{"volume-backups", question}
 	opExpectBackups = op[BackupExpectation, Done]{"expect-backups", command}
 	opNoteBackup    = op[BackupOutcome, Done]{"note-backup", command}
+	opSurveyBackups = op[BackupSurvey, Done]{"survey-backups", command}
 )
 
 // BackupExpectation says how old some volumes' latest backups may be.
@@ -36,6 +37,16 @@ type BackupOutcome struct {
 	Failure string    `json:"failure,omitempty"`
 }
 
+// BackupSurvey is what a place has of a volume's backups, as a command that has just checked or changed it has found.
+type BackupSurvey struct {
+	Volume cluster.VolumeID `json:"volume_id"`
+	Place  string           `json:"place"`
+	// Taken is the time of the latest whole backup's snapshot. It is absent if none is whole.
+	Taken time.Time `json:"taken,omitzero"`
+	// Damaged counts the backups that are known not to restore in full.
+	Damaged int `json:"damaged"`
+}
+
 // BackupState is what the cluster has been told of a volume's backups to one place.
 type BackupState struct {
 	Volume string `json:"volume"`
@@ -50,6 +61,8 @@ type BackupState struct {
 	Failure string    `json:"failure,omitempty"`
 	Failed  time.Time `json:"failed,omitzero"`
 	Failing bool      `json:"failing"`
+	// Damaged counts the backups there that are known not to restore in full.
+	Damaged int `json:"damaged"`
 }
 
 // BackupCounts sums up the backups of all volumes.
@@ -58,9 +71,12 @@ type BackupCounts struct {
 	Expected int `json:"expected"`
 	Overdue  int `json:"overdue"`
 	Failing  int `json:"failing"`
-	// OverdueVolumes and FailingVolumes hold the first few.
+	// Damaged counts the volumes that have a damaged backup.
+	Damaged int `json:"damaged"`
+	// OverdueVolumes, FailingVolumes and DamagedVolumes hold the first few.
 	OverdueVolumes []string `json:"overdue_volumes,omitempty"`
 	FailingVolumes []string `json:"failing_volumes,omitempty"`
+	DamagedVolumes []string `json:"damaged_volumes,omitempty"`
 }
 
 // VolumeBackups lists what the cluster knows of the backups of one volume, or with no name, of all that are not in the trash.
@@ -77,6 +93,11 @@ func (c *Client) ExpectBackups(ctx context.Context, e BackupExpectation) (Done, 
 func (c *Client) NoteBackup(ctx context.Context, o BackupOutcome) (Done, error) {
 	o.Failure = fmt.Sprintf("%.*s", maxBackupFailure, o.Failure)
 	return do(ctx, c, opNoteBackup, o)
+}
+
+// SurveyBackups tells the cluster what a place has now. Until the upgrade to level 9 is finished, it does nothing.
+func (c *Client) SurveyBackups(ctx context.Context, survey BackupSurvey) (Done, error) {
+	return do(ctx, c, opSurveyBackups, survey)
 }
 
 const (
@@ -97,6 +118,7 @@ func (s *Service) handleBackups() {
 	})
 	handle(s, opExpectBackups, s.expectBackups)
 	handle(s, opNoteBackup, s.noteBackup)
+	handle(s, opSurveyBackups, s.surveyBackups)
 }
 
 func (s *Service) expectBackups(ctx context.Context, c Call, e BackupExpectation) (_ Done, err error) {
@@ -129,12 +151,35 @@ func (s *Service) noteBackup(ctx context.Context, c Call, o BackupOutcome) (Done
 	if o.Place == "" || o.Taken.IsZero() == (o.Failure == "") {
 		return Done{}, errorf(Invalid, "%s needs a place, and either taken or failure: see docs/api.md", c.Op)
 	}
-	news := placement.BackupNews{Volume: o.Volume, Place: o.Place, Failure: fmt.Sprintf("%.*s", maxBackupFailure, o.Failure)}
-	if !o.Taken.IsZero() { // a time to come would hide every later miss
-		news.Taken = min(o.Taken.UnixNano(), time.Now().UnixNano())
+	news := placement.BackupNews{Volume: o.Volume, Place: o.Place, Taken: notInFuture(o.Taken), Failure: fmt.Sprintf("%.*s", maxBackupFailure, o.Failure)}
+	result, err := s.commit(ctx, c, placement.Command{Backups: []placement.BackupNews{news}})
+	return Done{result.Epoch}, err
+}
+
+func (s *Service) surveyBackups(ctx context.Context, c Call, survey BackupSurvey) (Done, error) {
+	if survey.Place == "" || survey.Damaged < 0 {
+		return Done{}, errorf(Invalid, "%s needs a place, and a count of 0 or more: see docs/api.md", c.Op)
+	}
+	news := placement.BackupNews{Volume: survey.Volume, Place: survey.Place, Taken: notInFuture(survey.Taken), Damaged: &survey.Damaged}
+	var isNews bool
+	s.manager.View(func(state *placement.State) {
+		isNews = state.Level() >= 9 && !slices.ContainsFunc(state.Backups(news.Volume), func(p placement.BackupPlace) bool {
+			return p.Place == news.Place && p.Taken == news.Taken && p.Damaged == survey.Damaged
+		})
+	})
+	if !isNews {
+		return s.done(nil)
 	}
 	result, err := s.commit(ctx, c, placement.Command{Backups: []placement.BackupNews{news}})
 	return Done{result.Epoch}, err
+}
+
+// notInFuture returns a snapshot's time as the log keeps it. A time to come would hide every later miss.
+func notInFuture(taken time.Time) int64 {
+	if taken.IsZero() {
+		return 0
+	}
+	return min(taken.UnixNano(), time.Now().UnixNano())
 }
 
 func allBackupStates(state *placement.State) (all []BackupState) {
@@ -162,6 +207,7 @@ func backupStates(state *placement.State, v *cluster.Volume, now time.Time) (sta
 			Volume: v.Name, Place: p.Place, Taken: timeOfDay(p.Taken), WithinSeconds: p.Within.Seconds(),
 			Overdue: p.Within > 0 && now.Sub(timeOfDay(countsFrom)) > p.Within,
 			Failure: p.Failure, Failed: timeOfDay(p.Failed), Failing: p.Failure != "" && now.Sub(timeOfDay(p.Failed)) < failuresNotedFor,
+			Damaged: p.Damaged,
 		})
 	}
 	return states
@@ -175,12 +221,17 @@ func (s *Status) noteBackups(state *placement.State) {
 	}
 	overdue := volumesThat(func(b BackupState) bool { return b.Overdue })
 	failing := volumesThat(func(b BackupState) bool { return b.Failing })
+	damaged := volumesThat(func(b BackupState) bool { return b.Damaged > 0 })
 	s.Backups = BackupCounts{Expected: len(volumesThat(func(b BackupState) bool { return b.WithinSeconds > 0 })),
-		Overdue: len(overdue), Failing: len(failing), OverdueVolumes: first(overdue), FailingVolumes: first(failing)}
+		Overdue: len(overdue), Failing: len(failing), Damaged: len(damaged),
+		OverdueVolumes: first(overdue), FailingVolumes: first(failing), DamagedVolumes: first(damaged)}
 	if len(overdue) > 0 {
 		s.Notes = append(s.Notes, "A backup is overdue for "+someOf(overdue)+": see `causeway backup status`, and check the host that makes them.")
 	}
 	if len(failing) > 0 {
 		s.Notes = append(s.Notes, "The last backup failed for "+someOf(failing)+": `causeway backup status` says why.")
+	}
+	if len(damaged) > 0 {
+		s.Notes = append(s.Notes, "A backup is damaged for "+someOf(damaged)+": see `causeway backup status`, and check the disk or bucket that has it.")
 	}
 }

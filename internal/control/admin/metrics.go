@@ -77,6 +77,10 @@ func collect(s Status, space Capacity, cells string, out chan<- prometheus.Metri
 	count("snapshot_schedules_behind", "Schedules that are failing, plus those that missed a snapshot in the last day.", s.Snapshots.Overdue+s.Snapshots.Missed)
 	count("backups_overdue", "Volumes whose latest backup is older than is expected. `backup_overdue` names up to 50, by the label `volume`.", s.Backups.Overdue)
 	count("backups_failing", "Volumes whose last backup failed, within two days. `backup_failing` names them likewise.", s.Backups.Failing)
+	count("backups_damaged", "Volumes that have a damaged backup. `backup_damaged` names them likewise.", s.Backups.Damaged)
+	for _, name := range s.Backups.DamagedVolumes {
+		count("backup_damaged", "1 for a volume that has a damaged backup.", 1, "volume", name)
+	}
 	for _, name := range s.Backups.OverdueVolumes {
 		count("backup_overdue", "1 for a volume whose latest backup is older than is expected.", 1, "volume", name)
 	}

@@ -36,6 +36,7 @@ func TestTheLeaderAloneExportsWhatTheAlertsAndTheManualName(t *testing.T) {
 		f.create("a")
 		must(f.ExpectBackups(t.Context(), BackupExpectation{Volumes: []string{"a"}, WithinSeconds: 10}))(t)
 		must(f.NoteBackup(t.Context(), BackupOutcome{Volume: must(f.Volume(t.Context(), "a"))(t).ID, Place: "/vault", Failure: "it is full"}))(t)
+		must(f.SurveyBackups(t.Context(), BackupSurvey{Volume: must(f.Volume(t.Context(), "a"))(t).ID, Place: "/vault", Damaged: 2}))(t)
 		f.cut("g1", "s1", "s2", "s3", "s4", "s5", "s6")
 		time.Sleep(20 * time.Second)
 		leader, follower := f.roles()
@@ -45,7 +46,7 @@ func TestTheLeaderAloneExportsWhatTheAlertsAndTheManualName(t *testing.T) {
 		series := scrape(t, f.services[leader])
 		for name, want := range map[string]float64{
 			"verdicts gateway": 1, "verdicts server": 0, "links cut": 6, "links up": 12, "units": 12, "nodes_in_state gateway fenced": 1,
-			"backup_overdue a": 1, "backups_overdue": 1, "backup_failing a": 1,
+			"backup_overdue a": 1, "backups_overdue": 1, "backup_failing a": 1, "backup_damaged a": 1,
 		} {
 			if got, ok := series["causeway_cluster_"+name]; !ok || got != want {
 				t.Errorf("%s is %v, want %v", name, got, want)

@@ -28,9 +28,11 @@ type BackupPlace struct {
 	// Failure is why the last attempt failed, if it did, and Failed is when.
 	Failure string `cbor:",omitempty"`
 	Failed  int64  `cbor:",omitempty"`
+	// Damaged, from level 9, counts the backups there that are known not to restore in full.
+	Damaged int `cbor:",omitempty" json:",omitempty"`
 }
 
-// BackupNews changes what the log knows of a volume's backups to one place. It has Within, Taken or Failure.
+// BackupNews changes what the log knows of a volume's backups to one place. It has Within, Taken, Failure or Damaged.
 type BackupNews struct {
 	Volume cluster.VolumeID
 	Place  string `cbor:",omitempty"`
@@ -38,6 +40,8 @@ type BackupNews struct {
 	Within  *time.Duration `cbor:",omitempty"`
 	Taken   int64          `cbor:",omitempty"`
 	Failure string         `cbor:",omitempty"`
+	// Damaged, from level 9, makes this a survey of the place. Taken then replaces the latest backup's time, even if it is zero.
+	Damaged *int `cbor:",omitempty"`
 }
 
 // Backups returns the places of a volume's backups, sorted.
@@ -57,6 +61,9 @@ func (t *txn) noteBackups(news []BackupNews) error {
 		v := t.volumes[n.Volume]
 		if v == nil {
 			return errors.New("the volume has been destroyed meanwhile")
+		}
+		if n.Damaged != nil && t.before(9) {
+			return errors.New("the cluster keeps track of damaged backups only from level 9: run `causeway upgrade finish` first")
 		}
 		places, err := withBackupNews(v.Backups, n, t.cmd.Stamp.Wall)
 		if err != nil {
@@ -84,6 +91,8 @@ func withBackupNews(old []BackupPlace, n BackupNews, now int64) ([]BackupPlace, 
 		return others, nil
 	case n.Within != nil:
 		p.Within, p.Expected = *n.Within, cmp.Or(p.Expected, now) // a timer may repeat it each night
+	case n.Damaged != nil:
+		p.Taken, p.Damaged = n.Taken, *n.Damaged
 	case n.Failure != "":
 		p.Failure, p.Failed = n.Failure, now
 	default:

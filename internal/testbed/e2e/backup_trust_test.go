@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -79,7 +81,14 @@ func TestAgesOwnProgramOpensAPack(t *testing.T) {
 func (r *rig) runUnit(name, instance string, environment map[string]string) bool {
 	text, err := os.ReadFile("../../../packaging/systemd/" + name + "@.service")
 	r.must(err)
+	environment = maps.Clone(environment)
 	for line := range strings.Lines(string(text)) {
+		if defaults, areDefaults := strings.CutPrefix(line, "Environment="); areDefaults {
+			for setting := range strings.FieldsSeq(defaults) {
+				name, value, _ := strings.Cut(setting, "=")
+				environment[name] = cmp.Or(environment[name], value)
+			}
+		}
 		command, isStart := strings.CutPrefix(strings.Replace(line, "ExecStartPre=", "ExecStart=", 1), "ExecStart=")
 		if !isStart {
 			continue
