@@ -103,17 +103,12 @@ func TestMendModel(t *testing.T) {
 	search(t, "deputy.pml", "EPOCHS=3", []string{"MEND"}, []string{"MEND,IGNORES_SURPLUS", "MEND,CHANGES=3,RESTARTS=0,IGNORES_REFILL", "MEND,SEE_MEND"})
 }
 
-// TestShedModel checks the rules for dropping a unit's archived blocks. Two blocks take a minute.
+// TestShedModel checks the proposed rules for dropping a unit's archived blocks. Two blocks take a minute.
 func TestShedModel(t *testing.T) {
 	search(t, "shed.pml", "BLOCKS=1", []string{"WHOLE"}, []string{
 		"NO_DIRECT", "NO_MERGING", "UNNAMED_REPLY", "UNNAMED_FILL", "UNNAMED_SHED", "NO_CLOSE", "NO_HIGHEST", "ABSENT_IS_FREE",
 		"TRIM_TO_HOLE", "SEE_SHED_TWICE", "SEE_FLATTENED",
 	})
-}
-
-// TestShedCopiesModel checks that no stale, old or half-filled copy takes a shed block for zeros.
-func TestShedCopiesModel(t *testing.T) {
-	search(t, "shed_copies.pml", "COPIES=2", []string{"WHOLE"}, []string{"OWN_TABLE", "PRIMARYS_TABLE", "STALE_RELEASE", "NO_REJOIN", "SEE_GONE"})
 }
 
 // TestRangesModel checks the order of five overlapping requests on one primary.

@@ -1,7 +1,7 @@
 /*
- * A unit that sheds its layer 0 to an archive, and gets it back: storage/replica/bases.go.
- * From unit.pml it takes that a unit has one order of changes,
- * and from package archive/code that an archive gives its snapshot's bytes or nothing. shed_copies.pml has the other copies.
+ * A unit that sheds its layer 0 to an archive, and gets it back. This is not built yet: the model checks the rules that
+ * journal/design/shedding-to-an-archive.md proposes. From unit.pml it takes that a unit has one order of changes,
+ * and from package archive/code that an archive gives its snapshot's bytes or nothing. It leaves out stale copies and deputies.
  *
  * The volume has two snapshots in turn, and archive A is of snapshot A. Each snapshot may be deleted, which merges its layer
  * block by block, or be rolled back to. That may happen at any step, since restored managers may have forgotten a pin.
@@ -11,11 +11,10 @@
  *   Shed(A)    makes a hole in layer 0. It is sent only once A's shards have all answered
  *   Close(A)   ends shedding for good, and refuses any archive up to A
  *   Fill(A)    gives a hole of layer 0 the bytes that a gateway has read from A
- *
- * A flattening leaves A in the table. The leader destroys A some time after the unit has said that it is closed and has no hole, or has a later base.
+ *   Unbase(A)  takes A out of the table, once layer 0 has no hole
  *
  * Checked: the volume and each snapshot always read as they should, also by a read that is overtaken between the unit and the archive.
- * No block is shed to an archive that was not proved whole, and no archive that a hole shows is destroyed.
+ * No block is shed to an archive that was not proved whole, and no archive that a table names is destroyed.
  *
  * Define one of these to take a defence out; each must then find an error:
  *   NO_DIRECT      Base and Shed do not need the snapshot's layer to lie on layer 0
@@ -23,9 +22,9 @@
  *   UNNAMED_REPLY  a gateway reads gaps from the base that it last heard of
  *   UNNAMED_FILL   a Fill is taken whatever the base
  *   UNNAMED_SHED   and so is a Shed
- *   NO_CLOSE       an archive is released once every hole is filled, though shedding was not closed first
+ *   NO_CLOSE       Unbase trusts a gateway's word that it has filled every hole, and shedding was not closed first
  *   NO_HIGHEST     the table forgets the archives that it has refused, or let go
- *   ABSENT_IS_FREE an archive is released once the table does not name it
+ *   ABSENT_IS_FREE an archive is destroyed once the table does not name it
  *   TRIM_TO_HOLE   a trim or a merge leaves a hole above a base
  * SEE_SHED_TWICE and SEE_FLATTENED must each find an error too: they show that the search gets that far.
  */
@@ -57,9 +56,7 @@ bool proved[3];
 byte writes;
 
 /* The calls that have been sent. */
-bool sentBase[3], sentClose[3], sentFill[3];
-/* The unit has said that it does not need the archive. */
-bool released[3];
+bool sentBase[3], sentClose[3], sentFill[3], sentUnbase[3];
 
 /* A read that has had the unit's answer, and has yet to ask the archive. */
 byte readBase, readBlock, readWant;
@@ -100,15 +97,10 @@ byte heardBase;
 #else
 #define IS_NEW(a) (a > highest)
 #endif
-#ifdef NO_CLOSE
-#define FLATTENED(a) (base == a && NO_HOLE)
-#else
-#define FLATTENED(a) (base == a && !shedding && NO_HOLE)
-#endif
 #ifdef ABSENT_IS_FREE
-#define NEEDLESS(a) (base != a || FLATTENED(a))
+#define NEEDLESS(a) (base != a)
 #else
-#define NEEDLESS(a) (base != a && highest >= a || FLATTENED(a))
+#define NEEDLESS(a) (base != a && highest >= a)
 #endif
 #ifdef TRIM_TO_HOLE
 #define SHOWS_THROUGH false
@@ -130,7 +122,7 @@ inline check() {
 		assert(snapshot[1] != ready || READS(1, i) == OF(1, i));
 		assert(snapshot[2] != ready || READS(2, i) == OF(2, i))
 	}
-	assert(base == 0 || archive[base] == ready || NO_HOLE);
+	assert(base == 0 || archive[base] == ready);
 	i = 0; a = 0; b = 0
 }
 
@@ -182,13 +174,13 @@ active proctype volume() {
 		:: snapshot[a] == ready && archive[a] == untaken -> archive[a] = ready; sentBase[a] = true
 		:: archive[a] == ready && base == a -> proved[a] = true
 		:: archive[a] == ready && base == a -> sentFill[a] = true
+#ifdef NO_CLOSE
+		:: archive[a] == ready && base == a && NO_HOLE -> sentUnbase[a] = true
+#else
 		:: archive[a] == ready -> sentClose[a] = true
-		:: archive[a] == ready && NEEDLESS(a) -> released[a] = true
-		:: released[a] ->
-#ifdef SEE_FLATTENED
-			assert(!(proved[a] && base == a));
+		:: archive[a] == ready && base == a && !shedding && NO_HOLE -> sentUnbase[a] = true
 #endif
-			archive[a] = gone
+		:: archive[a] == ready && NEEDLESS(a) -> archive[a] = gone
 
 		/* The primary takes a call. */
 		:: sentBase[a] && IS_NEW(a) && LIES_ON_BOTTOM(a) -> base = a; highest = a; shedding = true
@@ -202,6 +194,11 @@ active proctype volume() {
 			highest = (a > highest -> a : highest);
 			shedding = shedding && base > a
 		:: sentFill[a] && FILLS(a) && AT(0, b) == HOLE -> AT(0, b) = OF(a, b)
+		:: sentUnbase[a] && base == a ->
+#ifdef SEE_FLATTENED
+			assert(!proved[a]);
+#endif
+			base = 0; shedding = false
 		:: true
 		fi;
 		check()

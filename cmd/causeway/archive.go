@@ -17,8 +17,8 @@ import (
 
 func init() {
 	register(func(a *app) *cobra.Command {
-		return commandGroup("archive", "Keep a volume's data erasure-coded, which takes less space and survives three lost disks",
-			a.archiveCreate(), a.archiveList(), a.archiveShards(), a.archiveVerify(), a.archiveDelete(), a.archiveUndelete(), a.archivePolicy())
+		return commandGroup("archive", "Keep an erasure-coded copy of a volume, which survives three lost disks",
+			a.archiveCreate(), a.archiveList(), a.archiveShards(), a.archiveVerify(), a.archiveDelete(), a.archiveUndelete())
 	})
 }
 
@@ -34,7 +34,7 @@ func splitArchive(arg string) (admin.ArchiveRef, error) {
 func (a *app) archiveCreate() *cobra.Command {
 	var spec admin.NewArchive
 	var dryRun, noWait bool
-	cmd := a.operate("create VOLUME[@SNAPSHOT]", "Archive the oldest snapshot, or a new one if there is none, in place of its copies", cobra.ExactArgs(1),
+	cmd := a.operate("create VOLUME[@SNAPSHOT]", "Archive a snapshot: by default the oldest, or a new one if there is none", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			ref, err := splitArchive(args[0])
 			if err != nil {
@@ -59,7 +59,7 @@ func (a *app) archiveCreate() *cobra.Command {
 			}
 			return a.emit(made, func() { a.printCreated(made) })
 		})
-	cmd.Flags().BoolVar(&spec.KeepCopies, "keep-copies", false, "keep the volume's two copies too, so that it frees no space")
+	cmd.Flags().BoolVar(&spec.KeepCopies, "keep-copies", false, "keep the volume's replicated blocks too (required)")
 	cmd.Flags().StringVar(&spec.Code, "code", "", "8+3, which needs four racks, or 6+3 (default: the first that fits)")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only say what it needs")
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the encoding has begun")
@@ -78,14 +78,9 @@ func describeArchivePlan(p admin.ArchivePlan) string {
 	if spare := cluster.Parity - p.MostInRack; spare > 0 {
 		survives += " and " + words.Count(spare, "disk")
 	}
-	frees := "frees nothing, since the copies are kept"
-	if p.Frees > 0 {
-		frees = "then frees up to " + formatSize(p.Frees)
-	}
-	return fmt.Sprintf("The archive of %s has up to %s of data. It needs about %s, and %s.\n"+
+	return fmt.Sprintf("The archive of %s has up to %s of data. It needs about %s, and frees nothing, since the copies are kept.\n"+
 		"Coded %s on %s in %s, it survives %s. Later writes are not in it.\n",
-		what, formatSize(p.Data), formatSize(p.Needs), frees, p.Code,
-		words.Count(p.Servers, "server"), words.Count(p.Racks, "rack"), survives)
+		what, formatSize(p.Data), formatSize(p.Needs), p.Code, words.Count(p.Servers, "server"), words.Count(p.Racks, "rack"), survives)
 }
 
 // awaitArchive shows its progress.
@@ -105,7 +100,7 @@ func (a *app) awaitArchive(ctx context.Context, c *admin.Client, made admin.Arch
 			progress += "; it waits because " + made.Waits
 		}
 		waited = made.Waits
-		return progress, made.State != admin.ArchiveEncoding && made.Copies != admin.CopiesShedding, nil
+		return progress, made.State != admin.ArchiveEncoding, nil
 	})
 	if err == nil && made.State == admin.ArchiveFailed {
 		err = fmt.Errorf("archive %s@%s %s", made.Volume, made.Name, made.Note())
@@ -114,19 +109,7 @@ func (a *app) awaitArchive(ctx context.Context, c *admin.Client, made admin.Arch
 }
 
 func describeProgress(x admin.Archive) string {
-	progress := fmt.Sprintf("%s encoded, %s compared", percentDone(x.Encoded, x.Data), percentDone(x.Compared, x.Data))
-	if x.Copies == admin.CopiesShedding || x.Copies == admin.CopiesShed {
-		progress += fmt.Sprintf(", %s shed", percentDone(x.Shed, x.Data))
-	}
-	return progress
-}
-
-// describeSaving takes what archives have freed, and what is left of that after their own space.
-func describeSaving(freed, saved int64) string {
-	if saved < 0 {
-		return fmt.Sprintf("in place of %s of copies, which is %s more", formatSize(freed), formatSize(-saved))
-	}
-	return fmt.Sprintf("in place of %s of copies, which saves %s", formatSize(freed), formatSize(saved))
+	return fmt.Sprintf("%s encoded, %s compared", percentDone(x.Encoded, x.Data), percentDone(x.Compared, x.Data))
 }
 
 func percentDone(part, whole int64) string {
@@ -139,9 +122,6 @@ func (a *app) printCreated(x admin.Archive) {
 		return
 	}
 	a.printf("Archived %s of data in %s, as the read-only export %s.\n", formatSize(x.Data), formatSize(x.Stored), x.Export)
-	if x.Copies == admin.CopiesShed {
-		a.printf("Volume %s now reads that data from it, %s.\n", x.Volume, describeSaving(x.Freed, x.Saved()))
-	}
 	a.printf("It no longer needs snapshot %s@%s.\n", x.Volume, x.Snapshot)
 }
 
@@ -158,10 +138,10 @@ func (a *app) archiveList() *cobra.Command {
 
 func (a *app) printArchives(list []admin.Archive) {
 	if len(list) == 0 {
-		a.printf("There are no archives. `causeway archive create VOLUME` makes one.\n")
+		a.printf("There are no archives. `causeway archive create VOLUME --keep-copies` makes one.\n")
 		return
 	}
-	a.table("ARCHIVE\tSTATE\tSNAPSHOT\tCODE\tDATA\tSTORED\tSPARE\tMOVING\tVERIFIED\tCOPIES", func(row func(...any)) {
+	a.table("ARCHIVE\tSTATE\tSNAPSHOT\tCODE\tDATA\tSTORED\tSPARE\tMOVING\tVERIFIED", func(row func(...any)) {
 		for _, x := range list {
 			spare, verified := "-", "-"
 			if !x.Verified.IsZero() {
@@ -171,7 +151,7 @@ func (a *app) printArchives(list []admin.Archive) {
 				spare = fmt.Sprintf("%d of %d", max(x.Spare, 0), cluster.Parity)
 			}
 			row(cluster.SnapshotExport(x.Volume, x.Name), describeArchiveState(x), x.Snapshot, x.Code,
-				formatSize(x.Data), formatSize(x.Stored), spare, x.Moving, verified, describeCopies(x))
+				formatSize(x.Data), formatSize(x.Stored), spare, x.Moving, verified)
 		}
 	})
 	for _, x := range list {
@@ -179,13 +159,6 @@ func (a *app) printArchives(list []admin.Archive) {
 			a.printf("%s@%s %s.\n", x.Volume, x.Name, note)
 		}
 	}
-}
-
-func describeCopies(x admin.Archive) string {
-	if x.Copies == admin.CopiesShedding {
-		return percentDone(x.Shed, x.Data) + " shed"
-	}
-	return x.Copies
 }
 
 func (a *app) archiveShards() *cobra.Command {
@@ -242,9 +215,6 @@ func (a *app) printArchiveOf(v admin.Volume) {
 	if p := v.ParentArchive; p != nil && p.Note() != "" {
 		a.printf("Its parent %s.\n", p.Note())
 	}
-	if v.ArchiveAfterSeconds > 0 {
-		a.printf("%s\n", describePolicy(v.ArchiveAfterSeconds))
-	}
 	x := v.Archive
 	switch {
 	case x == nil:
@@ -256,17 +226,11 @@ func (a *app) printArchiveOf(v admin.Volume) {
 		a.printf("Archive: %s has snapshot %s, coded %s in %s, and survives %s.\n",
 			x.Export, x.Snapshot, x.Code, formatSize(x.Stored), words.Count(x.Spare, "lost disk"))
 	}
-	if x != nil && x.Freed > 0 {
-		a.printf("The volume reads %s from its archive, %s.\n", formatSize(x.Shed), describeSaving(x.Freed, x.Saved()))
-	}
 }
 
 // describeArchiveCounts is a line of `status`.
 func describeArchiveCounts(c admin.ArchiveCounts) string {
 	text := fmt.Sprintf("%d ready, with %s of data in %s", c.Ready, formatSize(c.Data), formatSize(c.Stored))
-	if c.Freed > 0 {
-		text += ", " + describeSaving(c.Freed, c.Freed-c.Stored)
-	}
 	switch {
 	case c.Unreadable > 0:
 		text += fmt.Sprintf("; %d cannot be read in full", c.Unreadable)
@@ -318,7 +282,7 @@ func findings(v admin.Verification) error {
 	case v.Sound:
 		return nil
 	case v.WrongRows > 0:
-		return fmt.Errorf("the parity is wrong in %s: flatten the volume if it has shed its copies, and make the archive again", words.Count(v.WrongRows, "row"))
+		return fmt.Errorf("the parity is wrong in %s: make the archive again while the volume has its copies", words.Count(v.WrongRows, "row"))
 	case v.UnreadSets > 0:
 		return fmt.Errorf("%s of shards could not be read, because %s: see `causeway archive list`", words.Count(v.UnreadSets, "set"), v.Cause)
 	case v.LostRows > 0:
@@ -361,7 +325,7 @@ func archiveToDelete(ctx context.Context, c *admin.Client, arg string) (admin.Ar
 	if err != nil {
 		return admin.Archive{}, err
 	}
-	for _, x := range slices.Backward(list) {
+	for _, x := range list {
 		if x.Name == ref.Name || ref.Name == "" && x.State != admin.ArchiveDeleted {
 			return x, nil
 		}
@@ -393,9 +357,6 @@ func archivesAtRisk(ctx context.Context, c *admin.Client, nodes []admin.Node) (l
 			continue
 		}
 		line := fmt.Sprintf("%s: part of it has too few shards left, and is lost unless one of %s comes back with its disk.", x.Export, some(x.Servers))
-		if x.Copies != admin.CopiesKept {
-			line += fmt.Sprintf(" Volume %s has no other copy of what it has shed.", x.Volume)
-		}
 		lines = append(lines, line)
 	}
 	return lines, err

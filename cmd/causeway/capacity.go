@@ -57,9 +57,6 @@ func (a *app) printCapacity(c admin.Capacity) {
 	if c.Shards > 0 || c.Archives > 0 {
 		a.printf("archives   %s in %s\n", formatSize(c.Shards), words.Count(c.Archives, "archive"))
 	}
-	if c.Freed > 0 {
-		a.printf("           %s\n", describeSaving(c.Freed, c.Saved))
-	}
 	if c.Reclaimable.Partial {
 		a.printf("           snapshots and the trash may hold more, on servers that did not answer\n")
 	}

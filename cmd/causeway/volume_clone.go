@@ -48,7 +48,7 @@ func (a *app) volumeClone() *cobra.Command {
 }
 
 func (a *app) volumeFlatten() *cobra.Command {
-	return a.operate("flatten NAME", "Copy what a volume reads from a snapshot or an archive, so that this can be deleted", cobra.ExactArgs(1),
+	return a.operate("flatten NAME", "Copy what a clone reads from its snapshot, so that the snapshot can be deleted", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			shown := int64(-1)
 			f, err := c.FlattenVolume(ctx, args[0], func(f admin.Flattening) {

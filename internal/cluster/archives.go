@@ -19,7 +19,7 @@ const (
 	MaxShards = 11
 	// MaxSets bounds the cluster's sets, since every gateway keeps their records. It is enough for 18 PiB of volumes.
 	MaxSets = 100_000
-	// MaxArchives bounds a volume's archives, in the trash too.
+	// MaxArchives bounds a volume's archives, of which all but one are in the trash.
 	MaxArchives = 8
 )
 
@@ -75,8 +75,6 @@ type ArchiveOrigin struct {
 	Key    Nonce
 	Volume VolumeID
 	Code   Code
-	// Replaces means that the units shed their blocks to it, once it is ready. It is in the labels too, so every restore knows.
-	Replaces bool `cbor:",omitempty"`
 	// The rest is of its snapshot. Wall is in Unix nanoseconds.
 	Snapshot     SnapshotID
 	SnapshotName string
@@ -87,9 +85,6 @@ type ArchiveOrigin struct {
 type Archive struct {
 	ArchiveOrigin
 	State ArchiveState
-	// Stage is Unshed unless it Replaces the copies. Staged is the epoch that last changed it.
-	Stage  ShedStage `cbor:",omitempty"`
-	Staged Epoch     `cbor:",omitempty"`
 	// Verified is when every shard was last read and found right, in Unix nanoseconds.
 	Verified int64 `cbor:",omitempty"`
 	// Trashed is the epoch that put it in the trash, and Until the reading of the log's clock at which it goes.
@@ -129,14 +124,9 @@ func (v *Volume) ArchiveNamed(name string) (_ Archive, found bool) {
 	return v.findArchive(func(a Archive) bool { return a.Name() == name })
 }
 
-// LiveArchive returns the volume's newest archive that is not in the trash. It has more after a restore, or once one has replaced another.
-func (v *Volume) LiveArchive() (newest Archive, found bool) {
-	for _, a := range v.Archives {
-		if a.Trashed == 0 && a.ID > newest.ID {
-			newest, found = a, true
-		}
-	}
-	return newest, found
+// LiveArchive returns the volume's first archive that is not in the trash. Only a restore can give it more.
+func (v *Volume) LiveArchive() (_ Archive, found bool) {
+	return v.findArchive(func(a Archive) bool { return a.Trashed == 0 })
 }
 
 func (v *Volume) findArchive(is func(Archive) bool) (Archive, bool) {

@@ -16,4 +16,6 @@ type Flattening struct {
 }
 
 // InheritedBy returns a unit's Inherited.
-func (v *Volume) InheritedBy(unit int) int64 { return v.Layout().Reach(unit, v.Inherited) }
+func (v *Volume) InheritedBy(unit int) int64 {
+	return (v.Layout().Below(unit, v.Inherited) + BlockSize - 1) / BlockSize * BlockSize
+}

@@ -91,12 +91,9 @@ type LayerTable struct {
 	// to that, so the late calls of a deposed leader leave no layer that the log has forgotten.
 	Newest SnapshotID `cbor:",omitempty"`
 	// Inherited is the record's. The copy keeps it too, so that a clone which has lost its description gives errors, and not zeros.
-	// With a Base, it is how far that reaches.
 	Inherited int64 `cbor:",omitempty"`
 	// RolledBack is the epoch of the last Rollback that the copy has carried out.
 	RolledBack Epoch `cbor:",omitempty"`
-	// Base is zero below level 9.
-	Base Base `cbor:",omitzero"`
 }
 
 // Valid reports whether the table is within its limit, has its snapshots in order, and names no layer twice.
@@ -114,8 +111,7 @@ func (t LayerTable) Valid() bool {
 
 // Equal reports whether two tables say the same.
 func (t LayerTable) Equal(o LayerTable) bool {
-	sameBelow := t.Inherited == o.Inherited && t.Base == o.Base
-	return t.Newest == o.Newest && sameBelow && t.RolledBack == o.RolledBack && slices.Equal(t.Layers, o.Layers)
+	return t.Newest == o.Newest && t.Inherited == o.Inherited && t.RolledBack == o.RolledBack && slices.Equal(t.Layers, o.Layers)
 }
 
 // IsZero reports whether the unit has never been more than its layer 0.

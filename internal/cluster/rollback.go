@@ -23,9 +23,6 @@ func (t LayerTable) After(r Rollback) (_ LayerTable, emptied []LayerNumber) {
 	if r.Snapshot == 0 {
 		emptied = append(emptied, 0)
 	}
-	if r.Snapshot == 0 && t.Base.Key != 0 { // a base is of a later snapshot, and must not show through
-		t.Base, t.Inherited = Base{Highest: t.Base.Highest}, 0
-	}
 	var kept Layers
 	for _, l := range t.Layers {
 		if l.Snapshot <= r.Snapshot {

@@ -51,8 +51,6 @@ type ShardSet struct {
 	Dated Epoch `cbor:",omitempty"`
 	// Checked is set once all the shards have been read back, and compared with the snapshot.
 	Checked bool `cbor:",omitempty"`
-	// Shed is set once the units have dropped the blocks that it has. Nothing but the leader's work list rests on that.
-	Shed bool `cbor:",omitempty"`
 	// Data is the bytes of the data shards, and Stored those of all. They are estimates until there are Digests.
 	Data, Stored int64
 	Moves        []ShardMove `cbor:",omitempty"`

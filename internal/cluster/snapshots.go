@@ -53,8 +53,6 @@ type Snapshot struct {
 	Dated Epoch `cbor:",omitempty" json:",omitempty"`
 	// Periods are those for which the schedule took it.
 	Periods []Period `cbor:",omitempty"`
-	// ForArchive, from level 9, is set if the volume's policy for archives took it, and so may delete it.
-	ForArchive bool `cbor:",omitempty" json:",omitempty"`
 	// Cloned is set while it is some volume's Parent.
 	Cloned bool `cbor:",omitempty"`
 }

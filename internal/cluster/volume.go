@@ -1,7 +1,5 @@
 package cluster
 
-import "time"
-
 // Volume is one NBD export.
 type Volume struct {
 	ID       VolumeID
@@ -38,8 +36,6 @@ type Volume struct {
 	Rollback Rollback `cbor:",omitzero" json:",omitzero"`
 	// Archives, from level 8, is never changed in place.
 	Archives []Archive `cbor:",omitempty" json:",omitempty"`
-	// ArchiveAfter, unless zero, is how long it must have been left alone for the leader to archive it. It is zero below level 9.
-	ArchiveAfter time.Duration `cbor:",omitempty" json:",omitempty"`
 }
 
 // CopyCount returns how many copies each unit should have.

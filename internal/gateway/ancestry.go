@@ -41,11 +41,9 @@ type ancestry struct {
 	untilMap int
 }
 
-// clone is a volume that has a parent, or may have a base.
 type clone struct {
-	parent      cluster.Parent
-	mayHaveBase bool
-	inherited   func(unit int) (end int64)
+	parent    cluster.Parent
+	inherited func(unit int) (end int64)
 	// leaves has some of the blocks that each snapshot leaves to the parent.
 	leaves  map[snapshotUnit]blockRuns
 	mapping bool
@@ -59,8 +57,8 @@ type snapshotUnit struct {
 // follow takes a volume's new record.
 func (a *ancestry) follow(v cluster.Volume) {
 	a.remove(v.ID)
-	if v.Parent != (cluster.Parent{}) || v.MayHaveBase() {
-		a.clones[v.ID] = &clone{parent: v.Parent, mayHaveBase: v.MayHaveBase(), inherited: v.InheritedBy}
+	if v.Parent != (cluster.Parent{}) {
+		a.clones[v.ID] = &clone{parent: v.Parent, inherited: v.InheritedBy}
 	}
 }
 
@@ -173,7 +171,7 @@ type blockRuns []blockRun
 // inheritedRuns takes extents that are whole blocks.
 func inheritedRuns(offset int64, extents []wire.Extent) (runs blockRuns) {
 	for _, e := range extents {
-		if e.Inherited && e.Base == 0 {
+		if e.Inherited {
 			run := blockRun{uint32(offset / cluster.BlockSize), uint32((offset + e.Length) / cluster.BlockSize)}
 			runs = runs.add(run)
 		}

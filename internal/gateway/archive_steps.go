@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"causeway/internal/archive/coder"
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -32,12 +31,6 @@ func (s archivedSnapshot) call(op wire.IOOp, x cluster.Extent) (reply, wire.Time
 	h := heir{d: s.g.dispatcher, p: newPiece(wire.IO{Scheduled: true}, terms{}.lasting(time.Now(), s.g.pipeline.deadline()))}
 	r := h.call(h.piece(wire.IO{Op: op, Unit: cluster.UnitOf(s.volume.ID, x.Unit), Offset: x.Offset, Length: x.Length, Snapshot: s.id}))
 	return r, h.p.timed
-}
-
-// Bottom implements coder.Snapshot.
-func (s archivedSnapshot) Bottom() coder.Snapshot {
-	s.id = cluster.Bottom
-	return s
 }
 
 // Read implements coder.Snapshot.
@@ -110,7 +103,7 @@ func (s archivedSnapshot) dataIn(x cluster.Extent) (data []cluster.Extent, _ wir
 		}
 		for _, e := range extents {
 			length := min(e.Length, x.Length)
-			if shed := e.Base != 0 && s.id == cluster.Bottom; !shed && (!e.Hole || e.Inherited) {
+			if !e.Hole || e.Inherited {
 				data = append(data, cluster.Extent{Unit: x.Unit, Offset: x.Offset, Length: length})
 			}
 			x.Offset, x.Length = x.Offset+length, x.Length-length

@@ -22,15 +22,15 @@ const (
 // answerFlatten fills a prefix of a range with all that it inherits.
 func (g *Gateway) answerFlatten(ctx context.Context, _ cluster.Identity, q wire.Flatten) (int64, wire.Code) {
 	v := g.volume(q.Unit.Volume())
-	if v == nil || v.Parent == (cluster.Parent{}) && !v.MayHaveBase() {
+	if v == nil || v.Parent == (cluster.Parent{}) {
 		return 0, wire.Busy // this gateway is behind
 	}
 	began := time.Now()
-	anew := func(h heir) heir {
-		h.p = newPiece(wire.IO{Unit: q.Unit}, terms{}.lasting(began, g.pipeline.deadline()))
-		return h
+	newHeir := func() heir {
+		first := newPiece(wire.IO{Unit: q.Unit}, terms{}.lasting(began, g.pipeline.deadline()))
+		return heir{g.dispatcher, first, v.Parent}
 	}
-	h, extents, code := anew(heir{d: g.dispatcher, parent: v.Parent}).mapBottom(q.From, q.To-q.From)
+	extents, code := newHeir().mapBottom(q.From, q.To-q.From)
 	if code != wire.OK {
 		return 0, code
 	}
@@ -41,7 +41,7 @@ func (g *Gateway) answerFlatten(ctx context.Context, _ cluster.Identity, q wire.
 		e, offset := extents[0], at
 		if e.Inherited {
 			e.Length = min(e.Length, longestFill(offset, e.Hole))
-			copies.Go(func() error { return anew(h).flatten(offset, e) })
+			copies.Go(func() error { return newHeir().flatten(offset, e) })
 		}
 		at, extents = at+e.Length, skip(extents, e.Length)
 	}
@@ -57,20 +57,14 @@ func longestFill(offset int64, hole bool) int64 {
 }
 
 // mapBottom maps layer 0, since the clone's snapshots may inherit what it has itself overwritten since.
-// It returns the heir that reads from wherever those blocks are.
-func (h heir) mapBottom(offset, length int64) (heir, []wire.Extent, wire.Code) {
+func (h heir) mapBottom(offset, length int64) ([]wire.Extent, wire.Code) {
 	p := h.piece(wire.IO{Op: wire.Map, Unit: h.p.io.Unit, Offset: offset, Length: length, Snapshot: cluster.Bottom})
 	own := h.call(p)
 	extents := own.extents()
 	if len(extents) == 0 {
-		return h, nil, cmp.Or(own.code, wire.Invalid)
+		return nil, cmp.Or(own.code, wire.Invalid)
 	}
-	h, known := h.onBase(wire.BaseOf(extents))
-	if !known && own.needsParent(&p.io) {
-		return h, nil, wire.NeedsParent
-	}
-	extents, code := h.mapParent(offset, extents)
-	return h, extents, code
+	return h.mapParent(offset, extents)
 }
 
 func (h heir) flatten(offset int64, e wire.Extent) error {

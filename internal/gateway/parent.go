@@ -20,8 +20,6 @@ type heir struct {
 	d      *dispatcher
 	p      *piece
 	parent cluster.Parent
-	// base is set if that is an archive to which the piece's own unit has shed its blocks. See shed.go.
-	base cluster.Nonce
 }
 
 // reply is a piece's outcome. Its body must be released.
@@ -33,17 +31,12 @@ type reply struct {
 
 // inherit runs as a piece is submitted. If that is a clone's, its outcome will have the parent's part too.
 func (d *dispatcher) inherit(p *piece) {
-	var parent cluster.Parent
-	if c := d.ancestry.clones[p.io.Unit.Volume()]; c != nil {
-		parent, p.io.ReadsBases = c.parent, p.io.ReadsBases || c.mayHaveBase
-	}
-	inherits := parent.Volume != 0 || p.io.ReadsBases
+	c := d.ancestry.clones[p.io.Unit.Volume()]
 	// A map of layer 0 tells a flattening what is still inherited. It must say so through any gateway that passes it on.
-	if !inherits || p.withoutParent || p.io.Snapshot == cluster.Bottom {
+	if c == nil || p.withoutParent || p.io.Snapshot == cluster.Bottom {
 		return
 	}
-	ofClone, done := heir{d: d, p: p, parent: parent}, p.done
-	passedOn := p.passedOn
+	h, done := heir{d, p, c.parent}, p.done
 	p.passedOn = link.Onward{} // the answer is opened here
 	p.done = func(code wire.Code, header []byte, body buf.Buf) {
 		own := reply{code, header, body}
@@ -52,13 +45,8 @@ func (d *dispatcher) inherit(p *piece) {
 			return
 		}
 		p.reusable, own.header = nil, slices.Clone(header) // the piece outlasts its answer
-		h, known := ofClone.onBase(own.base(&p.io))
-		if !known {
-			go h.finish(reply{code: wire.NotFound}, done)
-			return
-		}
 		if p.io.Op == wire.Read && wire.Overlay(body.B).Empty(&p.io) {
-			h.leaveToAncestor(own.header, passedOn, done)
+			h.leaveToAncestor(own.header, done)
 			return
 		}
 		body.Retain()
@@ -71,16 +59,13 @@ func (d *dispatcher) inherit(p *piece) {
 }
 
 // leaveToAncestor completes a read of which the clone has no block. That is the usual case, so it takes a goroutine only after a failure.
-func (h heir) leaveToAncestor(ownHeader []byte, passedOn link.Onward, done outcome) {
-	if h.p.child != nil && h.base == 0 {
+func (h heir) leaveToAncestor(ownHeader []byte, done outcome) {
+	if h.p.child != nil {
 		h.d.notePassed(h.p)
 	}
 	p, sentAt := sparePiece(), h.d.admission.now()
 	offset, length := h.p.io.Offset, h.p.io.Length
 	h.aimAtParent(p, wire.Read, offset, length)
-	if h.base != 0 {
-		p.passedOn = passedOn
-	}
 	passesOver := h.passOver(p)
 	p.done = func(code wire.Code, _ []byte, body buf.Buf) {
 		h.heardFrom(p, sentAt, code)
@@ -104,9 +89,7 @@ func (h heir) leaveToAncestor(ownHeader []byte, passedOn link.Onward, done outco
 
 // finish ends the first piece.
 func (h heir) finish(whole reply, done outcome) {
-	if whole.code == wire.NotFound && h.base != 0 {
-		whole = h.askUnitAgain()
-	} else if whole.code == wire.NotFound { // the clone may have been flattened meanwhile, and its parent deleted
+	if whole.code == wire.NotFound { // the clone may have been flattened meanwhile, and its parent deleted
 		again := h.repeat()
 		again.withoutParent = true
 		whole = h.call(again)
@@ -180,7 +163,7 @@ func (h heir) completeMap(own reply) reply {
 		return reply{code: code}
 	}
 	for i := range extents {
-		extents[i].Inherited, extents[i].Base = false, 0
+		extents[i].Inherited = false
 	}
 	return reply{header: wire.Marshal(extents)}
 }
@@ -259,7 +242,6 @@ func (h heir) copyUp(offset, length int64) wire.Code {
 func (h heir) fill(offset, length int64, data buf.Buf) wire.Code {
 	p := h.piece(wire.IO{Op: wire.Fill, Unit: h.p.io.Unit, Offset: offset, Length: length, Trims: h.p.io.Trims})
 	p.body = data
-	p.io.FillFrom(h.base)
 	return h.call(p).code
 }
 

@@ -80,3 +80,21 @@ It did not try full disks, or [salvage](salvaging-a-shard.md).
 - An archive maps its holes by whole chunks, so a trimmed block within one is mapped as data once it is shed.
 - A flattening is not paced, and sheds nothing again once it has begun.
 - A verdict names the volumes whose units it touches, and not those whose shards it does.
+
+## Withdrawn
+
+Shedding, `archive policy` and store format 6 were never released. They are whole in e2fa41f6, and at level 9 in ea42f4e5.
+A new tester (a model) then had about 25 minutes of a working machine with them, and made four finds on real processes:
+
+| find | cause |
+| --- | --- |
+| **A flattening freed the archive that had a block's last good copy,** and `archive delete` destroyed it (4 runs of 4). | One server was away, and a block that had been copied back rotted on the other. The release looked at stale copies, and not at missing blocks. |
+| A flattening filled its own two servers in a cluster that was 46% full, and 25 of 60 writes to another volume got `ENOSPC`. It could not be undone. | The allocator gives shed space away, and the check for room looked only at the cluster's total. |
+| A volume shed its copies to four servers in maintenance, whose reboot gave `EIO`. | The guard of `maintenance on` passes over sets that are still encoding, and shedding did not look at maintenance. |
+| `recover` said that every unit was served, while a shed volume gave `EIO`. | Only `status` counted the units whose shards were away. |
+
+Each could be fixed in a few lines. We withdrew the whole instead, since all four are of one kind: a unit's data then rests on servers that its record does not name, and
+every guard must learn of that, one at a time. Deputies had just shown how many guards there are. The tester had also not reached hung disks, power cuts or a second archive, and a released format cannot be taken back.
+Shedding should return only once [the table of duties](../../internal/control/placement/duties.go) covers a unit's base, and the way back has its space reserved.
+
+The salvage of shards stays, as does the advice to clone the archive of a damaged volume.

@@ -10,7 +10,7 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// check serves a Compare and a Verify. It looks at each row that any shard stores, or that the snapshot does. It also serves a Prove.
+// check serves a Compare and a Verify. It looks at each row that any shard stores, or that the snapshot does.
 func (s *step) check(ctx context.Context) error {
 	s.sources = s.survey(ctx, s.Set, upkeepPatience)
 	for i, source := range s.sources {
@@ -23,23 +23,10 @@ func (s *step) check(ctx context.Context) error {
 		s.result.Next = s.From
 		return nil
 	}
-	if s.Work == wire.Prove {
-		return s.prove(ctx)
-	}
 	wanted := func(row int, stored []bool) bool {
 		return slices.Contains(stored, true) || slices.ContainsFunc(s.sources, func(r wire.ShardRows) bool { return r.Stored.Has(row) })
 	}
 	return s.eachRow(ctx, s.Work == wire.Compare, wanted, s.checkRow)
-}
-
-// prove passes over the rows that have been shed. It reads all chunks of the others, since its map says nothing of a chunk that was.
-func (s *step) prove(ctx context.Context) error {
-	s.snapshot.mapper = s.snapshot.Bottom()
-	unshed := func(_ int, stored []bool) bool { return slices.Contains(stored, true) }
-	return s.eachRow(ctx, true, unshed, func(ctx context.Context, row int, _ []bool) error {
-		s.note(func(r *wire.ArchiveStepped) { r.Proved = append(r.Proved, row) }) // the leader refuses a step with any finding
-		return s.checkRow(ctx, row, nil)
-	})
 }
 
 func (s *step) checkRow(ctx context.Context, row int, stored []bool) error {
@@ -74,7 +61,7 @@ func (s *step) checkRow(ctx context.Context, row int, stored []bool) error {
 
 // expected encodes the row afresh: from the snapshot, or for a Verify from the shards' own data. It is nil if that cannot be read.
 func (g *gathering) expected(ctx context.Context, stored []bool) (chunks, error) {
-	if g.Work != wire.Verify {
+	if g.Work == wire.Compare {
 		return g.snapshot.readRow(ctx, g.row, stored)
 	}
 	cs := make(chunks, len(g.parts))

@@ -18,8 +18,6 @@ const leastMapped = 128
 // snapshotRows reads one set's rows from the snapshot.
 type snapshotRows struct {
 	Snapshot
-	// mapper says which chunks are stored.
-	mapper  Snapshot
 	window  *window
 	purpose wire.Purpose
 	archive cluster.ArchiveOrigin
@@ -48,7 +46,7 @@ func (s *snapshotRows) stored(row int) ([]bool, wire.Code) {
 			count = max(count, 2*len(s.mapped)/k)
 		}
 		count = min(count, s.rows()-row)
-		chunks, outcome := s.mapper.Stored(s.offset(row), min(s.offset(row+count), s.archive.Size)-s.offset(row))
+		chunks, outcome := s.Stored(s.offset(row), min(s.offset(row+count), s.archive.Size)-s.offset(row))
 		if outcome != wire.OK {
 			return nil, outcome
 		}

@@ -33,8 +33,6 @@ type Snapshot interface {
 	Read(offset, length int64) (buf.Buf, wire.Timed, wire.Code)
 	// Stored reports, for each chunk of a range of whole ones, whether it may have data. The last may end early.
 	Stored(offset, length int64) ([]bool, wire.Code)
-	// Bottom returns the one whose Stored has only what the units themselves store in layer 0.
-	Bottom() Snapshot
 }
 
 // step is the work on one wire.ArchiveStep.
@@ -63,7 +61,7 @@ func (c *Coder) Step(ctx context.Context, q wire.ArchiveStep, snapshot Snapshot)
 	ctx, cancel := context.WithTimeout(ctx, longestStep)
 	defer cancel()
 	s := &step{Coder: c, ArchiveStep: q, view: c.currentView(), unheard: map[int]wire.Code{}}
-	s.snapshot = snapshotRows{Snapshot: snapshot, mapper: snapshot, window: &c.in, purpose: q.Purpose, archive: q.Archive, first: int64(q.Set.ID.Index()) * q.Archive.Code.SetSize()}
+	s.snapshot = snapshotRows{Snapshot: snapshot, window: &c.in, purpose: q.Purpose, archive: q.Archive, first: int64(q.Set.ID.Index()) * q.Archive.Code.SetSize()}
 	s.result.Failed = map[int]wire.Code{}
 	var err error
 	switch q.Work {
@@ -90,7 +88,7 @@ func wellFormed(q *wire.ArchiveStep) bool {
 	}
 	noShard := func(at cluster.ShardAt) bool { return at.Shard < 0 || at.Shard >= code.Shards() }
 	hasDigests := len(set.Digests) == code.Shards() || q.Work == wire.Encode && !set.Encoded()
-	needsSnapshot := q.Work == wire.Encode || q.Work == wire.Compare || q.Work == wire.Prove
+	needsSnapshot := q.Work == wire.Encode || q.Work == wire.Compare
 	return hasDigests && (q.HasSnapshot || !needsSnapshot) && q.From >= 0 && !slices.ContainsFunc(q.Targets, noShard)
 }
 

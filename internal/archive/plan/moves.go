@@ -14,9 +14,9 @@ type Change struct {
 	Set   cluster.SetID
 	Epoch cluster.Epoch
 	// Digests, Data and Stored end its encoding.
-	Digests       []cluster.Digest `cbor:",omitempty"`
-	Data, Stored  int64            `cbor:",omitempty"`
-	Checked, Shed bool             `cbor:",omitempty"`
+	Digests      []cluster.Digest `cbor:",omitempty"`
+	Data, Stored int64            `cbor:",omitempty"`
+	Checked      bool             `cbor:",omitempty"`
 	// Finish and Cancel end the moves of some shards.
 	Finish, Cancel []int               `cbor:",omitempty"`
 	Start          []cluster.ShardMove `cbor:",omitempty"`

@@ -15,8 +15,6 @@ type Input struct {
 	HasSnapshot, InTrash bool
 	// Verify is set while an operator waits for the set to be read. Resting is set if its last task has only just ended.
 	Verify, Resting bool
-	// Sheds is set while the units are to shed their blocks to it.
-	Sheds bool
 }
 
 // Task is work for a gateway.
@@ -69,7 +67,7 @@ type candidate struct {
 // urgency puts first the sets with least to spare. Until a set is checked, its snapshot is what protects the data.
 func (c candidate) urgency() int {
 	spare := c.health.Spare()
-	if !c.Set.Checked || c.Sheds && spare == cluster.Parity { // shedding waits for every move
+	if !c.Set.Checked {
 		spare = cluster.Parity + 1
 	}
 	if c.InTrash {
@@ -108,7 +106,7 @@ func (f *Fleet) Plan(sets []Input) Plan {
 
 func (f *Fleet) isSettled(c candidate) bool {
 	set := c.Set
-	if !set.Checked || c.Sheds || len(set.Moves) > 0 || c.health[Whole] < len(set.Servers) {
+	if !set.Checked || len(set.Moves) > 0 || c.health[Whole] < len(set.Servers) {
 		return false
 	}
 	for shard := range set.Servers {
@@ -206,10 +204,6 @@ func (p *planning) taskOf(c candidate, starts []cluster.ShardMove) (Task, Wait) 
 		}
 	case set.Encoded() && !set.Checked && c.HasSnapshot && c.health[Whole] == len(set.Servers):
 		task.Work = wire.Compare
-	case c.Sheds && p.MovesPaused:
-		wait = max(wait, Paused)
-	case c.Sheds && len(moves) == 0 && c.health[Whole] == len(set.Servers):
-		task.Work = wire.Prove
 	}
 	return task, wait
 }

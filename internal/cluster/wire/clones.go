@@ -19,11 +19,7 @@ type Flatten struct {
 
 // Overlay is the body of the reply to a read, if some of its blocks are the parent's. It has a byte for each block,
 // which is 1 for the clone's own, and then the data of those. Its length is never that of the read, so nobody takes it for data.
-//
-// If the other blocks are a base's, their bytes are 2, and the overlay ends with its key.
 type Overlay []byte
-
-const inBase = 2
 
 // blocks yields where each block's part begins and ends in a request's data.
 func (m *IO) blocks() iter.Seq2[int64, int64] {
@@ -43,31 +39,19 @@ func (m *IO) blockCount() int {
 }
 
 // OverlayOf keeps the data of the blocks that are not inherited. It asks about an offset in each.
-func OverlayOf(read *IO, data []byte, base cluster.Nonce, inherited func(offset int64) bool) Overlay {
+func OverlayOf(read *IO, data []byte, inherited func(offset int64) bool) Overlay {
 	o, block := make(Overlay, read.blockCount()), 0
 	for from, to := range read.blocks() {
 		if !inherited(read.Offset + from) {
 			o[block] = 1
 			o = append(o, data[from:to]...)
-		} else if base != 0 {
-			o[block] = inBase
 		}
 		block++
 	}
-	key := AppendBase(nil, base)
-	if int64(len(o)+len(key)) == read.Length {
+	if int64(len(o)) == read.Length {
 		o = append(o, 0)
 	}
-	return append(o, key...)
-}
-
-// Base returns the key of the archive that has the other blocks, or zero if a parent does.
-func (o Overlay) Base(read *IO) cluster.Nonce {
-	n := read.blockCount()
-	if len(o) < n+baseSize || bytes.IndexByte(o[:n], inBase) < 0 {
-		return 0
-	}
-	return ParseBase(o[len(o)-baseSize:])
+	return o
 }
 
 // Empty reports whether every block is the parent's.

@@ -79,9 +79,7 @@ type IO struct {
 	Waited time.Duration
 	// Doubted marks a read whose blocks a secondary may have changed since the primary's answer. The managers may not confirm it.
 	Doubted bool
-	// ReadsBases, from level 9, says that the sender will fetch what the unit leaves to a base. Without it, such an answer is NeedsParent.
-	ReadsBases bool
-	Rounds     Rounds
+	Rounds  Rounds
 	// Seen is the highest Receipt that the sender has for the unit.
 	Seen Receipt
 }
@@ -106,19 +104,15 @@ func (m *IO) Append(b []byte) []byte {
 
 // The flags share one byte, of which level 7 takes any bit for Doubted.
 const (
-	flagDoubted    = 1 << 0
-	roundsShift    = 1
-	roundsMask     = 3
-	flagReadsBases = 1 << 7
+	flagDoubted = 1 << 0
+	roundsShift = 1
+	roundsMask  = 3
 )
 
 func (m *IO) flags() byte {
 	flags := byte(m.Rounds) << roundsShift
 	if m.Doubted {
 		flags |= flagDoubted
-	}
-	if m.ReadsBases {
-		flags |= flagReadsBases
 	}
 	return flags
 }
@@ -146,7 +140,6 @@ func (m *IO) Parse(b []byte) Code {
 		Rounds:   Rounds(flags >> roundsShift & roundsMask),
 		Seen:     ParseReceipt(b),
 	}
-	m.ReadsBases = flags&flagReadsBases != 0
 	m.Scheduled, m.Demand = b[74] != 0, parseDemand(b[75:])
 	m.Waited = time.Duration(le.Uint64(b[75+demandSize:]))
 	return OK
@@ -192,8 +185,6 @@ type Extent struct {
 	Dirty bool `cbor:",omitempty"`
 	// Inherited means that only a clone's parent can say whether it is a hole.
 	Inherited bool `cbor:"I,omitempty"`
-	// Base goes with Inherited if that is an archive instead. It is the same for all of an answer.
-	Base cluster.Nonce `cbor:"B,omitempty"`
 }
 
 // AppendExtent joins an extent to the last, if they are alike.

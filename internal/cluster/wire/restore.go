@@ -121,13 +121,13 @@ type Holding struct {
 	Since cluster.Epoch `cbor:",omitempty" json:",omitempty"`
 	// Mixed, from level 7, is set if it was whole when that began. Each block is then its own or newer, and it has all the snapshots that it claims.
 	Mixed bool `cbor:",omitempty" json:",omitempty"`
-	// Empty is set if the copy has no chunks, and no base.
+	// Empty is set if the copy has no chunks.
 	Empty bool `cbor:",omitempty"`
 	// Generation is the highest in the copy's table of writers.
 	Generation cluster.Generation `cbor:",omitempty"`
 	// Written is that table's. A read can raise Generation, since it brings a fence, but only a write raises this.
 	Written cluster.Generation `cbor:",omitempty"`
-	// Chunks counts the copy's chunks, and End is where its last stored block ends, or its base.
+	// Chunks counts the copy's chunks, and End is where its last stored block ends.
 	Chunks, End int64 `cbor:",omitempty"`
 	// Snapshot is the newest that the copy has begun or deleted.
 	Snapshot cluster.SnapshotID `cbor:",omitempty"`
@@ -144,9 +144,6 @@ type Holding struct {
 	Inherited int64 `cbor:",omitempty" json:",omitempty"`
 	// Inherits is set, in an Inventory, if it leaves blocks to a parent of which the catalog does not tell.
 	Inherits bool `cbor:",omitempty" json:",omitempty"`
-	// Base is its layer table's. NeedsBase means that it leaves blocks to that archive, or may yet shed some.
-	Base      cluster.Base `cbor:",omitzero" json:",omitzero"`
-	NeedsBase bool         `cbor:",omitempty" json:",omitempty"`
 	// TakesLog is set while the copy may gain writes from its unit's deputy. Only KindHolding has it.
 	TakesLog bool `cbor:",omitempty" json:",omitempty"`
 	// Terms is set only in an Inventory, for a copy with no Standing.

@@ -245,8 +245,6 @@ const (
 	Compare
 	// Verify is Compare without the snapshot.
 	Verify
-	// Prove is Compare for the rows of which the units still store blocks in layer 0. The leader then has those shed.
-	Prove
 	// Salvage decodes all the targets' rows again, and sums them up. It writes only those with blocks that cannot be decoded.
 	Salvage
 )
@@ -282,6 +280,4 @@ type ArchiveStepped struct {
 	BadBlocks, Lost int `cbor:",omitempty"`
 	// Wrong counts the rows whose shards are sound, and yet disagree with each other or with the snapshot.
 	Wrong int `cbor:",omitempty"`
-	// Proved has the rows that a Prove has compared, in no order.
-	Proved []int `cbor:",omitempty"`
 }

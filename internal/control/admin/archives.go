@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/control/manager"
@@ -14,6 +16,7 @@ import (
 )
 
 func (s *Service) handleArchives() {
+	s.archiving = semaphore.NewWeighted(1)
 	handle(s, opArchives, func(_ context.Context, _ Call, of ofVolume) ([]Archive, error) { return s.listArchives(of.Volume) })
 	handleLarge(s, opArchiveSets, s.listSets)
 	handle(s, opPlanArchive, func(ctx context.Context, _ Call, n NewArchive) (ArchivePlan, error) {
@@ -21,10 +24,6 @@ func (s *Service) handleArchives() {
 		return p.ArchivePlan, err
 	})
 	handle(s, opCreateArchive, s.createArchive)
-	handle(s, opArchivePolicy, func(_ context.Context, _ Call, of ofVolume) (ArchivePolicy, error) {
-		return s.describePolicy(of.Volume)
-	})
-	handle(s, opSetArchivePolicy, s.setArchivePolicy)
 	handle(s, opVerifyArchive, s.verifyArchive)
 	handle(s, opDeleteArchive, func(ctx context.Context, c Call, d archiveDeletion) (Done, error) {
 		return s.changeArchive(ctx, c, d.ArchiveRef, false, func(ref placement.ArchiveRef) placement.ArchiveCommand {
@@ -57,7 +56,7 @@ func findArchive(state *placement.State, ref ArchiveRef, deleted bool) (cluster.
 	case !found && len(v.Archives) > 0:
 		return a, errorf(NotFound, "the archives of volume %s are in the trash: name one, as `causeway archive list %[1]s` does", v.Name)
 	case !found:
-		return a, errorf(NotFound, "volume %s has no archive: `causeway archive create %[1]s` makes one", v.Name)
+		return a, errorf(NotFound, "volume %s has no archive: `causeway archive create %[1]s --keep-copies` makes one", v.Name)
 	}
 	return a, nil
 }

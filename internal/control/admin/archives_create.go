@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"causeway/internal/archive/plan"
+	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
@@ -22,22 +25,40 @@ type plannedArchive struct {
 
 func (s *Service) planArchive(ctx context.Context, n NewArchive) (p plannedArchive, err error) {
 	codes := slices.DeleteFunc(slices.Clone(cluster.Codes), func(c cluster.Code) bool { return n.Code != "" && c.String() != n.Code })
-	if len(codes) == 0 {
+	switch {
+	case len(codes) == 0:
 		return p, errorf(Invalid, "there is no code %q: choose 8+3, or 6+3 for three racks", n.Code)
+	case !n.KeepCopies:
+		return p, errorf(Invalid, `an archive cannot take the place of a volume's copies yet: add --keep-copies ("keep_copies": true)`)
 	}
 	v, snapshot, err := s.snapshotToArchive(n)
-	if err == nil && !n.KeepCopies {
-		s.manager.View(func(state *placement.State) { err = state.CheckReplacing(v.ID, snapshot) })
-	}
 	if err != nil {
 		return p, err
 	}
-	planned, err := s.manager.PlanArchive(ctx, manager.ArchiveRequest{Volume: v, Snapshot: snapshot, Codes: codes, Replaces: !n.KeepCopies})
+	units, silent := s.manager.SnapshotBytes(ctx, v.ID, snapshot.ID)
+	if silent > 0 {
+		return p, errorf(Refused, "the servers of %s of volume %s did not answer, so nothing was done: see `causeway status`, and try again",
+			words.Count(silent, "unit"), v.Name)
+	}
+	var all manager.Archives
+	s.manager.Inspect(func(e manager.Evidence) { all = s.manager.Archives(e) })
+	all.Reserve()
+	// The last code needs the fewest machines, so its refusal is the one to give.
+	code := codes[len(codes)-1]
+	if i := slices.IndexFunc(codes, func(c cluster.Code) bool { return all.Allows(c) == nil }); i >= 0 {
+		code = codes[i]
+	}
+	size := cmp.Or(snapshot.Size, v.Size)
+	s.manager.View(func(state *placement.State) { err = state.CheckSets(code.Sets(size)) })
 	if err != nil {
 		return p, err
 	}
-	p.create = planned.NewArchive
-	p.ArchivePlan = ArchivePlan{Volume: v.Name, Snapshot: snapshot.Name, Taken: timeOfDay(snapshot.Wall), Code: planned.Code.String(), Frees: planned.Frees}
+	sets, err := all.Place(code, dataBySet(v.Layout(), size, code, units))
+	if err != nil {
+		return p, fmt.Errorf("volume %s cannot be archived: %w", v.Name, err)
+	}
+	p.create = placement.NewArchive{Volume: v.ID, Snapshot: snapshot.ID, Code: code, Key: cluster.NewNonce(), Sets: sets}
+	p.ArchivePlan = ArchivePlan{Volume: v.Name, Snapshot: snapshot.Name, Taken: timeOfDay(snapshot.Wall), Code: code.String()}
 	s.manager.View(func(state *placement.State) { p.sumUp(state) })
 	return p, nil
 }
@@ -46,9 +67,7 @@ func (s *Service) planArchive(ctx context.Context, n NewArchive) (p plannedArchi
 func (s *Service) snapshotToArchive(n NewArchive) (_ cluster.Volume, _ cluster.Snapshot, err error) {
 	v, err := s.snapshotsOf(n.Volume)
 	if err == nil {
-		s.manager.View(func(state *placement.State) {
-			err = state.CheckArchive(v.volume.ID, !n.KeepCopies)
-		})
+		s.manager.View(func(state *placement.State) { err = state.CheckArchive(v.volume.ID) })
 	}
 	if err != nil {
 		return v.volume, cluster.Snapshot{}, err
@@ -62,6 +81,22 @@ func (s *Service) snapshotToArchive(n NewArchive) (_ cluster.Volume, _ cluster.S
 		oldest, _ = v.Ready(ready[0])
 	}
 	return v.volume, oldest, nil
+}
+
+// dataBySet spreads what each unit stores evenly over its part of the volume.
+func dataBySet(layout cluster.Layout, size int64, code cluster.Code, units []int64) []int64 {
+	data := make([]int64, code.Sets(size))
+	for i := range data {
+		from := int64(i) * code.SetSize()
+		length := min(code.SetSize(), size-from)
+		for x := range layout.Extents(from, length) {
+			if x.Unit < len(units) {
+				data[i] += int64(float64(units[x.Unit]) * float64(x.Length) / float64(layout.Below(x.Unit, size)))
+			}
+		}
+		data[i] = min(data[i], length)
+	}
+	return data
 }
 
 func (p *plannedArchive) sumUp(state *placement.State) {
@@ -78,11 +113,13 @@ func (p *plannedArchive) sumUp(state *placement.State) {
 	p.Servers, p.Racks = len(servers), len(racks)
 }
 
+// createArchive plans and commits in one turn, so that two archives are not given the same room.
 func (s *Service) createArchive(ctx context.Context, c Call, n NewArchive) (Archive, error) {
-	err := s.manager.PlacingArchive(ctx, func() error {
-		if s.repeated(c) {
-			return nil
-		}
+	if err := s.archiving.Acquire(ctx, 1); err != nil {
+		return Archive{}, err
+	}
+	defer s.archiving.Release(1)
+	if !s.repeated(c) {
 		p, err := s.planArchive(ctx, n)
 		if err == nil && p.create.Snapshot == 0 {
 			p, err = s.planWithNewSnapshot(ctx, c, n, p.create.Volume)
@@ -90,10 +127,9 @@ func (s *Service) createArchive(ctx context.Context, c Call, n NewArchive) (Arch
 		if err == nil {
 			_, err = s.commit(ctx, c, placement.Command{Archive: &placement.ArchiveCommand{Create: &p.create}})
 		}
-		return err
-	})
-	if err != nil {
-		return Archive{}, err
+		if err != nil {
+			return Archive{}, err
+		}
 	}
 	first, _ := s.answered(c)
 	made, _ := first.Volume.LiveArchive()

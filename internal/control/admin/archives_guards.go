@@ -120,3 +120,14 @@ func (s *Service) commitGuarded(ctx context.Context, c Call, cmd placement.Comma
 		return nil
 	})
 }
+
+// archiveAdvice is a further sentence about a unit that may lose data, if an archive has some of that.
+func archiveAdvice(state *placement.State, unit cluster.UnitID) string {
+	v := state.Volume(unit.Volume())
+	for _, a := range slices.Backward(v.Archives) {
+		if a.Readable() && v.Layout().Below(unit.Index(), a.Size) > 0 {
+			return fmt.Sprintf(" But `causeway volume clone %s@%s NEW` gets back all that snapshot %s had.", v.Name, a.Name(), a.SnapshotName)
+		}
+	}
+	return ""
+}

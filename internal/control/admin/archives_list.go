@@ -16,10 +16,10 @@ import (
 type archiveView struct {
 	manager.Archives
 	work    map[cluster.VolumeID]manager.ArchiveWork
-	volumes map[cluster.VolumeID]cluster.Volume
+	volumes map[cluster.VolumeID]string
 	clones  map[cluster.VolumeID][]string // by archive
 	servers map[cluster.NodeID]string
-	damaged map[cluster.VolumeID]bool
+	damaged map[cluster.VolumeID]bool // by volume
 }
 
 // viewArchives takes one volume's, or with zero all. With no archives, its Fleet is nil.
@@ -27,11 +27,11 @@ func (s *Service) viewArchives(e manager.Evidence, volume cluster.VolumeID) (v a
 	if len(e.State.ShardSets()) == 0 || volume != 0 && len(e.State.Volume(volume).Archives) == 0 {
 		return v
 	}
-	v = archiveView{s.manager.Archives(e), s.manager.ArchiveWork(), map[cluster.VolumeID]cluster.Volume{}, map[cluster.VolumeID][]string{},
+	v = archiveView{s.manager.Archives(e), s.manager.ArchiveWork(), map[cluster.VolumeID]string{}, map[cluster.VolumeID][]string{},
 		map[cluster.NodeID]string{}, map[cluster.VolumeID]bool{}}
 	v.List = slices.DeleteFunc(v.List, func(a manager.ArchiveState) bool { return volume != 0 && a.Volume != volume })
 	for _, a := range v.List {
-		v.volumes[a.Volume] = *e.State.Volume(a.Volume)
+		v.volumes[a.Volume] = e.State.Volume(a.Volume).Name
 		v.damaged[a.Volume] = slices.ContainsFunc(e.State.UnitsOf(a.Volume), func(u *placement.Unit) bool { return u.Incomplete || u.Lost })
 	}
 	noteClone := func(clone *cluster.Volume) {
@@ -101,8 +101,8 @@ var archiveWaits = map[plan.Wait]string{
 }
 
 func (v archiveView) describe(a manager.ArchiveState) Archive {
-	work, volume := v.work[a.ID], v.volumes[a.Volume]
-	d := Archive{Volume: volume.Name, Name: a.Name(), Code: a.Code.String(), Snapshot: a.SnapshotName, Size: a.Size, Taken: timeOfDay(a.Wall),
+	work := v.work[a.ID]
+	d := Archive{Volume: v.volumes[a.Volume], Name: a.Name(), Code: a.Code.String(), Snapshot: a.SnapshotName, Size: a.Size, Taken: timeOfDay(a.Wall),
 		Verified: timeOfDay(a.Verified), Clones: slices.Sorted(slices.Values(v.clones[a.ID])), ArchiveHealth: v.health(a.Sets),
 		Encoded: work.Encoded, Compared: work.Compared, Waits: archiveWaits[work.Wait]}
 	if work.Trouble != nil && work.Wait <= plan.ServersAway {
@@ -114,11 +114,7 @@ func (v archiveView) describe(a manager.ArchiveState) Archive {
 		d.Compared += set.Data * int64(one(set.Checked))
 	}
 	d.Encoded, d.Compared = min(d.Encoded, d.Data), min(d.Compared, d.Data)
-	d.noteCopies(a, work, &volume)
-	if d.VolumeDamaged = v.damaged[a.Volume]; a.IsBase() && !a.InTrash && d.UnreadableSets > 0 {
-		serves := func(set *cluster.ShardSet) bool { return set.Checked && v.Health(set).Serves() }
-		d.UnreadableUnits = unitsInSets(volume.Layout(), a.Archive, slices.DeleteFunc(slices.Clone(a.Sets), serves))
-	}
+	d.VolumeDamaged = v.damaged[a.Volume]
 	switch {
 	case a.InTrash:
 		if d.State = ArchiveDeleted; a.Expires {
@@ -185,12 +181,11 @@ func (v *Volume) noteParentArchive(archives []Archive) {
 	}
 }
 
-// noteArchive adds the archive that a volume has shed its copies to, or else its newest that is not in the trash.
+// noteArchive adds a volume's archive, unless that is in the trash.
 func (v *Volume) noteArchive(archives []Archive) {
 	i, _ := slices.BinarySearchFunc(archives, v.Name, func(a Archive, name string) int { return strings.Compare(a.Volume, name) })
-	for ; i < len(archives) && archives[i].Volume == v.Name; i++ {
-		v.Units.countUnreadable(archives[i])
-		if archives[i].State != ArchiveDeleted && (v.Archive == nil || v.Archive.Copies != CopiesShed) {
+	for ; i < len(archives) && archives[i].Volume == v.Name && v.Archive == nil; i++ {
+		if archives[i].State != ArchiveDeleted {
 			v.Archive = &archives[i]
 		}
 	}

@@ -35,9 +35,6 @@ type Capacity struct {
 	// Shards is the part of Used that is archives', in the trash too, and Archives counts those that are not.
 	Shards   int64 `json:"archive_bytes,omitempty"`
 	Archives int   `json:"archives,omitempty"`
-	// Freed is what the copies took that archives have replaced. Saved is that, less those archives' shards.
-	Freed int64 `json:"archive_freed_bytes,omitempty"`
-	Saved int64 `json:"archive_saved_bytes,omitempty"`
 	// Reclaimable is left out unless it was asked for.
 	Reclaimable *Reclaimable `json:"reclaimable,omitempty"`
 	// RackLossFits means that LossFits holds for every rack.
@@ -160,7 +157,6 @@ func (s *Service) measureSpace() (c Capacity) {
 	})
 	c.judgeRacks(s.lossesOfRacks(volumes, meanCopy))
 	s.judgeRacksForShards(&c)
-	s.noteSaving(&c)
 	return c
 }
 

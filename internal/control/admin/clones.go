@@ -24,11 +24,11 @@ type NewClone struct {
 	Open    bool     `json:"open,omitempty"`
 }
 
-// Flattening is how far a volume is from needing no parent and no archive.
+// Flattening is how far a clone is from needing no parent.
 type Flattening struct {
 	// Flat is false until the call has been repeated often enough. Each works for a few seconds.
 	Flat bool `json:"flat"`
-	// Done counts up to Total, the size that the volume had as it was cloned or archived.
+	// Done counts up to Total, the size that the volume had as it was cloned.
 	Done  int64 `json:"done_bytes"`
 	Total int64 `json:"total_bytes"`
 }
@@ -38,7 +38,7 @@ func (c *Client) CloneVolume(ctx context.Context, n NewClone) (Volume, error) {
 	return do(ctx, c, opCloneVolume, n)
 }
 
-// FlattenVolume copies all that a volume reads from its parent or its archive, while clients use it, and then frees it from that.
+// FlattenVolume copies all that a clone reads from its parent, while clients use it, and then frees it from that parent.
 func (c *Client) FlattenVolume(ctx context.Context, name string, progress func(Flattening)) (Flattening, error) {
 	for {
 		f, err := do(ctx, c, opFlattenVolume, named{name})
@@ -76,21 +76,13 @@ func (s *Service) flattenVolume(ctx context.Context, c Call, n named) (_ Flatten
 	}
 	var v cluster.Volume
 	s.manager.View(func(state *placement.State) { v, err = findVolume(state, n.Name) })
-	if err == nil {
-		err = s.stopShedding(ctx, c, v)
-	}
-	base, hasBase := v.Base()
-	if err != nil || v.Parent == (cluster.Parent{}) && !hasBase {
+	if err != nil || v.Parent == (cluster.Parent{}) {
 		return flat(v), err
 	}
-	if s.manager.View(func(state *placement.State) { err = state.CheckFlatten(v.ID) }); err != nil {
-		return Flattening{}, err
-	}
-	total := max(v.Inherited, base.Size)
 	left, done, err := s.manager.Flatten(ctx, v.ID)
 	if err != nil || done == nil {
-		return Flattening{Done: max(total-left, 0), Total: total}, err
+		return Flattening{Done: max(v.Inherited-left, 0), Total: v.Inherited}, err
 	}
 	_, err = s.commit(ctx, c, placement.Command{Flattened: done})
-	return Flattening{true, total, total}, err
+	return flat(v), err
 }

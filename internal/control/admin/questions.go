@@ -124,7 +124,7 @@ func describeVolume(state *placement.State, v cluster.Volume, service policy.Ser
 		counts.Incomplete += one(state.LacksData(u))
 	}
 	return Volume{ID: v.ID, Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Striping: stripingOf(v.Stripe), Limits: limitsOf(&v),
-		Parent: state.ParentName(v.Parent), Overruled: state.Overruled(&v), ArchiveAfterSeconds: v.ArchiveAfter.Seconds(),
+		Parent: state.ParentName(v.Parent), Overruled: state.Overruled(&v),
 		Shared: v.Shared, Copies: v.CopyCount(), Snapshots: len(state.SnapshotsOf(v.ID).IDs(cluster.SnapshotReady)),
 		IQN: iqn.Target{Volume: v.Name}.String(), ReadOnlyIQN: iqn.Target{Volume: v.Name, ReadOnly: true}.String(),
 		Readers: list(v.GivenLists().Readers), Writers: list(v.GivenLists().Writers), Units: counts, Ownership: describeOwnership(state, v.ID, service)}

@@ -34,7 +34,9 @@ type Service struct {
 	handlers map[string]handler
 	running  singleflight.Group  // commands, by ID
 	checking *semaphore.Weighted // see commitChecked
-	large    largeAnswers
+	// archiving is held by createArchive.
+	archiving *semaphore.Weighted
+	large     largeAnswers
 
 	admitted   admitted
 	turnedAway turnedAway

@@ -17,8 +17,6 @@ type ArchiveCounts struct {
 	// Data and Stored are as in an Archive, for those that are ready.
 	Data   int64 `json:"data_bytes"`
 	Stored int64 `json:"stored_bytes"`
-	// Freed is as in an Archive too.
-	Freed int64 `json:"freed_bytes,omitempty"`
 	// Degraded counts the ready ones with a shard that is not whole, and Unreadable those of them with too few in reach.
 	Degraded   int `json:"degraded"`
 	Unreadable int `json:"unreadable"`
@@ -37,14 +35,12 @@ func (s *Status) noteArchives(all []Archive) {
 	for _, a := range all {
 		counts.Encoding, counts.Failed = counts.Encoding+one(a.State == ArchiveEncoding), counts.Failed+one(a.State == ArchiveFailed)
 		counts.MovingShards += a.Moving
-		s.Units.countUnreadable(a)
 		if a.VolumeDamaged && a.State == ArchiveReady {
 			notes = append(notes, fmt.Sprintf("Volume %s lacks data, and `causeway volume clone %s NEW` gets back all that its snapshot %s had.",
 				a.Volume, a.Export, a.Snapshot))
 		}
 		if a.State == ArchiveReady {
 			counts.Ready, counts.Data, counts.Stored = counts.Ready+1, counts.Data+a.Data, counts.Stored+a.Stored
-			counts.Freed += a.Freed
 			counts.Degraded, counts.Unreadable = counts.Degraded+one(a.Spare < cluster.Parity), counts.Unreadable+one(a.UnreadableSets > 0)
 			if counts.Spare == nil {
 				counts.Spare = new(a.Spare)
@@ -102,10 +98,6 @@ func (a Archive) Note() (note string) {
 		note = "may not survive another lost disk: " + lacking
 	case a.Spare < cluster.Parity:
 		note = fmt.Sprintf("survives only %s: %s", words.Count(a.Spare, "more lost disk"), lacking)
-	case a.Waits != "" && a.Copies == CopiesShedding:
-		return "has yet to take the place of its volume's copies, and waits because " + a.Waits
-	case a.Copies == CopiesFlattening:
-		return fmt.Sprintf("is needed by its volume until `causeway volume flatten %s` has ended", a.Volume)
 	case a.Waits != "":
 		return "has shards to move, and waits because " + a.Waits
 	default:

@@ -46,14 +46,6 @@ type Archive struct {
 	// Encoded and then Compared count up to Data, while it is encoding.
 	Encoded  int64 `json:"encoded_bytes"`
 	Compared int64 `json:"compared_bytes"`
-	// Copies says whether the volume still has the data itself. It is "kept", "shedding" until the archive has taken the copies' place,
-	// then "shed", and "flattening" until `volume flatten` has ended.
-	Copies string `json:"copies"`
-	// Shed counts up to Data. Freed is the space that its copies took.
-	Shed  int64 `json:"shed_bytes"`
-	Freed int64 `json:"freed_bytes"`
-	// UnreadableUnits counts the volume's units that have shed blocks to a set with too few shards in reach. They count as unavailable.
-	UnreadableUnits int `json:"unreadable_units,omitempty"`
 	// VolumeDamaged means that the volume has lost data, or waits for a loss to be accepted. A clone of the archive gets back what that has.
 	VolumeDamaged bool `json:"volume_damaged,omitempty"`
 	// Verified is when every shard was last read by a gateway, and found right. The servers' scrubs do not change it.
@@ -110,7 +102,7 @@ type NewArchive struct {
 	Snapshot string `json:"snapshot"`
 	// Code is "8+3" or "6+3". It defaults to the first of those that the racks allow.
 	Code string `json:"code"`
-	// KeepCopies leaves the volume its replicated blocks. Without it the snapshot must be the oldest, and the archive takes their place.
+	// KeepCopies must be true: the volume keeps its replicated blocks.
 	KeepCopies bool `json:"keep_copies"`
 }
 

@@ -58,8 +58,6 @@ type Volume struct {
 	Archive *Archive `json:"archive,omitempty"`
 	// Parent is the VOLUME@SNAPSHOT that a clone reads from, until it is flattened.
 	Parent string `json:"parent,omitempty"`
-	// ArchiveAfterSeconds is left out unless it has a policy for archives.
-	ArchiveAfterSeconds float64 `json:"archive_after_seconds,omitempty"`
 	// ParentArchive is there if Parent is an archive. Units says nothing of its health.
 	ParentArchive *Archive `json:"parent_archive,omitempty"`
 	// Warning is set only in the answer to create-volume, clone-volume or resize-volume, if the volume is too large for the cluster.

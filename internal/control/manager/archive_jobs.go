@@ -79,11 +79,9 @@ func (k *archivist) assign(all Archives, p plan.Plan) {
 		}
 		return nil
 	}
-	sheds := func(set *cluster.ShardSet) bool { return archives[set.ID.Archive()].sheds(set) }
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.waits = p.Waits
-	maps.DeleteFunc(k.setbacks, func(id cluster.VolumeID, _ error) bool { return archives[id].Stage != cluster.Shedding })
 	for key, j := range k.jobs {
 		t := tasks[key]
 		if t.Set != j.Set || t.Purpose != j.Purpose || !slices.Equal(t.Targets, j.Targets) {
@@ -93,12 +91,11 @@ func (k *archivist) assign(all Archives, p plan.Plan) {
 	}
 	maps.DeleteFunc(k.passes, func(key jobKey, _ *pass) bool {
 		set := setOf(key.set)
-		return set == nil || key.work == wire.Compare && set.Checked || key.work == wire.Encode && set.Encoded() ||
-			key.work == wire.Prove && !sheds(set)
+		return set == nil || key.work == wire.Compare && set.Checked || key.work == wire.Encode && set.Encoded()
 	})
 	maps.DeleteFunc(k.rests, func(id cluster.SetID, r rest) bool {
 		set := setOf(id)
-		return set == nil || k.l.now() > r.until && set.Checked && !sheds(set) && len(set.Moves) == 0 && all.Health(set)[plan.Whole] == len(set.Servers)
+		return set == nil || k.l.now() > r.until && set.Checked && len(set.Moves) == 0 && all.Health(set)[plan.Whole] == len(set.Servers)
 	})
 	for key, t := range tasks {
 		if k.jobs[key] == nil && (t.Work == wire.Verify || k.l.now() >= k.rests[key.set].until) {
@@ -120,8 +117,6 @@ func (j *job) run() {
 		err = j.rebuild()
 	case wire.Compare:
 		err = j.compare()
-	case wire.Prove:
-		err = j.shed()
 	case wire.Verify:
 		j.verify()
 	}

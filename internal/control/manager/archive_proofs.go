@@ -66,20 +66,12 @@ func (m *Manager) ShardStates(ctx context.Context, sets []*cluster.ShardSet) map
 
 // makeReady waits for every label, so that a restore of the managers finds the archive whatever the catalogs have heard.
 func (k *archivist) makeReady(ctx context.Context, a ArchiveState) error {
-	if err := k.expectLabels(ctx, a.Sets); err != nil {
-		return err
-	}
-	return k.propose(ctx, placement.ArchiveCommand{Ready: new(a.ref())})
-}
-
-// expectLabels fails unless every server of some sets shows its shard, whole and labelled.
-func (k *archivist) expectLabels(ctx context.Context, sets []*cluster.ShardSet) error {
-	for _, states := range k.l.ShardStates(ctx, sets) {
+	for _, states := range k.l.ShardStates(ctx, a.Sets) {
 		if slices.Min(states) < wire.ShardLabelled {
 			return errors.New("not every server has shown its shard")
 		}
 	}
-	return nil
+	return k.propose(ctx, placement.ArchiveCommand{Ready: &placement.ArchiveRef{Volume: a.Volume, Archive: a.ID}})
 }
 
 // dropSurplusSoon has the shards that moves have left behind deleted, in the sets that look whole.

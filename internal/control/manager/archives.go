@@ -30,9 +30,6 @@ type archivist struct {
 	// turns lets one task at a time end an archive's encoding. dropping is held by the one that deletes surplus shards.
 	turns    turns
 	dropping sync.Mutex
-	// placing is held from an archive's plan to its entry. All volumes share one turn.
-	placing  turns
-	policies sync.Map // a policyLook for each volume that has one
 	gateways rota
 
 	// mu guards the rest, and what jobs and passes share. It may be taken within withEvidence, and never the other way round.
@@ -45,8 +42,6 @@ type archivist struct {
 	// verifications has the operators' requests, by archive.
 	verifications map[cluster.VolumeID]*verification
 	waits         map[cluster.VolumeID]plan.Wait
-	// setbacks has why each archive's shedding could not be ended.
-	setbacks map[cluster.VolumeID]error
 	// failingSince has when each server was first seen down, shunned or hung.
 	failingSince map[cluster.NodeID]time.Duration
 }
@@ -59,7 +54,7 @@ type rest struct {
 
 func newArchivist(l *leader) *archivist {
 	return &archivist{l: l, wake: make(chan struct{}, 1), jobs: map[jobKey]*job{}, passes: map[jobKey]*pass{}, rests: map[cluster.SetID]rest{},
-		verifications: map[cluster.VolumeID]*verification{}, failingSince: map[cluster.NodeID]time.Duration{}, setbacks: map[cluster.VolumeID]error{}}
+		verifications: map[cluster.VolumeID]*verification{}, failingSince: map[cluster.NodeID]time.Duration{}}
 }
 
 func (k *archivist) run() {
@@ -86,11 +81,8 @@ type Archives struct {
 type ArchiveState struct {
 	cluster.Archive
 	Sets []*cluster.ShardSet
-	// HasSnapshot is false once the snapshot is itself read from the archive. InTrash covers its volume's deletion too.
-	// Expires means that time alone may destroy it, and Checked that every set is.
-	HasSnapshot, InTrash, Expires, Checked bool
-	// mayRegainSnapshot is set in the trash, and after a restore until the units have said which snapshots they have.
-	mayRegainSnapshot bool
+	// InTrash covers its volume's deletion too. Expires means that time alone may destroy it.
+	HasSnapshot, InTrash, Expires bool
 }
 
 // Archives copies their records, and what the servers have reported.
@@ -102,11 +94,7 @@ func (m *Manager) Archives(e Evidence) Archives {
 	all, sets := Archives{Fleet: fleetOf(e, failing)}, slices.Clone(e.State.ShardSets())
 	for _, a := range e.State.Archives() {
 		from, _ := slices.BinarySearchFunc(sets, a.ID, func(set *cluster.ShardSet, id cluster.VolumeID) int { return int(set.ID.Archive()) - int(id) })
-		state := ArchiveState{Archive: a, Sets: sets[from:][:a.Sets()], HasSnapshot: e.State.HasSnapshot(a) && a.Stage != cluster.Shed,
-			InTrash: e.State.ArchiveInTrash(a), Expires: e.State.ArchiveExpires(a)}
-		state.Checked = !slices.ContainsFunc(state.Sets, func(set *cluster.ShardSet) bool { return !set.Checked })
-		state.mayRegainSnapshot = state.InTrash || e.State.SnapshotsOf(a.Volume).Doubted != 0
-		all.List = append(all.List, state)
+		all.List = append(all.List, ArchiveState{a, sets[from:][:a.Sets()], e.State.HasSnapshot(a), e.State.ArchiveInTrash(a), e.State.ArchiveExpires(a)})
 	}
 	return all
 }
@@ -231,7 +219,7 @@ func (k *archivist) inputs(all Archives) (sets []plan.Input) {
 		asked := k.verificationOf(a.ID)
 		for _, set := range a.Sets {
 			sets = append(sets, plan.Input{Set: set, HasSnapshot: a.HasSnapshot, InTrash: a.InTrash,
-				Verify: asked.wants(set), Sheds: a.sheds(set), Resting: k.l.now() < k.rests[set.ID].until})
+				Verify: asked.wants(set), Resting: k.l.now() < k.rests[set.ID].until})
 		}
 	}
 	return sets
@@ -239,8 +227,7 @@ func (k *archivist) inputs(all Archives) (sets []plan.Input) {
 
 // advance changes an archive's own state, when that is due.
 func (k *archivist) advance(a ArchiveState, all Archives, unstamped time.Duration) {
-	ref := new(a.ref())
-	unshed := func(set *cluster.ShardSet) bool { return !set.Shed }
+	ref := &placement.ArchiveRef{Volume: a.Volume, Archive: a.ID}
 	unfinished := func(set *cluster.ShardSet) bool {
 		return !set.Checked || all.Health(set)[plan.Whole] < len(set.Servers)
 	}
@@ -252,8 +239,6 @@ func (k *archivist) advance(a ArchiveState, all Archives, unstamped time.Duratio
 		step = func(ctx context.Context) error { return k.fail(ctx, a.ArchiveOrigin, "its snapshot was lost first") }
 	case encoding && !slices.ContainsFunc(a.Sets, unfinished):
 		step = func(ctx context.Context) error { return k.makeReady(ctx, a) }
-	case a.Stage == cluster.Shedding && (!a.HasSnapshot && !a.mayRegainSnapshot || !slices.ContainsFunc(a.Sets, unshed)):
-		step = func(ctx context.Context) error { return k.endShedding(ctx, a) }
 	default:
 		return
 	}
@@ -262,11 +247,6 @@ func (k *archivist) advance(a ArchiveState, all Archives, unstamped time.Duratio
 			defer done()
 			if err := step(k.l.ctx); err != nil {
 				k.l.cfg.Log.Debug("an archive's next step will be tried again", "archive", a.ID, "error", err)
-				k.mu.Lock()
-				defer k.mu.Unlock()
-				if a.Stage == cluster.Shedding {
-					k.setbacks[a.ID] = err
-				}
 			}
 		})
 	}
@@ -282,8 +262,8 @@ type ArchiveWork struct {
 	Wait plan.Wait
 	// Trouble is why a set's last task failed, if so.
 	Trouble error
-	// Encoded, Compared and Shed count the bytes of data, in the sets that are under way.
-	Encoded, Compared, Shed int64
+	// Encoded and Compared count the bytes of data, in the sets that are under way.
+	Encoded, Compared int64
 	// Rebuilding counts the shards that are being built or mended now.
 	Rebuilding int
 }
@@ -305,9 +285,6 @@ func (m *Manager) ArchiveWork() map[cluster.VolumeID]ArchiveWork {
 	for id, waits := range k.waits {
 		note(id, func(w *ArchiveWork) { w.Wait = waits })
 	}
-	for id, err := range k.setbacks {
-		note(id, func(w *ArchiveWork) { w.Trouble = err })
-	}
 	for id, r := range k.rests {
 		note(id.Archive(), func(w *ArchiveWork) { w.Trouble = cmp.Or(w.Trouble, r.trouble) })
 	}
@@ -315,7 +292,6 @@ func (m *Manager) ArchiveWork() map[cluster.VolumeID]ArchiveWork {
 		note(key.set.Archive(), func(w *ArchiveWork) {
 			w.Encoded += p.sums.Data * int64(one(key.work == wire.Encode))
 			w.Compared += p.sums.Data * int64(one(key.work == wire.Compare))
-			w.Shed += p.sums.Data * int64(one(key.work == wire.Prove))
 		})
 	}
 	for key, j := range k.jobs {

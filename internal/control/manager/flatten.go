@@ -36,9 +36,7 @@ type flattener struct {
 
 // flattening has, for each unit, the range that may still be inherited.
 type flattening struct {
-	since cluster.Epoch
-	// base is the archive to which each unit is first closed, or zero.
-	base     cluster.VolumeID
+	since    cluster.Epoch
 	left     []inheritance
 	gateways rota
 }
@@ -46,8 +44,6 @@ type flattening struct {
 // inheritance is one unit's range.
 type inheritance struct {
 	wire.Flatten
-	// open is the flattening's base, until the unit has promised to shed nothing more to it.
-	open cluster.VolumeID
 	// failed has the gateway of each try since the range last shrank.
 	failed []string
 }
@@ -67,7 +63,7 @@ func (m *Manager) Flatten(ctx context.Context, id cluster.VolumeID) (left int64,
 		}
 		if left == 0 {
 			l.flattener.progress.Delete(id)
-			done = &placement.Flattened{Volume: id, Since: f.since, Base: f.base}
+			done = &placement.Flattened{Volume: id, Since: f.since}
 		}
 		return err
 	})
@@ -80,15 +76,9 @@ func (l *leader) flatteningOf(id cluster.VolumeID) *flattening {
 	}
 	f := new(flattening)
 	l.View(func(s *placement.State) {
-		v := s.Volume(id)
-		if f.since = s.Epoch(); v == nil {
-			return
-		}
-		base, _ := v.Base()
-		f.base = base.ID
-		for i, u := range s.UnitsOf(id) {
-			end := max(u.Inherited, v.Layout().Reach(i, base.Size))
-			f.left = append(f.left, inheritance{Flatten: wire.Flatten{Unit: u.ID, To: end}, open: base.ID})
+		f.since = s.Epoch()
+		for _, u := range s.UnitsOf(id) {
+			f.left = append(f.left, inheritance{Flatten: wire.Flatten{Unit: u.ID, To: u.Inherited}})
 		}
 	})
 	l.flattener.progress.Store(id, f)
@@ -103,7 +93,7 @@ func (l *leader) flattenSome(ctx context.Context, f *flattening) error {
 		q := &f.left[i]
 		units.Go(func() (err error) {
 			for q.From < q.To && l.now() < end && err == nil {
-				err = l.flattenPrefix(ctx, f, q)
+				err = l.flattenPrefix(ctx, &f.gateways, q)
 			}
 			return err
 		})
@@ -119,36 +109,29 @@ func (l *leader) flattenSome(ctx context.Context, f *flattening) error {
 }
 
 // flattenPrefix makes one try. It returns an error only if more would be in vain.
-func (l *leader) flattenPrefix(ctx context.Context, f *flattening, q *inheritance) error {
-	gateways := &f.gateways
+func (l *leader) flattenPrefix(ctx context.Context, gateways *rota, q *inheritance) error {
 	working := l.workingGateways()
 	choices := slices.DeleteFunc(slices.Clone(working), func(name string) bool { return slices.Contains(q.failed, name) })
 	if len(choices) == 0 && len(q.failed) < flattenTries {
 		choices = working
 	}
 	if len(choices) == 0 {
-		return fmt.Errorf("%s, because no gateway could copy its unit %d in time: "+
-			"see `causeway status`, and run the command again to go on", f.unfinished(), q.Unit.Index())
+		return fmt.Errorf("the volume is still a clone, because no gateway could copy its unit %d in time: "+
+			"see `causeway status`, and run the command again to go on", q.Unit.Index())
 	}
 	if !wait.Sleep(ctx, time.Duration(min(len(q.failed), flattenTries-1))*flattenPause) {
 		return ctx.Err()
 	}
 	gateway := gateways.choose(choices)
-	next, err := l.flattenBy(ctx, gateway, q)
+	next, err := l.flattenBy(ctx, gateway, q.Flatten)
 	switch {
 	case err == nil && next > q.From:
 		q.From, q.failed = next, nil
 		gateways.succeeded(gateway)
 		return nil
 	case errors.Is(err, wire.NoSpace):
-		return fmt.Errorf("%s, because its unit %d has no space: free some, or add servers, "+
-			"and run the command again", f.unfinished(), q.Unit.Index())
-	case f.base != 0 && errors.Is(err, wire.Corrupt):
-		return fmt.Errorf("%s, because the part that its unit %d has shed cannot be read: see `causeway archive list`",
-			f.unfinished(), q.Unit.Index())
-	case f.base != 0 && err != nil: // a gateway may have yet to hear of the archive
-		q.failed = append(q.failed, gateway)
-		gateways.failed(gateway)
+		return fmt.Errorf("the volume is still a clone, because its unit %d has no space: free some, or add servers, "+
+			"and run the command again", q.Unit.Index())
 	case errors.Is(err, wire.Corrupt), errors.Is(err, wire.NotFound), errors.Is(err, wire.NeedsParent):
 		return fmt.Errorf("the volume is still a clone, because part of its parent's unit %d cannot be read: see `causeway status`",
 			q.Unit.Index())
@@ -160,54 +143,26 @@ func (l *leader) flattenPrefix(ctx context.Context, f *flattening, q *inheritanc
 }
 
 // flattenBy has a gateway copy a prefix of a range. Since the parent may then be deleted, the unit's primary says how far that got.
-// A unit with a base is closed first, or a late call could shed what has been copied.
-func (l *leader) flattenBy(ctx context.Context, gateway string, q *inheritance) (next int64, err error) {
-	if q.open != 0 {
-		if _, err := askPrimary[struct{}](ctx, l, q.Unit, wire.KindCloseBase, wire.CloseBase{Unit: q.Unit, Archive: q.open}); err != nil {
-			return 0, err
-		}
-		q.open = 0
+func (l *leader) flattenBy(ctx context.Context, gateway string, q wire.Flatten) (next int64, err error) {
+	ask := func(node string, kind wire.Kind) (int64, error) {
+		ctx, cancel := context.WithTimeout(ctx, flattenWait)
+		defer cancel()
+		return link.Ask[wire.Flatten, int64](ctx, l.cfg.Link.Peer(node, link.Main), kind, q)
 	}
-	copied := q.Flatten
-	copied.To, err = askToFlatten[int64](ctx, l, gateway, wire.KindFlatten, q.Flatten)
+	q.To, err = ask(gateway, wire.KindFlatten)
 	if err != nil {
 		return 0, err
 	}
-	return askPrimary[int64](ctx, l, q.Unit, wire.KindInherits, copied)
-}
-
-func askToFlatten[A, Q any](ctx context.Context, l *leader, node string, kind wire.Kind, q Q) (A, error) {
-	ctx, cancel := context.WithTimeout(ctx, flattenWait)
-	defer cancel()
-	return link.Ask[Q, A](ctx, l.cfg.Link.Peer(node, link.Main), kind, q)
-}
-
-func askPrimary[A, Q any](ctx context.Context, l *leader, unit cluster.UnitID, kind wire.Kind, q Q) (none A, _ error) {
-	primary, err := l.primaryOf(unit)
-	if err != nil {
-		return none, err
-	}
-	return askToFlatten[A](ctx, l, primary, kind, q)
-}
-
-func (l *leader) primaryOf(unit cluster.UnitID) (name string, _ error) {
+	var primary string
 	l.View(func(s *placement.State) {
-		if u := s.Unit(unit); u != nil {
-			name = s.Name(u.Primary)
+		if u := s.Unit(q.Unit); u != nil {
+			primary = s.Name(u.Primary)
 		}
 	})
-	if name == "" {
-		return "", placement.ErrVolumeGone
+	if primary == "" {
+		return 0, placement.ErrVolumeGone
 	}
-	return name, nil
-}
-
-// unfinished begins the sentence of a failure.
-func (f *flattening) unfinished() string {
-	if f.base != 0 {
-		return "the volume still depends on its archive"
-	}
-	return "the volume is still a clone"
+	return ask(primary, wire.KindInherits)
 }
 
 // workingGateways returns their names: first those whose links to this manager are sound, and otherwise in a random order.

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,8 +14,8 @@ import (
 
 // This file keeps the records of archives, from level 8, and shard_sets.go those of their sets.
 //
-// An archive is listed in its volume's record, so gateways, catalogs and backups have it as they have that. What needs it
-// is its readers, its clones, and the units that have shed their blocks to it (shedding.go). It outlives its snapshot once it is ready.
+// An archive is listed in its volume's record, so gateways, catalogs and backups have it as they have that. No unit
+// depends on one. So what needs it is only its readers and its clones, and it outlives its snapshot once it is ready.
 
 // The actions on archives.
 const (
@@ -32,14 +31,10 @@ type ArchiveCommand struct {
 	Create   *NewArchive    `cbor:",omitempty"`
 	Delete   *DeleteArchive `cbor:",omitempty"`
 	Undelete *ArchiveRef    `cbor:",omitempty"`
-	Policy   *ArchivePolicy `cbor:",omitempty"`
-	// Flatten ends the shedding to a base for good, before its volume's blocks are copied back.
-	Flatten *ArchiveRef `cbor:",omitempty"`
 	// The rest are the leader's own.
 	Sets []plan.Change `cbor:",omitempty"`
 	// Ready says that every server has just shown its shards. Verified says that they have all been read again.
-	Ready, Verified *ArchiveRef  `cbor:",omitempty"`
-	Shed            *EndShedding `cbor:",omitempty"`
+	Ready, Verified *ArchiveRef `cbor:",omitempty"`
 	// Failed gives up one that is being encoded, and Expired destroys one whose time in the trash is up.
 	Failed  *FailedArchive `cbor:",omitempty"`
 	Expired *ArchiveRef    `cbor:",omitempty"`
@@ -54,7 +49,6 @@ type NewArchive struct {
 	Snapshot cluster.SnapshotID
 	Code     cluster.Code
 	Key      cluster.Nonce
-	Replaces bool `cbor:",omitempty"`
 	// Sets have only their Servers, Data and Stored.
 	Sets []*cluster.ShardSet
 }
@@ -75,9 +69,6 @@ type FailedArchive struct {
 // ErrNoArchives refuses an archive below level 8.
 var ErrNoArchives = errors.New("archives need level 8: see `causeway upgrade status`, and run `causeway upgrade finish`")
 
-// ErrNoShedding refuses an archive that replaces the copies, or a policy, below cluster.SheddingLevel.
-var ErrNoShedding = errors.New("until `causeway upgrade finish`, an archive cannot take the place of a volume's copies: use `causeway archive create --keep-copies`")
-
 var errArchiveGone = errors.New("that archive has just been deleted, so nothing was done: see `causeway archive list`")
 
 func (t *txn) changeArchives(c *ArchiveCommand) error {
@@ -92,12 +83,6 @@ func (t *txn) changeArchives(c *ArchiveCommand) error {
 		return t.withArchive(*c.Undelete, t.undeleteArchive)
 	case c.Ready != nil:
 		return t.withArchive(*c.Ready, t.readyArchive)
-	case c.Shed != nil:
-		return t.withArchive(c.Shed.ArchiveRef, func(v *volume, a cluster.Archive) error { return t.endShedding(v, a, c.Shed.Rebased) })
-	case c.Policy != nil:
-		return t.setArchivePolicy(c.Policy)
-	case c.Flatten != nil:
-		return t.withArchive(*c.Flatten, t.beginFlattening)
 	case c.Verified != nil:
 		return t.withArchive(*c.Verified, t.noteVerified)
 	case c.Failed != nil:
@@ -120,8 +105,8 @@ func (t *txn) withArchive(ref ArchiveRef, do func(*volume, cluster.Archive) erro
 	return errArchiveGone
 }
 
-// CheckArchive returns why a volume cannot have a new archive, if so. One that replaces the copies may replace a base too.
-func (s *State) CheckArchive(id cluster.VolumeID, replaces bool) error {
+// CheckArchive returns why a volume cannot have a new archive, if so.
+func (s *State) CheckArchive(id cluster.VolumeID) error {
 	v := s.volumes[id]
 	if v == nil || v.Trash != nil {
 		return ErrVolumeGone
@@ -130,9 +115,7 @@ func (s *State) CheckArchive(id cluster.VolumeID, replaces bool) error {
 	switch {
 	case s.Level() < 8:
 		return ErrNoArchives
-	case replaces && s.Level() < cluster.SheddingLevel:
-		return ErrNoShedding
-	case archived && (!replaces || live.Stage != cluster.Shed):
+	case archived:
 		return fmt.Errorf("volume %s already has the archive %s: see `causeway archive list %[1]s`, and delete that one first", v.Name, live.Name())
 	case len(v.Archives) >= cluster.MaxArchives:
 		return fmt.Errorf("volume %s has %d archives in the trash, which is the limit: destroy one with `causeway archive delete %[1]s@%[3]s --now`",
@@ -155,16 +138,13 @@ func (s *State) CheckSets(more int) error {
 }
 
 func (t *txn) createArchive(c *NewArchive) error {
-	if err := errors.Join(t.CheckArchive(c.Volume, c.Replaces), t.CheckSets(len(c.Sets))); err != nil {
+	if err := errors.Join(t.CheckArchive(c.Volume), t.CheckSets(len(c.Sets))); err != nil {
 		return err
 	}
 	v := t.volumes[c.Volume]
 	snapshot, found := v.Snapshots.Ready(c.Snapshot)
 	if !found {
 		return snapshots.ErrGone
-	}
-	if err := v.checkOldest(snapshot); err != nil && c.Replaces {
-		return err
 	}
 	misplaced := func(set *cluster.ShardSet) bool {
 		return set == nil || set.Code() != c.Code || !t.isSpread(set.Servers)
@@ -173,7 +153,7 @@ func (t *txn) createArchive(c *NewArchive) error {
 		return errors.New("the servers or the volume changed while the archive was planned, so nothing was done: run the command again")
 	}
 	a := cluster.Archive{State: cluster.ArchiveEncoding, ArchiveOrigin: cluster.ArchiveOrigin{ID: t.p.LastVolume + 1, Key: c.Key, Volume: v.ID,
-		Code: c.Code, Replaces: c.Replaces, Snapshot: snapshot.ID, SnapshotName: snapshot.Name, Size: snapshot.Size, Wall: snapshot.Wall}}
+		Code: c.Code, Snapshot: snapshot.ID, SnapshotName: snapshot.Name, Size: snapshot.Size, Wall: snapshot.Wall}}
 	for v.hasSnapshotNamed(a.Name()) {
 		a.ID++
 	}
@@ -209,9 +189,6 @@ func (t *txn) readyArchive(v *volume, a cluster.Archive) error {
 		return nil
 	}
 	a.State, a.Verified = cluster.ArchiveReady, t.cmd.Stamp.Wall
-	if a.Replaces {
-		a = t.setStage(v, a, cluster.Shedding)
-	}
 	v.setArchive(a)
 	t.noteClones(v.ID)
 	t.decideArchive(v, a, ActionArchive, fact.Fact{Kind: fact.ArchiveReady})
@@ -236,7 +213,7 @@ func (t *txn) failArchive(v *volume, a cluster.Archive, reason string) error {
 }
 
 func (t *txn) deleteArchive(v *volume, a cluster.Archive, now bool) error {
-	if err := cmp.Or(t.guardBase(v, a), t.guardArchive(v, a)); err != nil {
+	if err := t.guardArchive(v, a); err != nil {
 		return err
 	}
 	switch {
@@ -257,7 +234,7 @@ func (t *txn) undeleteArchive(v *volume, a cluster.Archive) error {
 	if a.Trashed == 0 {
 		return nil
 	}
-	if live, archived := v.LiveArchive(); archived && (a.Stage != cluster.Released || !live.IsBase()) { // a replaced one may come back beside it
+	if live, archived := v.LiveArchive(); archived {
 		return fmt.Errorf("volume %s now has the archive %s: delete that one first", v.Name, live.Name())
 	}
 	a.Trashed, a.Until = 0, 0
@@ -267,10 +244,7 @@ func (t *txn) undeleteArchive(v *volume, a cluster.Archive) error {
 }
 
 // ArchiveExpires reports whether time alone may destroy an archive. As with a volume, it may not if a restore has found it in the trash.
-// Nor may it while a copy may need it.
-func (s *State) ArchiveExpires(a cluster.Archive) bool {
-	return a.Trashed > s.p.Restored && s.guardBase(s.volumes[a.Volume], a) == nil
-}
+func (s *State) ArchiveExpires(a cluster.Archive) bool { return a.Trashed > s.p.Restored }
 
 func (t *txn) expireArchive(v *volume, a cluster.Archive) error {
 	if t.ArchiveExpires(a) && t.p.Clock.Now >= a.Until && len(t.ArchiveClones(a)) == 0 {
@@ -319,10 +293,6 @@ func (s *State) guardArchives(v *volume, harms func(cluster.SnapshotID) bool) er
 			return fmt.Errorf("snapshot %s@%s is being archived, so nothing was done: wait until `causeway archive list %[1]s` shows it ready, "+
 				"or give that up with `causeway archive delete %[1]s`", v.Name, a.SnapshotName)
 		}
-		if a.Stage == cluster.Shedding && harms(a.Snapshot) {
-			return fmt.Errorf("snapshot %s@%s is being archived, so nothing was done: wait until `causeway archive list %[1]s` shows "+
-				"that its copies are shed, or stop that with `causeway volume flatten %[1]s`", v.Name, a.SnapshotName)
-		}
 	}
 	return nil
 }
@@ -349,7 +319,7 @@ func (v *volume) checkSnapshotName(name string) error {
 func (s *State) pins(v *volume) map[cluster.SnapshotID][]string {
 	pins := s.Clones(v.ID)
 	for _, a := range v.Archives {
-		if a.Pins() {
+		if a.State == cluster.ArchiveEncoding {
 			pins[a.Snapshot] = append(pins[a.Snapshot], a.Name())
 		}
 	}

@@ -22,8 +22,6 @@ const ActionFlatten Action = "flatten-volume"
 type Flattened struct {
 	Volume cluster.VolumeID
 	Since  cluster.Epoch
-	// Base, from level 9, is set if each had first been closed to that archive and to all before it.
-	Base cluster.VolumeID `cbor:",omitempty"`
 }
 
 // Clones returns the names of a volume's clones, by snapshot.
@@ -103,11 +101,6 @@ func (t *txn) flattened(c *Flattened) error {
 		return ErrVolumeGone
 	}
 	t.result.Volume = v.Volume
-	if c.Base != 0 {
-		if err := t.releaseBases(v, c); err != nil {
-			return err
-		}
-	}
 	parent := v.Parent
 	if parent == (cluster.Parent{}) {
 		return nil

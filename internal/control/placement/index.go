@@ -115,7 +115,7 @@ func (x *index) count(u *Unit, by int) {
 		sv := &x.servers[id]
 		sv.Copies += by
 		sv.Surplus -= by
-		sv.Bytes += int64(by) * (u.promised - u.shed)
+		sv.Bytes += int64(by) * u.promised
 		sv.held.count(u, by)
 		for _, other := range holders {
 			if other == id {
@@ -128,12 +128,12 @@ func (x *index) count(u *Unit, by int) {
 	}
 }
 
-// promise brings the units of a volume, which are all in the index, up to date with its size and its base.
+// promise brings the units of a volume that has grown, which are all in the index, up to date with its size.
 func (x *index) promise(v *volume) {
 	for i, u := range v.Records {
-		if promised, shed := v.Layout().Below(i, v.Size), v.shedBytes(i); promised != u.promised || shed != u.shed {
+		if promised := v.Layout().Below(i, v.Size); promised != u.promised {
 			x.count(u, -1)
-			u.promised, u.shed = promised, shed
+			u.promised = promised
 			x.count(u, 1)
 		}
 	}

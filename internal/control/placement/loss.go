@@ -139,9 +139,7 @@ func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 		default:
 			loss.Kind = fact.RisksEverything
 		}
-		if asked && s.lacksBase(h) {
-			loss = fact.Fact{Kind: fact.RisksLostBase, Cause: new(loss)}
-		} else if asked && !h.Empty && h.Base.Key == 0 && s.needsFormerParent(u, server, h) && !s.isReadable(s.Volume(id.Volume()).Flattened.From) {
+		if asked && !h.Empty && s.needsFormerParent(u, server, h) && !s.isReadable(s.Volume(id.Volume()).Flattened.From) {
 			loss = fact.Fact{Kind: fact.RisksLostParent, Cause: new(loss)}
 		}
 		risks = append(risks, s.risk(u, loss))
@@ -225,7 +223,6 @@ func (t *txn) accept(a *Accept) error {
 	}
 	t.doubtSnapshots(volumes, a)
 	t.rejoinParents(a, n.ID)
-	t.rejoinBases(a.Copies)
 	held := map[cluster.UnitID]wire.Holding{}
 	for _, h := range a.Copies {
 		held[h.Unit] = h

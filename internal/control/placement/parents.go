@@ -28,7 +28,7 @@ func (s *State) isReadable(p cluster.Parent) bool {
 func (t *txn) rejoinParents(a *Accept, server cluster.NodeID) {
 	for _, h := range a.Copies {
 		u, v := t.Unit(h.Unit), t.volumes[h.Unit.Volume()]
-		if u == nil || h.Base.Key != 0 || !t.needsFormerParent(u, server, h) {
+		if u == nil || !t.needsFormerParent(u, server, h) {
 			continue
 		}
 		from := v.Flattened.From

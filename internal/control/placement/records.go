@@ -74,8 +74,8 @@ type Unit struct {
 	StandIns []cluster.NodeID `cbor:",omitempty"`
 	// SparedRollback is the epoch of a rollback that the unit's record leaves out, since a copy that had missed it was brought back.
 	SparedRollback cluster.Epoch `cbor:",omitempty" json:",omitempty"`
-	// promised is derived from the volume's size, and shed, which is part of it, from its base.
-	promised, shed int64
+	// promised is derived from the volume's size.
+	promised int64
 }
 
 // Promised returns how many of its volume's bytes the unit has.

@@ -26,9 +26,6 @@ func (r *restoration) passArchives(disks []Inventory) {
 		for _, h := range in.Shards {
 			r.p.LastVolume = max(r.p.LastVolume, h.Ref.Unit.Volume())
 		}
-		for _, h := range in.Holdings {
-			r.p.LastVolume = max(r.p.LastVolume, h.Base.Highest)
-		}
 		for i := 0; in.Catalog != nil && i < len(in.Catalog.Volumes); i++ {
 			for _, a := range in.Catalog.Volumes[i].Archives {
 				r.p.LastVolume = max(r.p.LastVolume, a.ID)
@@ -104,7 +101,7 @@ func (r *restoration) restoreArchive(v *volume, a cluster.Archive, backup *State
 	if cloned {
 		a.Trashed, a.Until = 0, 0
 	}
-	v.setArchive(r.restoreStage(v, a))
+	v.setArchive(a)
 }
 
 func (r *restoration) restoreSet(a cluster.Archive, id cluster.SetID, backup *State, held map[cluster.UnitID][]heldShard) *cluster.ShardSet {

@@ -18,7 +18,6 @@ func (f *fixture) changeEverything() cluster.Volume {
 	f.must(f.start("s5", "r3"))
 	f.must(Command{SetCopies: &SetCopies{Name: "v", Copies: 3}})
 	f.must(Command{SetLimit: &SetLimit{Name: "v", Limit: cluster.Limit{IOPS: 100}}})
-	f.must(Command{Archive: &ArchiveCommand{Policy: &ArchivePolicy{Volume: before.ID, After: LeastArchiveAfter}}})
 	swap := &txn{State: f.State, cmd: &Command{format: Format}}
 	swap.takeBack(f.volumes[before.ID])
 	v := f.volumes[before.ID]

@@ -31,7 +31,7 @@ func (t *txn) date(v *volume, action Action) {
 		}
 	case ActionAccess:
 		v.Dates.Listed = now
-	case ActionTrash, ActionRename, ActionCopies, ActionLimit, ActionArchivePolicy:
+	case ActionTrash, ActionRename, ActionCopies, ActionLimit:
 		v.Dates.Defined = now
 	case ActionShare, ActionUndelete:
 		v.Dates.Defined = now
@@ -131,7 +131,7 @@ func (r *restoration) takeMissed(v *volume, d wire.Described, missed cluster.Uns
 		}
 		r.redefined[v.ID] = d.Name != v.Name || d.Shared != v.Shared || v.Trash != nil
 		v.Name, v.Shared, v.Copies, v.Dates.Defined = d.Name, d.Shared, d.Copies, r.p.Restored
-		v.Limits, v.ArchiveAfter = d.Limits, d.ArchiveAfter
+		v.Limits = d.Limits
 		r.describeTrash(v, d)
 	}
 	if missed.Has(d.Dates.Listed) {

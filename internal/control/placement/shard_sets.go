@@ -137,9 +137,8 @@ func (t *txn) changeSet(c *plan.Change) {
 	set, v := new(*old), t.volumes[t.shards.volumeOf[c.Set.Archive()]]
 	encoded := !old.Encoded() && len(c.Digests) == len(set.Servers)
 	checked := c.Checked && old.Encoded() && !old.Checked
-	shed := c.Shed && old.Checked && !old.Shed
 	moves := t.changeMoves(set, c)
-	if !encoded && !checked && !shed && len(moves) == 0 {
+	if !encoded && !checked && len(moves) == 0 {
 		return
 	}
 	if encoded {
@@ -149,7 +148,7 @@ func (t *txn) changeSet(c *plan.Change) {
 		set.Moved = t.epoch().epoch
 		t.p.Clock.LastMoved = set.Moved
 	}
-	set.Checked, set.Shed = set.Checked || checked, set.Shed || shed
+	set.Checked = set.Checked || checked
 	t.putSet(set, v.ID)
 	if len(moves) == 0 {
 		t.close()
@@ -302,9 +301,6 @@ func (s *State) checkArchives() error {
 		for _, a := range v.Archives {
 			if a.Volume != v.ID || a.ID > s.p.LastVolume || !slices.Contains(cluster.Codes, a.Code) || len(s.SetsOf(a.ID)) != a.Sets() {
 				return fmt.Errorf("archive %d is malformed", a.ID)
-			}
-			if a.IsBase() && !a.Readable() || a.Stage != cluster.Unshed && !a.Replaces {
-				return fmt.Errorf("archive %d cannot be at its stage", a.ID)
 			}
 			for i, set := range s.SetsOf(a.ID) {
 				stranger := func(id cluster.NodeID) bool { return !s.isServer(id) }

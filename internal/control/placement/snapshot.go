@@ -77,7 +77,7 @@ func (s *State) derive() {
 	for _, v := range s.p.Volumes {
 		s.enter(v)
 		for i, u := range v.Records {
-			u.promised, u.shed = v.Layout().Below(i, v.Size), v.shedBytes(i)
+			u.promised = v.Layout().Below(i, v.Size)
 			s.index.count(u, 1)
 		}
 	}

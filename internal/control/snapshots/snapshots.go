@@ -39,8 +39,6 @@ type Request struct {
 	Due int64 `cbor:",omitempty"`
 	// OnlySpare keeps it out of the space that the schedule and backups need. It is for those who may not delete one.
 	OnlySpare bool `cbor:",omitempty"`
-	// ForArchive is as in the Snapshot.
-	ForArchive bool `cbor:",omitempty" json:",omitempty"`
 }
 
 // Ready grants a Request.
@@ -146,7 +144,7 @@ func (s *Set) ready(r *Ready, e Entry) (fact.Fact, error) {
 		return fact.Fact{}, ErrOvertaken
 	}
 	p.State, p.Name, p.Periods, p.Taken, p.Wall = cluster.SnapshotReady, r.Name, r.Periods, e.Now, e.Wall
-	p.Dated, p.ForArchive = e.date(), r.ForArchive
+	p.Dated = e.date()
 	if r.Lock > 0 {
 		p.LockedUntil = e.Now + r.Lock
 	}

@@ -11,7 +11,6 @@ import (
 //
 // A Fill covers such blocks in layer 0 with what they already read as. So it changes no read, of any snapshot, and may be
 // repeated or come late. Nothing uncovers a block of layer 0 again, so a unit that has been filled whole needs its parent no more.
-// Only shedding does, and bases.go has the rules for that.
 
 // Inherited returns the parent's blocks among those that a request touches, within one chunk.
 func (r *Replica) Inherited(q *Request) store.Mask { return r.local.inheritedIn(q) }
@@ -50,11 +49,8 @@ func (c *clients) fill(q *Request) {
 	c.awaitCommit(q)
 }
 
-// fillOps passes over lost chunks, since those may have been written. It passes over all if the holes no longer show what the data is from.
+// fillOps passes over lost chunks, since those may have been written.
 func (l *local) fillOps(q *Request) (ops []store.Op) {
-	if q.IO.FilledFrom() != l.layers.Base.Key {
-		return nil
-	}
 	for from, to := q.Range(); from < to; {
 		start := from - from%cluster.ChunkSize
 		blocks := l.inherited(cluster.Bottom, from, min(to, start+cluster.ChunkSize))

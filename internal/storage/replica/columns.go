@@ -55,8 +55,7 @@ func (l *Learner) BeginRealigning(waiter any) wire.Code {
 			l.f.send(&wire.Apply{Op: wire.ApplyZero, Offset: op.Offset, Length: op.Length}, buf.Buf{}, l.p.local.submitted, nil)
 		}
 	}
-	table = table.WithBaseOf(l.p.local.layers) // it is about to lose the chunks that were shed
-	l.ownTable, l.shedTable = &table, table
+	l.ownTable = &table
 	l.sendTable(table, waiter)
 	return wire.OK
 }

@@ -26,9 +26,6 @@ func Mixed(s interface {
 
 // claimable returns one of the primary's tables, or the learner's own, as the learner may have it before its catch-up point.
 func (l *Learner) claimable(table cluster.LayerTable) *cluster.LayerTable {
-	if table.Base.Key == 0 { // the primary's is a copy from before the shedding, so its table would make zeros of what the learner has shed
-		table = table.WithBaseOf(l.shedTable)
-	}
 	if !l.mixed {
 		return &table
 	}

@@ -66,8 +66,6 @@ type Result struct {
 	Sessions wire.Sessions
 	// Extents answer a wire.Map.
 	Extents []wire.Extent
-	// Base is set if the answer leaves some blocks to the archive with that key.
-	Base cluster.Nonce
 	// Record goes with wire.Stale.
 	Record *wire.Signed
 	// Duplicate is set for a write that had already taken effect, and Alone for one that was acknowledged by the only current copy.

@@ -43,8 +43,7 @@ func (u *unit) markDirty(extents []wire.Extent, at int64, since, until cluster.S
 					to += cluster.BlockSize
 				}
 			}
-			shedSince := since == 0 && e.Base != 0 // what was shed had been written since the unit's beginning
-			e.Length, e.Dirty = min(to, end)-at, dirty || shedSince
+			e.Length, e.Dirty = min(to, end)-at, dirty
 			marked, at = wire.AppendExtent(marked, e), at+e.Length
 		}
 	}

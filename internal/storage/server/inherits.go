@@ -8,11 +8,6 @@ import (
 
 // inherits reports whether a copy leaves any block to a parent.
 func (s *Server) inherits(id cluster.UnitID) bool {
-	return s.store.Layers(id).Base.Key == 0 && s.hasInheritedHoles(id)
-}
-
-// hasInheritedHoles reports whether it leaves any to a parent or a base.
-func (s *Server) hasInheritedHoles(id cluster.UnitID) bool {
 	end := s.store.Layers(id).Inherited
 	first, err := s.firstInherited(id, 0, end, 0)
 	return err == nil && first < end

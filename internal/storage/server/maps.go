@@ -26,7 +26,7 @@ func (u *unit) startMap(q *request) {
 			s.maps.Release(1)
 		}
 		u.do(func(r *replica.Replica) {
-			q.Extents, q.Base = extents, wire.BaseOf(extents)
+			q.Extents = extents
 			r.ReadDone(&q.Request, readCode(err))
 		})
 	})
@@ -35,15 +35,11 @@ func (u *unit) startMap(q *request) {
 // extents maps a prefix of a range.
 func (u *unit) extents(snapshot cluster.SnapshotID, from, to int64) ([]wire.Extent, error) {
 	var extents []wire.Extent
-	table := u.s.store.Layers(u.id)
 	add := func(end int64, e wire.Extent) {
-		if e.Inherited {
-			e.Base = table.Base.Key
-		}
 		e.Length = min(end, to) - from
 		extents, from = wire.AppendExtent(extents, e), from+e.Length
 	}
-	parentEnd := table.Inherited
+	parentEnd := u.s.store.Layers(u.id).Inherited
 	for steps := 0; from < to && steps < mapSteps && len(extents) < wire.MapExtents; {
 		chunk := from / cluster.ChunkSize
 		covered, next, err := u.s.store.Written(u.id, 0, snapshot, chunk)

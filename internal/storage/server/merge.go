@@ -143,22 +143,16 @@ func (u *unit) mergeInTurn(chunks []int64, checked bool) (read int, _ error) {
 		return 0, err
 	}
 	defer endTurn()
-	release, err := u.holdChunks(chunks)
-	defer release()
+	var hold *replica.Hold
+	defer u.do(func(r *replica.Replica) { r.Release(hold) })
+	err = u.await(u.s.ctx, func(r *replica.Replica, waiter any) wire.Code {
+		hold = r.HoldToMerge(chunks[0], chunks[len(chunks)-1], waiter)
+		return wire.OK
+	})
 	if err != nil {
 		return 0, err
 	}
 	return u.mergeHeld(chunks, checked)
-}
-
-// holdChunks excludes all other work from the first of some chunks to the last. The caller releases them even after an error.
-func (u *unit) holdChunks(chunks []int64) (release func(), _ error) {
-	var hold *replica.Hold
-	err := u.await(u.s.ctx, func(r *replica.Replica, waiter any) wire.Code {
-		hold = r.HoldToMerge(chunks[0], chunks[len(chunks)-1], waiter)
-		return wire.OK
-	})
-	return func() { u.do(func(r *replica.Replica) { r.Release(hold) }) }, err
 }
 
 // awaitSpaceToMerge fails if a chunk's merge copies blocks for which some copy has no space. Where a disk is full,

@@ -142,8 +142,7 @@ func (u *unit) haveBlocks(q *request, blocks buf.Buf) {
 		blocks.Release()
 	}
 	if inherited := u.replica.Inherited(&q.Request); q.call != nil && !inherited.Empty() {
-		q.Base = u.replica.Layers().Base.Key
-		overlay := wire.OverlayOf(&q.IO, q.read.B, q.Base, func(offset int64) bool { return inherited.Has(store.BlockIn(offset)) })
+		overlay := wire.OverlayOf(&q.IO, q.read.B, func(offset int64) bool { return inherited.Has(store.BlockIn(offset)) })
 		q.read.Release()
 		q.read = buf.Buf{B: overlay}
 	}

@@ -81,9 +81,6 @@ func (s *Server) noteSize(bytes int64) {
 func (s *Server) answer(u *unit, q *request) {
 	var space [wire.TimedSize + 1 + len(q.Sessions)*wire.SessionSize + wire.TrailerSize]byte
 	header, body := space[:0], buf.Buf{}
-	if q.Code == wire.OK && q.Base != 0 && !q.IO.ReadsBases {
-		q.Code = wire.NeedsParent
-	}
 	if q.Code == wire.OK && q.IO.Scheduled {
 		timed := u.timed(q)
 		header = timed.Append(header)
@@ -95,8 +92,6 @@ func (s *Server) answer(u *unit, q *request) {
 	switch {
 	case q.Code == wire.OK && missed && !q.IO.Op.Writes(), q.Code == wire.Rejudge:
 		q.Code, header = wire.Rejudge, wire.Marshal(news)
-	case q.Code == wire.NeedsParent:
-		header = wire.AppendBase(header, q.Base)
 	case q.Code == wire.Stale:
 		header = wire.Marshal(q.Record)
 	case q.Code == wire.Displaced && q.NeverLanded:

@@ -175,15 +175,11 @@ func (s *Server) answerInherits(_ context.Context, _ cluster.Identity, q wire.Fl
 	if u == nil {
 		return 0, wire.Busy
 	}
-	rec := u.record()
-	end := min(q.To, max(rec.Inherited, s.store.Layers(q.Unit).Inherited)) // a unit that had nothing to shed has no base
-	switch first, err := s.firstInherited(q.Unit, q.From, end, rec.LostEnd()); {
-	case err != nil:
+	first, err := s.firstInherited(q.Unit, q.From, q.To, u.record().LostEnd())
+	if err != nil {
 		return 0, wire.Invalid
-	case first < end:
-		return first, wire.OK
 	}
-	return q.To, wire.OK
+	return first, wire.OK
 }
 
 // commit is the waiter of a replica.Committed. Nobody need wait for it.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
-	"math"
 	"slices"
 
 	"causeway/internal/base/crc"
@@ -152,11 +151,6 @@ func appendLayers(b []byte, t cluster.LayerTable) []byte {
 	return b
 }
 
-// appendBase follows appendLayers, from format 6, for a table that has one. Only level 9 makes such a table.
-func appendBase(b []byte, base cluster.Base) []byte {
-	return appendNumbers(b, uint64(base.Key), uint64(base.Highest), bit(base.Open))
-}
-
 // decoder reads what the append functions wrote. After a mistake it returns zeros.
 type decoder struct {
 	rest []byte
@@ -240,10 +234,6 @@ func (d *decoder) layers() cluster.LayerTable {
 	}
 	d.require(t.Valid())
 	return t
-}
-
-func (d *decoder) base() cluster.Base {
-	return cluster.Base{Key: cluster.Nonce(d.number()), Highest: cluster.VolumeID(d.atMost(math.MaxUint32)), Open: d.bit()}
 }
 
 // marksInto completes a table that has just been read.

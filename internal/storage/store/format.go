@@ -7,7 +7,7 @@ import (
 
 // formats has the format that each supported level allows. Whatever a later format
 // adds may be written only once the committer's manifest has that version.
-var formats = map[cluster.Level]uint32{6: 4, 7: 5, 8: 5, 9: 6}
+var formats = map[cluster.Level]uint32{6: 4, 7: 5, 8: 5, 9: 5}
 
 // runsFormat is the first in which blank chunks are saved as runs, and are copied without taking a slot.
 const runsFormat = 5

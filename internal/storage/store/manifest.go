@@ -16,9 +16,9 @@ const (
 	// FormatVersion is the newest version of a store's directory. Version 2 added
 	// missing blocks to the index. Version 3 added the journal's filler, the manifest's phase, the mark
 	// of a lost block and the checksums of missing ones. Version 4 added layers.
-	// Version 5 added runs to the index, and to the journal a SetChunk that takes no slot. Version 6 added a base to the layer table.
+	// Version 5 added runs to the index, and to the journal a SetChunk that takes no slot.
 	// A store is raised with the cluster's level: see format.go.
-	FormatVersion = 6
+	FormatVersion = 5
 
 	indexPrefix = "index-"
 	// An index file is frames: a length, a checksum that goes on from the last frame's, and whole items.

@@ -204,7 +204,7 @@ func (r *record) size() int {
 		fields += perTerm * len(*r.Terms)
 	}
 	if r.Layers != nil {
-		fields += perLayer * (len(r.Layers.Layers) + 1 + int(bit(r.Layers.Base != cluster.Base{})))
+		fields += perLayer * (len(r.Layers.Layers) + 1)
 	}
 	if r.PendingReplicas != nil {
 		fields += allPendingReplicas
@@ -236,7 +236,6 @@ const (
 	redirectedFlag
 	slotlessFlag
 	tableFencedFlag
-	baseFlag // the layer table's
 	allFlags = 1<<iota - 1
 )
 
@@ -245,15 +244,13 @@ func (r *record) appendTo(b []byte) []byte {
 	tableWritten := r.Writers != nil && r.Writers.Written != 0
 	tableFenced := r.Writers != nil && r.Writers.Fenced != nil
 	zeroed := r.Kind == SetChunk && !r.Zeroed.Empty()
-	based := r.Layers != nil && r.Layers.Base != cluster.Base{}
 	b = appendNumbers(b, uint64(r.Kind), uint64(r.Unit), uint64(r.Offset), uint64(r.Length), uint64(r.Version),
 		uint64(r.Head.Epoch), r.Head.Seq,
 		uint64(r.Writer.Generation), r.Writer.Seq, r.Writer.LowWater, bit(r.Writer.Shared),
 		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag|
 			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag|bit(len(r.Proofs) > 0)*proofsFlag|bit(r.Writer.Mark != 0)*markFlag|bit(tableMarks)*tableMarksFlag|
 			bit(tableWritten)*tableWrittenFlag|bit(r.Layers != nil)*layersFlag|bit(r.Leaves != Holes)*leavesFlag|bit(zeroed)*zeroedFlag|
-			bit(r.PendingReplicas != nil)*pendingReplicasFlag|bit(r.redirected)*redirectedFlag|bit(r.slotless)*slotlessFlag|bit(tableFenced)*tableFencedFlag|
-			bit(based)*baseFlag)
+			bit(r.PendingReplicas != nil)*pendingReplicasFlag|bit(r.redirected)*redirectedFlag|bit(r.slotless)*slotlessFlag|bit(tableFenced)*tableFencedFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
 	}
@@ -271,9 +268,6 @@ func (r *record) appendTo(b []byte) []byte {
 	}
 	if r.Layers != nil {
 		b = appendLayers(b, *r.Layers)
-	}
-	if based {
-		b = appendBase(b, r.Layers.Base)
 	}
 	if r.Leaves != Holes {
 		b = appendNumbers(b, uint64(r.Leaves))
@@ -351,9 +345,6 @@ func (d *decoder) record() *record {
 	}
 	if flags&layersFlag != 0 {
 		r.Layers = new(d.layers())
-		if flags&baseFlag != 0 {
-			r.Layers.Base = d.base()
-		}
 	}
 	if flags&leavesFlag != 0 {
 		r.Leaves = Remains(d.atMost(uint64(Lost)))

@@ -124,8 +124,6 @@ const (
 	pendingReplicasItem
 	// fencedItem has the numbers of fenced writers, if they are kept.
 	fencedItem
-	// basedLayersItem is a layersItem with a base.
-	basedLayersItem
 )
 
 // The flags on an entry's index say which masks follow: that of its stored blocks, and that of its zeroed ones.
@@ -164,9 +162,7 @@ func (s snapshot) items() iter.Seq[[]byte] {
 			if len(u.pendingReplicas.Servers) > 0 {
 				b = appendPendingReplicas(appendNumbers(b, pendingReplicasItem, uint64(u.id)), u.pendingReplicas)
 			}
-			if u.layers != nil && u.layers.Base != (cluster.Base{}) {
-				b = appendBase(appendLayers(appendNumbers(b, basedLayersItem, uint64(u.id)), *u.layers), u.layers.Base)
-			} else if u.layers != nil {
+			if u.layers != nil {
 				b = appendLayers(appendNumbers(b, layersItem, uint64(u.id)), *u.layers)
 			}
 			if u.missing != nil && u.fate == amended {
@@ -309,7 +305,7 @@ func (x *index) load(items []byte) error {
 	d := decoder{rest: items}
 	ignore := func(slot) {}
 	for d.more() {
-		switch kind, id := d.atMost(basedLayersItem), cluster.UnitID(d.number()); kind {
+		switch kind, id := d.atMost(fencedItem), cluster.UnitID(d.number()); kind {
 		case unitItem:
 			f, head, table := fate(d.atMost(uint64(removed))), d.head(), d.table()
 			if f != amended {
@@ -350,12 +346,8 @@ func (x *index) load(items []byte) error {
 			x.touch(id).writers.Written = cluster.Generation(d.number())
 		case termsItem:
 			x.touch(id).terms = d.terms()
-		case layersItem, basedLayersItem:
-			table := d.layers()
-			if kind == basedLayersItem {
-				table.Base = d.base()
-			}
-			x.touch(id).setLayers(table)
+		case layersItem:
+			x.touch(id).setLayers(d.layers())
 		case pendingReplicasItem:
 			x.touch(id).pendingReplicas = d.pendingReplicas()
 		case recentItem:

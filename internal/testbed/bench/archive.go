@@ -26,8 +26,6 @@ type ArchiveConfig struct {
 	Measured func(Figure)
 }
 
-const onCopies = "copies"
-
 // ArchiveRows returns the names of the rows that Archive can run, in their order.
 func ArchiveRows() (names []string) {
 	for _, r := range archiveRows() {
@@ -36,7 +34,7 @@ func ArchiveRows() (names []string) {
 	return names
 }
 
-// archiveLab has a film that has shed its copies, and another volume that is being edited. That has the snapshot onCopies.
+// archiveLab has an archived film, and another volume that is being edited.
 type archiveLab struct {
 	wide
 	film, edited load.Client
@@ -67,9 +65,6 @@ func Archive(ctx context.Context, config ArchiveConfig) (figures []Figure, err e
 		return nil, err
 	}
 	l.film, l.edited = owners[0], owners[1]
-	if _, err := l.Admin.CreateSnapshot(ctx, admin.NewSnapshot{Volume: l.edited.Volume.Name(), Name: onCopies}); err != nil {
-		return nil, err
-	}
 	if err := l.encode(ctx); err != nil {
 		return nil, err
 	}
@@ -87,7 +82,7 @@ func Archive(ctx context.Context, config ArchiveConfig) (figures []Figure, err e
 			}
 		}
 	}
-	return figures, l.Verify(ctx, []load.Client{l.film, l.edited})
+	return figures, l.Verify(ctx, []load.Client{l.film.Reading(l.archive.Name), l.edited})
 }
 
 func (l *archiveLab) play(ctx context.Context, row archiveRow, runs int) ([]Figure, error) {
@@ -108,26 +103,22 @@ func (l *archiveLab) play(ctx context.Context, row archiveRow, runs int) ([]Figu
 	return figures, nil
 }
 
-// encode has the film shed its copies to a new archive.
+// encode makes the film's archive, in place of any that it has.
 func (l *archiveLab) encode(ctx context.Context) (err error) {
-	if l.archive, err = l.Admin.CreateArchive(ctx, admin.NewArchive{Volume: l.film.Volume.Name()}); err != nil {
+	volume := l.film.Volume.Name()
+	if l.archive.Name != "" {
+		if _, err := l.Admin.DeleteArchive(ctx, admin.ArchiveRef{Volume: volume}, true); err != nil {
+			return err
+		}
+	}
+	if l.archive, err = l.Admin.CreateArchive(ctx, admin.NewArchive{Volume: volume, KeepCopies: true}); err != nil {
 		return err
 	}
 	return l.awaitWhole(ctx)
 }
 
-// flatten undoes that.
-func (l *archiveLab) flatten(ctx context.Context) error {
-	volume := l.film.Volume.Name()
-	if _, err := l.Admin.FlattenVolume(ctx, volume, func(admin.Flattening) {}); err != nil {
-		return err
-	}
-	_, err := l.Admin.DeleteArchive(ctx, admin.ArchiveRef{Volume: volume}, true)
-	return err
-}
-
 func (l *archiveLab) awaitWhole(ctx context.Context) error {
-	return l.awaitArchive(ctx, func(a admin.Archive) bool { return a.Copies == admin.CopiesShed && a.Spare == cluster.Parity })
+	return l.awaitArchive(ctx, func(a admin.Archive) bool { return a.State == admin.ArchiveReady && a.Spare == cluster.Parity })
 }
 
 func (l *archiveLab) awaitArchive(ctx context.Context, is func(admin.Archive) bool) error {

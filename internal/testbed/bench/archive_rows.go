@@ -45,22 +45,21 @@ func archiveRows() []archiveRow {
 	}
 }
 
-// readers has each gateway read a snapshot.
-func (l *archiveLab) readers(of load.Client, snapshot string) (clients []load.Client) {
+// readers has each gateway read an export of the film.
+func (l *archiveLab) readers(snapshot string) (clients []load.Client) {
 	for i := range l.Gateways {
-		clients = append(clients, l.Client(i, of.Volume, load.Workload{}).Reading(snapshot))
+		clients = append(clients, l.Client(i, l.film.Volume, load.Workload{}).Reading(snapshot))
 	}
 	return clients
 }
 
-// besideCopies reads the film and the other volume from the disks, in turns.
+// besideCopies reads the archive and its snapshot from the disks, in turns.
 func besideCopies(what ioLoad) archiveRun {
 	return func(l *archiveLab, ctx context.Context) ([]float64, error) {
 		var rates [2][]float64
-		readers := [2][]load.Client{l.readers(l.film, l.archive.Snapshot), l.readers(l.edited, onCopies)}
 		for turn := range rates {
 			i := (turn + l.run) % len(rates)
-			r, _, _, err := l.measureCold(ctx, what.name, what.clients(readers[i]))
+			r, _, _, err := l.measureCold(ctx, what.name, what.clients(l.readers([]string{l.archive.Name, l.archive.Snapshot}[i])))
 			if err != nil {
 				return nil, err
 			}
@@ -82,7 +81,7 @@ func playThrough(victim func(lab.Node) string, strike, mend func(*lab.Lab, strin
 			return nil, err
 		}
 		var films []load.Client
-		for _, c := range l.readers(l.film, l.archive.Snapshot) {
+		for _, c := range l.readers(l.archive.Name) {
 			c.Workload = load.Workload{Mix: []load.Class{{Op: load.Read, Weight: 1, Size: frameSize}}, Depth: 4, Rate: frameRate, Steady: true}
 			films = append(films, slices.Repeat([]load.Client{c}, filmsAGateway)...)
 		}
@@ -134,12 +133,8 @@ func besideEditors(upkeep func(*archiveLab, context.Context, func()) (float64, e
 	}
 }
 
-// timeEncoding counts the film's bytes, over its encoding, its comparison and its shedding.
-func (l *archiveLab) timeEncoding(ctx context.Context, begin func()) (float64, error) {
-	if err := l.flatten(ctx); err != nil {
-		return 0, err
-	}
-	begin()
+// timeEncoding counts the film's bytes, over its encoding and its comparison.
+func (l *archiveLab) timeEncoding(ctx context.Context, _ func()) (float64, error) {
 	began := time.Now()
 	err := l.encode(ctx)
 	return float64(l.archive.Data) / mib / time.Since(began).Seconds(), err

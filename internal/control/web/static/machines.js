@@ -24,7 +24,6 @@ export const capacity = {
       tile("Promised to volumes", `${bytes(c.promised_bytes)} · ${percent(c.promised_bytes, c.capacity_bytes)}`),
       tile("The loss of a rack", c.rack_loss_fits ? "would fit" : "may not fit", !c.rack_loss_fits && "warn"),
       c.archives > 0 && tile(`In ${count(c.archives, "archive")}`, bytes(c.archive_bytes ?? 0)),
-      c.archive_saved_bytes > 0 && tile("Saved by archives", bytes(c.archive_saved_bytes)),
       tile("Snapshots", number(c.snapshots)),
       tile("Volumes in the trash", number(c.trashed_volumes)));
     fill($("racks"), table(["Rack", "#Servers", "Used", "#Stored", "#Spare", "Its loss"],

@@ -29,9 +29,7 @@ function archive(a) {
   if (!a) return el("span.dim", "none");
   if (a.state !== "ready") return badge(a.state === "failed" ? "bad" : "warn", a.state);
   if (a.unreadable_sets > 0) return badge("bad", "unreadable");
-  const saved = a.freed_bytes - a.stored_bytes;
-  return [badge(a.spare === 3 ? "good" : "warn", `survives ${count(Math.max(a.spare, 0), "lost disk")}`),
-    a.copies !== "kept" && el("span.dim", a.copies === "shed" && saved > 0 ? ` saves ${bytes(saved)}` : ` ${a.copies}`)];
+  return badge(a.spare === 3 ? "good" : "warn", `survives ${count(Math.max(a.spare, 0), "lost disk")}`);
 }
 
 export const volumes = {

@@ -83,6 +83,7 @@ func TestWhatCannotBeArchivedIsRefusedBeforeAnythingChanges(t *testing.T) {
 			f.ExpectRefusal(err, words)
 		}
 		plain := admin.NewArchive{Volume: "v", KeepCopies: true}
+		refused(admin.NewArchive{Volume: "v"}, "--keep-copies")
 		refused(admin.NewArchive{Volume: "w", KeepCopies: true}, "no volume")
 		refused(admin.NewArchive{Volume: "v", KeepCopies: true, Snapshot: "x"}, "no snapshot")
 		refused(admin.NewArchive{Volume: "v", KeepCopies: true, Code: "4+2"}, "no code")
@@ -107,17 +108,6 @@ func TestWhatCannotBeArchivedIsRefusedBeforeAnythingChanges(t *testing.T) {
 		f.ExpectRefusal(err, "is an archive")
 		f.clone("c")
 		refused(admin.NewArchive{Volume: "c", KeepCopies: true}, "flatten")
-	})
-}
-
-func TestAnArchiveKeepsTheCopiesUntilTheUpgradeIsFinished(t *testing.T) {
-	tell(t, tight.AtLevel(cluster.OldestLevel), reel, func(f *film) {
-		_, err := f.Admin().CreateArchive(f.Context(), admin.NewArchive{Volume: "v"})
-		f.ExpectRefusal(err, "upgrade finish")
-		_, err = f.Admin().SetArchivePolicy(f.Context(), admin.NewArchivePolicy{Volume: "v", AfterSeconds: 3600})
-		f.ExpectRefusal(err, "upgrade finish")
-		_, err = f.Admin().CreateArchive(f.Context(), admin.NewArchive{Volume: "v", KeepCopies: true})
-		f.Must(err)
 	})
 }
 

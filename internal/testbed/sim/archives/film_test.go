@@ -74,12 +74,7 @@ func tellArchived(t *testing.T, shape sim.Shape, script func(f *film)) {
 
 func (f *film) begin() {
 	f.Helper()
-	f.create(admin.NewArchive{Volume: "v", KeepCopies: true})
-}
-
-func (f *film) create(n admin.NewArchive) {
-	f.Helper()
-	a, err := f.Admin().CreateArchive(f.Context(), n)
+	a, err := f.Admin().CreateArchive(f.Context(), admin.NewArchive{Volume: "v", KeepCopies: true})
 	f.Must(err)
 	f.export = cluster.SnapshotExport("v", a.Name)
 	f.View(func(s *placement.State) {
