@@ -95,7 +95,7 @@ func (r *rig) expectRecords(was, now []map[string]any, key string, except ...str
 func (r *rig) expectReleasedState(old release, upTo cluster.Epoch, changed ...string) {
 	r.Helper()
 	was, now := r.wantedList("volumes.json", "volume list")
-	r.expectRecords(was, now, "name", append(changed, "units", "owner", "away")...) // clients have come and gone since the list was made
+	r.expectRecords(was, now, "name", append(changed, "units", "owner", "away", "last_client")...) // clients have come and gone since the list was made
 	if len(now) != len(was) {
 		r.Errorf("there were %d volumes, and now: %v", len(was), now)
 	}
@@ -144,6 +144,9 @@ func (r *rig) useReleasedVolumes() {
 			r.expectReadOnly(r.connect(0, volume), "a client of another identity")
 			r.expectReadOnly(r.connectFrom(v.Owner.Identity, 0, volume), "another client at the owner's address")
 			r.do("volume release " + volume + " --no-bar --yes")
+			if v.Restricted { // after a restore, only the release of an idle volume forgets the clients that it could not name
+				r.do("volume release " + volume + " --no-bar --yes")
+			}
 		}
 		c := r.connect(0, volume)
 		if readOnly := volume == "masters"; c.Info().ReadOnly != readOnly {
