@@ -84,6 +84,14 @@ func (c *LoggedChange) AppendHeader(b []byte) []byte {
 	return c.Append(b)
 }
 
+// LoggedSize returns the length that the change at the start of b gives for itself, unless b is too short to say.
+func LoggedSize(b []byte) (size int64, known bool) {
+	if len(b) < loggedFixed {
+		return 0, false
+	}
+	return loggedFixed + int64(le.Uint32(b[ReceiptSize+8:])) + int64(le.Uint32(b[ReceiptSize+12:])), true
+}
+
 // Cut decodes the change at the start of b, and returns what follows it. Detail and Data alias b.
 func (c *LoggedChange) Cut(b []byte) (rest []byte, code Code) {
 	if len(b) < loggedFixed {

@@ -56,9 +56,8 @@ type Written struct {
 // LastWritten returns what the durable changes leave in the wanted blocks of a chunk. It waits for the disk.
 // An entry that cannot be read gives an error, and costs only its own blocks. No earlier write takes its place.
 func (l *Log) LastWritten(chunk int64, want wire.Blocks) (w Written, err error) {
-	l.files.mu.Lock()
-	places := l.places[:l.durable]
-	l.files.mu.Unlock()
+	places, _, endRead := l.beginRead()
+	defer endRead()
 	open, last := map[int64]bool{}, true
 	for block := range int64(chunkBlocks) {
 		if want.Has(int(block)) {

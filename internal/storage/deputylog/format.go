@@ -18,9 +18,11 @@ const (
 	filePrefix = "deputy-"
 	// reliefsFile has the highest epoch in which this server has given a relief.
 	reliefsFile = filePrefix + "reliefs"
-	// headerSize is the length of an entry before its change: a checksum of the rest of the header,
-	// the version, the change's length and checksum, the log's unit and epoch, and the mark.
-	headerSize = 4 + 4 + 4 + 4 + 8 + 8 + wire.ReceiptSize
+	// packedFile has the live entries of a file, until it takes that file's name.
+	packedFile = filePrefix + "packed"
+	// headerSize is the length of an entry before its change: a checksum of all the rest, the
+	// version, the change's length, the log's unit and epoch, and the mark.
+	headerSize = 4 + 4 + 4 + 8 + 8 + wire.ReceiptSize
 )
 
 var (
@@ -31,7 +33,8 @@ var (
 // Owns reports whether a file of this name may be overwritten or removed.
 func Owns(name string) bool {
 	_, isSegment := segmentNumber(name)
-	return isSegment || strings.TrimSuffix(name, ".tmp") == reliefsFile
+	name = strings.TrimSuffix(name, ".tmp")
+	return isSegment || name == reliefsFile || name == packedFile
 }
 
 func segmentName(number uint64) string { return fmt.Sprintf("%s%012d", filePrefix, number) }
@@ -63,7 +66,8 @@ const (
 	sound condition = iota
 	// unfinished means that the file ends before the entry does. Rot does not shorten a file, so the entry never was durable.
 	unfinished
-	// A damaged change or header is torn, or has rotted since it was durable. Nothing tells which.
+	// A damaged entry is torn, or has rotted since it was durable. Nothing tells which.
+	// damagedChange still has a known size, and damagedHeader has not.
 	damagedChange
 	damagedHeader
 )
@@ -72,30 +76,53 @@ const (
 func appendEntry(b []byte, name Name, mark wire.Receipt, header, data []byte) []byte {
 	start := len(b)
 	b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, 0), FormatVersion), uint32(len(header)+len(data)))
-	b = le.AppendUint32(b, crc32.Update(crc32.Checksum(header, castagnoli), castagnoli, data))
 	b = mark.Append(le.AppendUint64(le.AppendUint64(b, uint64(name.Unit)), uint64(name.Named)))
+	b = append(append(b, header...), data...)
 	le.PutUint32(b[start:], crc32.Checksum(b[start+4:], castagnoli))
-	return append(append(b, header...), data...)
+	return b
 }
 
-// parseEntry decodes the entry at the start of b. Of one whose change is damaged, all else can be believed.
+// parseEntry decodes the entry at the start of b.
+//
+// One checksum covers header and change, so it cannot say which has rotted. But a change repeats its own length and
+// its unit. Where the checksum fails, or the file ends, a field is believed only if both say the same.
 func parseEntry(b []byte) (e entry, _ condition) {
 	if len(b) < headerSize {
 		return e, unfinished
 	}
-	if le.Uint32(b) != crc32.Checksum(b[4:headerSize], castagnoli) {
-		return e, damagedHeader
-	}
 	e.version, e.size = le.Uint32(b[4:]), headerSize+int(le.Uint32(b[8:]))
-	if e.size > len(b) {
+	e.Name = Name{cluster.UnitID(le.Uint64(b[12:])), cluster.Epoch(le.Uint64(b[20:]))}
+	fits := e.size <= len(b)
+	if fits {
+		e.mark, e.change = wire.ParseReceipt(b[:headerSize]), b[headerSize:e.size]
+		if le.Uint32(b) == crc32.Checksum(b[4:e.size], castagnoli) {
+			return e, sound
+		}
+	}
+	switch ownSize, known := wire.LoggedSize(b[headerSize:]); {
+	case !known && !fits: // too few bytes are left for any change
+		return e, unfinished
+	case !known || headerSize+ownSize != int64(e.size):
+		return e, damagedHeader
+	case !fits:
 		return e, unfinished
 	}
-	e.Name = Name{cluster.UnitID(le.Uint64(b[16:])), cluster.Epoch(le.Uint64(b[24:]))}
-	e.mark, e.change = wire.ParseReceipt(b[:headerSize]), b[headerSize:e.size]
-	if le.Uint32(b[12:]) != crc32.Checksum(e.change, castagnoli) {
-		return e, damagedChange
+	return e, damagedChange
+}
+
+// looksLikeChange is a cheap test that every sound entry with a change passes.
+func looksLikeChange(b []byte) bool {
+	if len(b) < headerSize || le.Uint32(b[4:]) != FormatVersion {
+		return false
 	}
-	return e, sound
+	ownSize, known := wire.LoggedSize(b[headerSize:])
+	return known && ownSize == int64(le.Uint32(b[8:]))
+}
+
+// logged decodes the entry's change. It is zero if the entry begins a log.
+func (e *entry) logged() (change wire.LoggedChange) {
+	_, _ = change.Cut(e.change)
+	return change
 }
 
 // reliefs is the content of reliefsFile.

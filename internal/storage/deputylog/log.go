@@ -1,14 +1,10 @@
 package deputylog
 
 import (
-	"errors"
+	"container/list"
 
-	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
-
-// ErrDamaged means that an entry which was durable no longer reads as it was written.
-var ErrDamaged = errors.New("a deputy's log is damaged")
 
 // Log is one unit's log. The lock of its Files guards it.
 type Log struct {
@@ -26,6 +22,8 @@ type Log struct {
 	inDoubt bool
 	// causes are the files that have put it in doubt.
 	causes []*segment
+	// yielding is its place among the logs that give way to others, or nil.
+	yielding *list.Element
 }
 
 // place is where an entry is, and what it changes.
@@ -38,7 +36,9 @@ type place struct {
 func (l *Log) add(p place, mark wire.Receipt) {
 	if n := len(l.places); n == 0 || l.places[n-1].segment != p.segment {
 		p.segment.users++
+		p.segment.logs = append(p.segment.logs, l)
 	}
+	p.segment.live += int64(p.size)
 	l.places, l.end = append(l.places, p), mark
 }
 
@@ -74,7 +74,7 @@ func (l *Log) Append(mark wire.Receipt, change *wire.LoggedChange) bool {
 	f, size := l.files, headerSize+len(header)+len(data)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if l.closed = l.closed || !f.cfg.Fits(f.bytes, int64(size)); l.closed {
+	if l.closed = l.closed || !f.makeRoom(int64(size)); l.closed {
 		return false
 	}
 	w := f.nextWrite()
@@ -97,60 +97,6 @@ func (l *Log) Sync(done func(durable bool)) {
 	f.signal()
 }
 
-// Read returns the durable changes that follow a head's place in the order, and the mark after the last that is durable.
-// They begin with the log's first, if that is later. They take at most so many bytes, unless they are a single change. It waits for the disk.
-func (l *Log) Read(after cluster.Head, most int) (changes []byte, end wire.Receipt, err error) {
-	l.files.mu.Lock()
-	places, end := l.places[:l.durable], l.durableEnd
-	l.files.mu.Unlock()
-	if len(places) == 0 {
-		return nil, end, nil
-	}
-	behind := min(end.Head.Seq-min(after.Seq, end.Head.Seq), uint64(len(places)-1))
-	for places = firstPage(places[len(places)-int(behind):], most); len(places) > 0 && err == nil; {
-		n := 1
-		for n < len(places) && places[n].segment == places[0].segment {
-			n++
-		}
-		changes, err = l.readFrom(places[:n], changes)
-		places = places[n:]
-	}
-	return changes, end, err
-}
-
-// firstPage returns as many places as fit into so many bytes, but at least one.
-func firstPage(places []place, most int) []place {
-	size := 0
-	for i, p := range places {
-		if size += int(p.size); size > most && i > 0 {
-			return places[:i]
-		}
-	}
-	return places
-}
-
-// readFrom adds the changes at some places of one file.
-func (l *Log) readFrom(places []place, changes []byte) ([]byte, error) {
-	file, err := l.files.cfg.FS.Open(segmentName(places[0].segment.number))
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = file.Close() }()
-	first, last := places[0], places[len(places)-1]
-	span := make([]byte, last.offset+last.size-first.offset)
-	if _, err := file.ReadAt(span, int64(first.offset)); err != nil {
-		return nil, err
-	}
-	for _, p := range places {
-		e, found := parseEntry(span[p.offset-first.offset:])
-		if found != sound || e.Name != l.name {
-			return nil, ErrDamaged
-		}
-		changes = append(changes, e.change...)
-	}
-	return changes, nil
-}
-
 // Drop gives the log's space back.
 func (l *Log) Drop() {
 	l.files.mu.Lock()
@@ -161,12 +107,14 @@ func (l *Log) Drop() {
 // drop leaves durableEnd, so that a late Read does not take the log for one that never began.
 func (l *Log) drop() {
 	for i, p := range l.places {
-		if i == 0 || p.segment != l.places[i-1].segment {
+		p.segment.live -= int64(p.size)
+		if i == len(l.places)-1 || p.segment != l.places[i+1].segment {
 			l.files.release(p.segment)
 		}
 	}
 	for _, s := range l.causes {
 		l.files.release(s)
 	}
+	l.setYields(false)
 	l.places, l.causes, l.durable, l.closed = nil, nil, 0, true
 }

@@ -26,7 +26,7 @@ type process struct {
 func start(t *testing.T, d *disk.Mem, limit int64) process {
 	t.Helper()
 	files, err := deputylog.Open(deputylog.Config{FS: d, Log: slog.New(slog.DiscardHandler),
-		Fits: func(bytes, more int64) bool { return bytes+more <= limit }, Resized: func(int64) {}})
+		Room: func(int64) (int64, bool) { return limit, true }, Resized: func(int64) {}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +44,7 @@ func markAt(seq uint64) wire.Receipt {
 func changeAt(name deputylog.Name, seq uint64) *wire.LoggedChange {
 	size := []int{0, 4096, 64 << 10, 1 << 20}[(seq*7+uint64(name.Unit))%11%4]
 	return &wire.LoggedChange{Before: markAt(seq - 1), Term: 3, Data: bytes.Repeat([]byte{byte(seq) + byte(name.Unit)}, size),
-		Apply: wire.Apply{Op: wire.ApplyWrite, Head: markAt(seq).Head, Offset: int64(seq)}}
+		Apply: wire.Apply{Session: wire.Session{Unit: name.Unit}, Op: wire.ApplyWrite, Head: markAt(seq).Head, Offset: int64(seq)}}
 }
 
 const first = 10
@@ -211,7 +211,7 @@ func smallLogs(t *testing.T) (p process, logs []*deputylog.Log, file string, dat
 	logs = []*deputylog.Log{p.begin(1), p.begin(2)}
 	for seq := uint64(first + 1); seq <= first+3; seq++ {
 		for _, l := range logs {
-			l.Append(markAt(seq), &wire.LoggedChange{Data: []byte("data")})
+			l.Append(markAt(seq), &wire.LoggedChange{Before: markAt(seq - 1), Apply: wire.Apply{Session: wire.Session{Unit: l.Name().Unit}}, Data: []byte("data")})
 			synced(l)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"sync"
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster/wire"
@@ -45,9 +46,12 @@ func (f *Files) resize(more int64) {
 
 // nextWrite returns the write that takes the next entry.
 func (f *Files) nextWrite() *write {
-	if f.last == nil || f.last.size >= segmentSize {
+	if full := f.last; full == nil || full.size >= segmentSize {
 		f.last = &segment{number: f.nextNumber}
 		f.nextNumber++
+		if full != nil {
+			f.review(full)
+		}
 	}
 	writes := &f.next.writes
 	if n := len(*writes); n == 0 || (*writes)[n-1].segment != f.last {
@@ -61,6 +65,9 @@ func (f *Files) nextWrite() *write {
 func (f *Files) Run(ctx context.Context) {
 	w := writer{Files: f}
 	defer w.close()
+	var packing sync.WaitGroup
+	defer packing.Wait()
+	packing.Go(func() { f.runPacker(ctx) })
 	for wait.Happens(ctx, f.wake) {
 		f.mu.Lock()
 		b := f.next
@@ -137,6 +144,10 @@ func (w *writer) settle(each *write, err error) {
 	if err != nil && w.last == each.segment {
 		w.last = nil
 	}
+	if err == nil {
+		each.segment.stored += int64(len(each.data))
+		w.review(each.segment)
+	}
 	if w.last != nil && cap(each.data) <= segmentSize {
 		w.spare = each.data[:0]
 	}
@@ -158,7 +169,7 @@ func (w *writer) remove(s *segment) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.resize(-s.size)
+	w.shrink(s, 0)
 	if w.last == nil {
 		w.spare = nil
 	}

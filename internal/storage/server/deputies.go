@@ -42,18 +42,17 @@ type deputy struct {
 func (s *Server) openDeputyLogs() (err error) {
 	ds := &s.deputies
 	ds.byUnit, ds.ended = map[cluster.UnitID]*deputy{}, map[cluster.UnitID]cluster.Epoch{}
-	ds.files, err = deputylog.Open(deputylog.Config{FS: s.fs, Log: s.log, Fits: s.logsFit, Resized: s.store.CountBeside})
+	ds.files, err = deputylog.Open(deputylog.Config{FS: s.fs, Log: s.log, Room: s.roomForLogs, Resized: s.store.CountBeside})
 	if err == nil {
 		s.spawn(func() { ds.files.Run(s.ctx) })
 	}
 	return err
 }
 
-// logsFit keeps a margin's distance from a full disk, so that the logs cost the server's own units no write.
-func (s *Server) logsFit(bytes, more int64) bool {
+// roomForLogs keeps a margin's distance from a full disk, so that the logs cost the server's own units no write.
+func (s *Server) roomForLogs(more int64) (limit int64, onDisk bool) {
 	u := s.store.Usage()
-	most := min(s.settings().DeputyLogSize(), u.Capacity/logsShare)
-	return !u.Failed && !u.Full && bytes+more <= most && u.Used+more+2*u.Margin <= u.Capacity
+	return min(s.settings().DeputyLogSize(), u.Capacity/logsShare), !u.Failed && !u.Full && u.Used+more+2*u.Margin <= u.Capacity
 }
 
 // adoptAsDeputy takes a record that is known to come from the log.
