@@ -14,6 +14,9 @@ const DeputyLevel Level = 8
 // LateCopyLevel is the first at which a deputy takes the place of a copy that is late, and not only of one that is silent.
 const LateCopyLevel Level = 9
 
+// ClosedLogsLevel is the first at which a log serves repairs and restores, and is shown to the leader once its term is over.
+const ClosedLogsLevel Level = 9
+
 // Deputy is a server that logs a unit's changes while the unit has one current copy, so that every write is still on two disks.
 // It is named by the entry that drops the unit's Secondary, and that copy and the log together have every acknowledged write.
 // A value is never changed once it is in a record. replica/deputy.go has the rules.
@@ -26,6 +29,9 @@ type Deputy struct {
 	// PrimaryFloor is the head that the primary had on its disk as it asked for that entry. It is a floor for that copy alone, since the
 	// dropped one may never get the writes that were in flight. Until the log has the primary's next change, nothing else shows an old disk.
 	PrimaryFloor Head
+	// MayBeShort is set by a restore that found only a stale copy. The primary may have dismissed the deputy and gone
+	// on, so the log gives no relief. The copy applies it all the same, and an operator then accepts that copy.
+	MayBeShort bool `cbor:",omitempty" json:",omitempty"`
 	// GivenUp is set once an operator has declared this server's disk lost. A restarted primary then does not wait for it.
 	GivenUp bool `cbor:",omitempty" json:",omitempty"`
 	// PrimaryGivenUp is the same for the primary's disk. The log then counts even if this server has restarted.

@@ -7,9 +7,9 @@ const (
 	KindOpenLog Kind = 53 // from the primary, with an OpenLog
 	KindLog     Kind = 54 // from the primary, with an Apply
 	KindTakeLog Kind = 55 // from a copy that lacks the log's changes, with a TakeLog
-	// These two ask, with LogEnds, which of some logs may go.
-	KindShowLogs  Kind = 56 // from a former deputy to the leader
-	KindWeighLogs Kind = 57 // from the leader to a primary
+	// These two, from level 9, ask what is to become of some closed logs. The reply is a list of LogFate.
+	KindShowLogs  Kind = 56 // from a former deputy to the leader, with a list of ClosedLog
+	KindWeighLogs Kind = 57 // from the leader to a primary, with a WeighLogs
 )
 
 // A mark tells a copy's history, up to its head, from any other. It has the fields of a Receipt: see replica/catchup.go.
@@ -54,8 +54,8 @@ type LogPage struct {
 	End Receipt
 	// Joined names the deputy's process.
 	Joined cluster.Epoch
-	// InDoubt is set if damage may have cut acknowledged changes from the log's end.
-	InDoubt bool
+	// InDoubt is set, from level 9, if damage may have cut acknowledged changes from the log's end.
+	InDoubt bool `cbor:",omitempty"`
 }
 
 // LogEnd is how far a unit's log had come.
@@ -64,6 +64,40 @@ type LogEnd struct {
 	Named cluster.Epoch
 	End   Receipt
 }
+
+// ClosedLog is a log whose deputy's term is over.
+type ClosedLog struct {
+	LogEnd
+	// Bypassed is set if a restarted primary may have gone on without taking it.
+	Bypassed bool `cbor:",omitempty"`
+}
+
+// WeighLogs tells a primary of the closed logs that a server keeps of its units.
+type WeighLogs struct {
+	Keeper cluster.NodeID
+	Logs   []ClosedLog
+}
+
+// LogFate says what a unit needs of a closed log. A log that has none in an answer is needed.
+type LogFate struct {
+	Unit  cluster.UnitID
+	Named cluster.Epoch
+	// Primary may read the log.
+	Primary cluster.NodeID
+	Need    LogNeed `cbor:",omitempty"`
+}
+
+// LogNeed says how much a unit needs a closed log.
+type LogNeed uint8
+
+const (
+	// LogNeeded means that the log may be the last to have some write.
+	LogNeeded LogNeed = iota
+	// LogYields means that one current copy serves, and lacks no block. The log may go if a live one needs its space.
+	LogYields
+	// LogNeedless means that two current copies serve, and have every block that the log could give.
+	LogNeedless
+)
 
 // LoggedChange is a change as a deputy keeps it.
 type LoggedChange struct {

@@ -15,7 +15,7 @@ type Inventory struct {
 	Catalog *Catalog `cbor:",omitempty"`
 	// Shards has those of archives.
 	Shards []ShardHolding `cbor:",omitempty" json:",omitempty"`
-	// Logs has the ends of those that the server kept as a deputy.
+	// Logs, from level 9, has the ends of those that the server kept as a deputy.
 	Logs []LogEnd `cbor:",omitempty" json:",omitempty"`
 }
 

@@ -185,9 +185,9 @@ func (m *Member) Joined() wire.Joined { return m.joined }
 // View returns the newest view.
 func (m *Member) View() *View { return m.view.Load() }
 
-// ShowLogs shows the leader the logs that this server had as a deputy, and returns those that may go.
-func (m *Member) ShowLogs(ctx context.Context, ends []wire.LogEnd) ([]wire.LogEnd, error) {
-	return askLeader[[]wire.LogEnd](ctx, m, wire.KindShowLogs, ends, patientRetry)
+// ShowLogs shows the leader some logs that this server kept as a deputy, and returns what their units need of them.
+func (m *Member) ShowLogs(ctx context.Context, logs []wire.ClosedLog) ([]wire.LogFate, error) {
+	return askLeader[[]wire.LogFate](ctx, m, wire.KindShowLogs, logs, patientRetry)
 }
 
 // TellAwaited tells the leader that writers wait for a learner on a server.

@@ -60,7 +60,7 @@ func (s *State) fault(u *Unit) string {
 		return "has two copies in one rack"
 	case u.Lost && !u.Degraded:
 		return "is lost with a current copy"
-	case u.HasDeputy() && (!u.Degraded || s.Node(u.Deputy.Server) == nil || u.DeputyIs(u.Primary)):
+	case u.HasDeputy() && (!u.Degraded || s.Node(u.Deputy.Server) == nil || u.DeputyIs(u.Primary) && !u.Lost):
 		return "has a deputy that cannot be one"
 	case u.Target == 0:
 		if u.Leaving != 0 || u.Paused {

@@ -33,7 +33,7 @@ func (s *State) MayGrant(u *Unit, c *Change, claim *wire.Claim) bool {
 		return s.MayDrop(u, c.From, c.Partner)
 	case u.relievedBy(c):
 		// A release waits only for the current copies to hear of its fence.
-		return !s.reliefWaitsForPrimary(u) && claim.Fence >= s.Ownership(u.ID.Volume()).Required
+		return !u.Deputy.MayBeShort && !s.reliefWaitsForPrimary(u) && claim.Fence >= s.Ownership(u.ID.Volume()).Required
 	case c.From == u.Primary && u.DeputyIs(c.Partner):
 		return !u.Lost && (!s.Node(u.Secondary).MayBeAhead || claim.Unrelieved >= s.GapEnd())
 	}

@@ -10,6 +10,9 @@ import (
 // restarted. The primary then takes the log before it leads, or lacks writes if it cannot, as after any power cut (replica/relief.go).
 //
 // A relief is as safe as then: the log has gone further than any disk, and the primary answers nothing until it has dismissed the deputy.
+//
+// A unit that the restore calls lost keeps its deputy too, so that the copy which an operator is offered first gains all that the log
+// has. That gives no relief: the log may have been closed, and the primary have written alone, with no disk left that says so.
 
 // foundLog is a deputy's log on a server's disk.
 type foundLog struct {
@@ -21,7 +24,7 @@ type foundLog struct {
 func (r *restoration) listLogs(n *Node, in Inventory) {
 	for _, l := range in.Logs {
 		hasNews := l.End.Head.Epoch >= l.Named // it begins with changes that the primary had stored
-		if hasNews && l.End.Head.Compare(r.logs[l.Unit].End.Head) > 0 {
+		if hasNews && !r.before(9) && l.End.Head.Compare(r.logs[l.Unit].End.Head) > 0 {
 			r.logs[l.Unit] = foundLog{n.ID, l}
 		}
 	}
@@ -39,9 +42,13 @@ func (r *restoration) isBehindOwnLog(u *Unit, newest found) bool {
 	return isAhead && l.server == newest.server
 }
 
-// keepDeputy takes a unit that has been placed on its newest copy.
+// keepDeputy takes a unit that has been placed on its newest copy, or that is lost and offers that copy.
 func (r *restoration) keepDeputy(u *Unit, newest found) {
-	if l, isAhead := r.logAhead(u, newest); isAhead {
+	switch l, isAhead := r.logAhead(u, newest); {
+	case !isAhead || l.server == newest.server:
+	case u.Lost:
+		u.Deputy = &cluster.Deputy{Server: l.server, Named: l.Named, MayBeShort: true}
+	default:
 		u.Deputy = &cluster.Deputy{Server: l.server, Named: l.Named, PrimaryFloor: newest.Head}
 	}
 }

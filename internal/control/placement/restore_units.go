@@ -87,6 +87,7 @@ func (r *restoration) placeUnits() {
 			lost = append(lost, u.ID)
 			if len(copies) > 0 { // an operator is offered the secondary's copy
 				u.Primary, u.Secondary = u.Secondary, u.Primary
+				r.keepDeputy(u, copies[0])
 			}
 		default:
 			r.replace(u, copies, present, false)

@@ -62,6 +62,13 @@ func (l *Log) Closed() bool {
 	return l.closed
 }
 
+// Close has the log take no more. Every log that an earlier process has left is closed, so this needs no write.
+func (l *Log) Close() {
+	l.files.mu.Lock()
+	defer l.files.mu.Unlock()
+	l.closed = true
+}
+
 // Append queues a change, and the mark after it. The first entry has no change, and begins the log.
 // Once it has reported false, it always does.
 func (l *Log) Append(mark wire.Receipt, change *wire.LoggedChange) bool {

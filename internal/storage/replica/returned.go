@@ -73,12 +73,11 @@ func (l *local) forgot(quarantined cluster.QuarantinedCopy) bool {
 	return shortened && l.terms[0].Since > quarantined.Since && l.terms[len(l.terms)-1].Since < quarantined.Shown
 }
 
-// WeighLog takes the end of a deputy's log that a restarted primary may have gone on without. It reports whether that log is needless:
-// this copy serves, and has its writes, or an operator has accepted their loss.
-func (r *Replica) WeighLog(now time.Time, end wire.Receipt) (needless bool) {
+// WeighLog takes the end of a deputy's log that a restarted primary may have gone on without.
+// The copy stops serving if it lacks that log's writes, unless an operator has accepted their loss.
+func (r *Replica) WeighLog(now time.Time, end wire.Receipt) {
 	if r.Serving() && !r.local.terms.Continued(end.Since) {
 		r.clients.weighReceipt(end)
 		r.Step(now)
 	}
-	return r.Serving()
 }

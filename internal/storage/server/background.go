@@ -29,7 +29,7 @@ func (s *Server) startChores() {
 		k := &s.receiptHolders.each[i]
 		add(&k.storing, plan{Every: reviewHolders}, k.store)
 	}
-	add(&s.deputies.showing, plan{Rest: bypassedPause}, s.showBypassedLogs)
+	add(&s.deputies.showing, plan{Gather: showGather}, s.showClosedLogs)
 	add(&s.scrubber.repairing, plan{}, s.scrubber.repairSuspects)
 	add(&s.scrubber.passing, plan{Every: scrubNap}, s.scrubber.pass)
 	add(&s.scrubber.indexing, plan{Every: scrubNap}, s.scrubber.checkIndex)
@@ -38,6 +38,7 @@ func (s *Server) startChores() {
 	add(&s.tails.sweeping, plan{Gather: sweepEvery}, s.tails.sweep)
 	add(&s.settling, plan{Rest: time.Second}, s.settleStrays)
 	add(&s.vettings.vetting, plan{}, s.vettings.run)
+	add(&s.keepers.forgetting, plan{}, s.keepers.forgetLapsed)
 	add(&s.damaged.clearing, plan{}, s.damaged.clear)
 	add(&s.kept.clearing, plan{}, s.kept.clear)
 
@@ -58,6 +59,7 @@ func (s *Server) initChores(name string) {
 	s.receiptHolders.init(s)
 	s.quorum.init()
 	s.vettings.init(s)
+	s.keepers.init()
 }
 
 // endChores follows the end of the server's context.

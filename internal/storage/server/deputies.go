@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"sync"
+	"time"
 
 	"causeway/internal/base/chores"
 	"causeway/internal/cluster"
@@ -24,9 +25,12 @@ type deputies struct {
 	// Without these, a late call could bring a deputy back that had forgotten whom it shut out.
 	applied cluster.Epoch
 	ended   map[cluster.UnitID]cluster.Epoch
-	// bypassed has logs that must be shown before they go, and showing does that: see bypassed_logs.go.
-	bypassed []*deputylog.Log
-	showing  chores.Chore
+	// level is that of the last delta.
+	level cluster.Level
+	// closed has the logs whose terms are over. showing asks about them, and about them all at showAllAt: see deputy_closed.go.
+	closed    map[deputylog.Name]*closedLog
+	showing   chores.Chore
+	showAllAt time.Time
 }
 
 // deputy runs a replica.Deputy.
@@ -42,6 +46,7 @@ type deputy struct {
 func (s *Server) openDeputyLogs() (err error) {
 	ds := &s.deputies
 	ds.byUnit, ds.ended = map[cluster.UnitID]*deputy{}, map[cluster.UnitID]cluster.Epoch{}
+	ds.closed = map[deputylog.Name]*closedLog{}
 	ds.files, err = deputylog.Open(deputylog.Config{FS: s.fs, Log: s.log, Room: s.roomForLogs, Resized: s.store.CountBeside})
 	if err == nil {
 		s.spawn(func() { ds.files.Run(s.ctx) })
@@ -74,32 +79,27 @@ func (s *Server) adoptAsDeputy(rec *replica.Record) {
 		d.rules.Adopt(rec)
 		return
 	default:
-		ds.end(rec.ID)
+		ds.end(rec.ID, rec.Primary)
 		ds.ended[rec.ID] = rec.Epoch
+		if ds.level < cluster.ClosedLogsLevel && !rec.Alone() {
+			ds.drop(d.log.Name())
+		}
 	}
 	if named {
-		log := ds.files.Claim(deputylog.Name{Unit: rec.ID, Named: rec.Deputy.Named})
+		log := ds.claim(deputylog.Name{Unit: rec.ID, Named: rec.Deputy.Named})
 		ds.byUnit[rec.ID] = &deputy{log: log, rules: replica.NewDeputy(s.joined, host{s}.Node, log, rec), epoch: rec.Epoch}
 	}
 }
 
-// end gives up a log that the managers' log no longer counts on. ds.mu is held.
-func (ds *deputies) end(id cluster.UnitID) {
+// end closes a log that the managers' log no longer counts on. primary is zero if it is not known. ds.mu is held.
+func (ds *deputies) end(id cluster.UnitID, primary cluster.NodeID) {
 	d := ds.byUnit[id]
 	delete(ds.byUnit, id)
 	d.mu.Lock()
 	bypassed := d.rules.Bypassed()
 	d.mu.Unlock()
 	d.stop()
-	ds.giveUp(d.log, bypassed)
-}
-
-func (ds *deputies) giveUp(log *deputylog.Log, bypassed bool) {
-	if _, begun := log.End(); begun && bypassed {
-		ds.keepBypassed(log)
-	} else {
-		log.Drop()
-	}
+	ds.keep(&closedLog{Log: d.log, bypassed: bypassed, primary: primary})
 }
 
 func (d *deputy) stop() {
@@ -112,7 +112,7 @@ func (d *deputy) stop() {
 func (ds *deputies) apply(delta *cluster.Delta) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
-	ds.applied = max(ds.applied, delta.Epoch)
+	ds.applied, ds.level = max(ds.applied, delta.Epoch), max(ds.level, delta.Level)
 	maps.DeleteFunc(ds.ended, func(_ cluster.UnitID, e cluster.Epoch) bool { return e <= delta.Epoch })
 	if !delta.Full && len(delta.DeletedVolumes) == 0 {
 		return
@@ -126,11 +126,16 @@ func (ds *deputies) apply(delta *cluster.Delta) {
 	}
 	for id, d := range ds.byUnit {
 		if deleted[id.Volume()] || delta.Full && !listed[id] && d.epoch <= delta.Epoch {
-			ds.end(id)
+			ds.end(id, 0)
 		}
 	}
 	for _, log := range ds.files.ClaimRest() {
-		ds.giveUp(log, true) // only the leader can tell
+		ds.keep(&closedLog{Log: log, bypassed: true}) // only the leader can tell
+	}
+	for name := range ds.closed {
+		if volume := name.Unit.Volume(); deleted[volume] || delta.Destroyed != nil && delta.Destroyed.Has(volume) {
+			ds.drop(name)
+		}
 	}
 }
 
@@ -142,6 +147,7 @@ func (ds *deputies) retire() {
 		d.stop()
 	}
 	clear(ds.byUnit)
+	clear(ds.closed)
 	ds.applied = math.MaxUint64
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -13,14 +14,11 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// This file has both ends of the calls to a deputy.
+// This file has both ends of the calls to a deputy, but for the asking for pages: see deputy_line.go.
 
 // logPage is the most that one answer carries of a log, so that clients' requests do not wait long behind it.
 // A larger change goes alone, and so fits into link.MaxBody.
 const logPage = 256 << 10
-
-// takeLogWait is how long a copy waits for one page before it asks again.
-const takeLogWait = 5 * time.Second
 
 // adoptFromCaller takes the record in a call to a deputy. It returns the caller, or nil if a later process has joined in its name.
 func (s *Server) adoptFromCaller(call *link.Request, joined cluster.Epoch, id cluster.UnitID, signed *wire.Signed) *cluster.Node {
@@ -124,19 +122,32 @@ func (s *Server) handleTakeLog(call *link.Request) {
 	}
 }
 
+// giveLog ends a page before a damaged entry. So the copy takes all that can be had, and then finds that it gains no more.
 func (s *Server) giveLog(call *link.Request, q *wire.TakeLog, log *deputylog.Log) {
-	changes, end, err := log.Read(q.After, logPage)
-	if err == nil && q.Shut {
-		ctx, cancel := context.WithTimeout(s.ctx, takeLogWait)
-		defer cancel()
-		err = s.deputies.files.NoteRelief(ctx, log.Name())
+	if log.InDoubt() && s.member.View().Level < cluster.ClosedLogsLevel { // the copy might take it for a whole log
+		call.Reply(wire.OK, wire.Marshal(&wire.LogPage{Joined: s.joined}), buf.Buf{})
+		return
 	}
+	changes, end, err := log.Read(q.After, logPage)
 	if err != nil {
-		s.log.Warn("cannot give a deputy's log", "unit", q.Unit, "error", err)
+		s.log.Warn("cannot read a deputy's log", "unit", q.Unit, "error", err)
+	}
+	if err != nil && len(changes) == 0 && !errors.Is(err, deputylog.ErrDamaged) || q.Shut && !s.noteRelief(log) {
 		call.Reply(wire.NotFound, nil, buf.Buf{})
 		return
 	}
 	call.Reply(wire.OK, wire.Marshal(&wire.LogPage{End: end, Joined: s.joined, InDoubt: log.InDoubt()}), buf.Buf{B: changes})
+}
+
+// noteRelief reports whether a relief from a log is on record. On a full disk that takes from the store's reserve.
+func (s *Server) noteRelief(log *deputylog.Log) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, takeLogWait)
+	defer cancel()
+	err := s.store.Reserved(ctx, func() error { return s.deputies.files.NoteRelief(ctx, log.Name()) })
+	if err != nil {
+		s.log.Warn("cannot record a relief, and so gives none", "unit", log.Name().Unit, "error", err)
+	}
+	return err == nil
 }
 
 // openLog carries out a replica.OpenLog. The unit is locked.
@@ -156,24 +167,4 @@ func (st *stream) logOpened(r *replica.Replica, code wire.Code, header []byte) {
 	}
 	newer := st.noteOpened(code, reply.NeverReverted, reply.Record)
 	r.LogOpened(time.Now(), st.session, code, &reply, newer)
-}
-
-// takeLog carries out a replica.TakeLog. The unit is locked.
-func (u *unit) takeLog(q replica.TakeLog) {
-	s, deputy := u.s, u.s.partner(q.To).main
-	ctx, cancel := context.WithTimeout(s.ctx, takeLogWait)
-	id := deputy.Call(wire.KindTakeLog, wire.Marshal(&q.Msg), buf.Buf{}, func(code wire.Code, header []byte, changes buf.Buf) {
-		defer cancel()
-		var page wire.LogPage
-		if code == wire.OK && wire.Unmarshal(header, &page) != nil {
-			code = wire.Invalid
-		}
-		s.counts.copiedBytes.Add(uint64(len(changes.B)))
-		u.do(func(r *replica.Replica) { r.LogTaken(time.Now(), q, code, page, changes.B) })
-	})
-	s.spawn(func() {
-		if <-ctx.Done(); deputy.Cancel(id) && s.ctx.Err() == nil {
-			u.do(func(r *replica.Replica) { r.LogTaken(time.Now(), q, wire.TimedOut, wire.LogPage{}, nil) })
-		}
-	})
 }

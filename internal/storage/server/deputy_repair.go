@@ -10,12 +10,12 @@ import (
 )
 
 // A block that was written while a deputy stands in has its second copy in that deputy's log, so a repair asks there.
-// The log lasts until a second copy is counted, and a refill reads each such block before that.
+// It asks closed logs too: a refill reads each such block before any log goes (deputy_keepers.go).
 //
 // # Why the log gives no old data
 //
-// It gives a block's last write, and none if the block has been zeroed since. The log may be short: its end may be in flight, or its
-// deputy on an old disk. So that write counts only as a stale copy's block does, in one of two cases:
+// It gives a block's last write, and none if the block has been zeroed since. The log may be short: its end may be in flight, its term
+// may be over, or its deputy on an old disk. So that write counts only as a stale copy's block does, in one of two cases:
 //
 //   - It fits the primary's checksum.
 //   - The log's last change to the chunk has the version that the primary's chunk has. A version names one change, and a log
@@ -23,39 +23,76 @@ import (
 //
 // journal/design/repair-from-the-deputy.md has the choices.
 
-// askDeputy puts into p what the log of the unit's deputy has of the bad blocks.
-func (m *readRepair) askDeputy() {
-	s, named, want := m.u.s, m.u.record().Deputy, m.bad.Blocks
-	if named == nil || want.Empty() || s.away(named.Server) {
+// askLogs puts into p what the unit's logs have of the bad blocks.
+func (m *readRepair) askLogs() {
+	s, rec := m.u.s, m.u.record()
+	if m.bad.Blocks.Empty() || s.member.View().Level < cluster.ClosedLogsLevel {
 		return
 	}
+	for _, log := range s.keepers.logsOf(rec) {
+		want, isClosed := m.bad.Blocks, hasEnded(rec, log.named)
+		switch {
+		case want.Empty():
+			return
+		case s.away(log.on):
+		case m.askLog(log, isClosed) == nil:
+			continue
+		default:
+			m.bad.Failed = m.bad.Failed.Or(want)
+		}
+		m.unasked = m.unasked || isClosed
+	}
+}
+
+func (m *readRepair) askLog(log keptLog, isClosed bool) error {
+	s := m.u.s
 	version, _, _ := s.store.Chunk(m.u.id, m.chunk()) // the index outlives a failed disk
-	q := wire.Inspect{Session: wire.Session{Unit: m.u.id}, Op: wire.InspectLog, Index: m.chunk(), Want: want}
-	theirs, given, err := m.fetch(s.ctx, s.partner(named.Server), q)
+	q := wire.Inspect{Session: wire.Session{Unit: m.u.id}, Op: wire.InspectLog, Named: log.named, Index: m.chunk(), Want: m.bad.Blocks}
+	theirs, given, err := m.fetch(s.ctx, s.partner(log.on), q)
 	if err != nil {
-		m.bad.Failed = m.bad.Failed.Or(want)
-		return
+		return err
 	}
 	if version != 0 && theirs.Stored[m.chunk()] == uint64(version) {
 		for _, b := range given {
 			m.take(b.number, b.data)
 		}
-	} else {
-		m.unproven = append(m.unproven, given...)
-		m.takeWhatFits(given)
+		return nil
 	}
+	m.unproven = append(m.unproven, given...)
+	m.takeWhatFits(given)
+	if isClosed {
+		m.logged = append(m.logged, given...)
+		m.unasked = m.unasked || !store.Mask(theirs.Failed).And(m.bad.Blocks).Empty()
+	}
+	return nil
 }
 
-// inspectLog answers askDeputy.
-func (s *Server) inspectLog(from cluster.Identity, q *wire.Inspect) (a wire.Inspected, _ wire.Code) {
-	var log *deputylog.Log
-	caller := s.member.View().Named(from.Name)
-	s.deputies.with(q.Session.Unit, func(d *deputy) {
-		if caller != nil && d.rules.StandsBy(caller.ID) {
+// logFor returns a log if a server is its unit's primary, as far as this one knows. isKept is false if it has no such log.
+func (ds *deputies) logFor(reader cluster.NodeID, name deputylog.Name) (log *deputylog.Log, isKept bool) {
+	ds.with(name.Unit, func(d *deputy) {
+		if isKept = d.log.Name() == name; isKept && d.rules.StandsBy(reader) {
 			log = d.log
 		}
 	})
-	if log == nil { // one of the two has yet to hear of a record
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	c := ds.closed[name]
+	if c != nil && c.primary == reader {
+		log = c.Log
+	}
+	return log, isKept || c != nil || name.Named > ds.applied
+}
+
+// inspectLog answers askLog.
+func (s *Server) inspectLog(from cluster.Identity, q *wire.Inspect) (a wire.Inspected, _ wire.Code) {
+	caller := s.member.View().Named(from.Name)
+	if caller == nil {
+		return a, wire.Busy
+	}
+	log, isKept := s.deputies.logFor(caller.ID, deputylog.Name{Unit: q.Session.Unit, Named: q.Named})
+	if !isKept {
+		return wire.Inspected{Bad: q.Want}, wire.OK
+	} else if log == nil { // one of the two has yet to hear of a record
 		return a, wire.Busy
 	}
 	written, err := log.LastWritten(q.Index, q.Want)

@@ -9,13 +9,13 @@ import (
 )
 
 type counters struct {
-	reads, readBytes, writes, writtenBytes atomic.Uint64
-	degradedWrites, duplicates             atomic.Uint64
-	stale, fenced                          atomic.Uint64
-	copiedBytes, replayedBytes             atomic.Uint64
-	scrubbedBytes, deputyBytes             atomic.Uint64
-	repaired, unreadable, hedged           atomic.Uint64
-	quorumReads, managerConfirmed          atomic.Uint64
+	reads, readBytes, writes, writtenBytes  atomic.Uint64
+	degradedWrites, duplicates              atomic.Uint64
+	stale, fenced                           atomic.Uint64
+	copiedBytes, replayedBytes              atomic.Uint64
+	scrubbedBytes, deputyBytes, yieldedLogs atomic.Uint64
+	repaired, unreadable, hedged            atomic.Uint64
+	quorumReads, managerConfirmed           atomic.Uint64
 }
 
 // add counts a request that has been answered.
@@ -69,6 +69,7 @@ func (s *Server) Collector() prometheus.Collector {
 	counter("copied_bytes", "Bytes sent for moves and resyncs.", &c.copiedBytes)
 	counter("replayed_bytes", "Of those, recent writes sent from memory to a copy that was briefly away.", &c.replayedBytes)
 	counter("deputy_bytes", "Bytes of writes logged as a deputy, while a copy was away.", &c.deputyBytes)
+	counter("deputy_logs_yielded", "Closed logs that gave their space to live ones, before their units had two copies again.", &c.yieldedLogs)
 	counter("scrubbed_bytes", "Bytes checked by the scrub.", &c.scrubbedBytes)
 	counter("repaired_blocks", "Bad blocks here that were rewritten from the other copy.", &c.repaired)
 	counter("unreadable_blocks", "Bad blocks found for which no current copy had good data.", &c.unreadable)

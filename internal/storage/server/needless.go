@@ -34,6 +34,8 @@ type replacedCopy struct {
 	unit    cluster.UnitID
 	on      cluster.NodeID
 	covered cluster.Epoch
+	// isLog is set if it is a closed log (deputy_keepers.go). covered is then the epoch that named its deputy.
+	isLog bool
 }
 
 // vetting is the scrub that one replaced copy waits for.
@@ -122,7 +124,7 @@ func (s *Server) answerNeedless(_ context.Context, from cluster.Identity, claims
 	}
 	var answers []wire.Claim
 	for _, claim := range claims {
-		c := replacedCopy{claim.Unit, asker.ID, claim.Epoch}
+		c := replacedCopy{unit: claim.Unit, on: asker.ID, covered: claim.Epoch}
 		switch u := s.servedWithout(c); {
 		case u == nil:
 		case look(u, func(r *replica.Replica) bool { return r.MayLack(claim.Head, claim.Since) }):
@@ -138,6 +140,9 @@ func (s *Server) answerNeedless(_ context.Context, from cluster.Identity, claims
 func (s *Server) servedWithout(c replacedCopy) *unit {
 	u := s.unit(c.unit)
 	if u == nil || !look(u, func(r *replica.Replica) bool {
+		if c.isLog {
+			return r.Serving() && !r.Record().Alone()
+		}
 		return r.Serving() && r.Record().AllCurrent() && stray{origin: origin{covered: c.covered}, rec: r.Record()}.permitted(c.on)
 	}) {
 		return nil
@@ -176,7 +181,10 @@ func (v *vetting) startOn(left cluster.Layers) {
 }
 
 func (vs *vettings) vetLayer(v *vetting) error {
-	s := vs.s
+	s, replaced := vs.s, []cluster.NodeID{v.on}
+	if v.isLog { // every repair asks the logs
+		replaced = nil
+	}
 	for chunk := range s.storedChunks(v.unit, v.next) {
 		if store.LayerOf(chunk) != v.left.Top() {
 			break
@@ -186,7 +194,7 @@ func (vs *vettings) vetLayer(v *vetting) error {
 			return wire.Busy
 		}
 		v.next = chunk
-		found, err := u.checkChunk(s.pacer.Tend, chunk, v.on)
+		found, err := u.checkChunk(s.pacer.Tend, chunk, replaced...)
 		if err != nil {
 			return err
 		}

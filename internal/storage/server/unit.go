@@ -38,6 +38,8 @@ type unit struct {
 	traced  traced
 	usedAt  time.Duration // on the adviser's clock: when it last had a part in a client's request, or zero
 
+	// pageCall is its call for a page of a deputy's log, or nil.
+	pageCall *pageCall
 	// told is a receipt that most managers are known to have.
 	told wire.Receipt
 	// changedBefore is the first round with the managers to begin after the head last moved, or zero.
@@ -79,6 +81,7 @@ func (u *unit) flush() {
 func (u *unit) leaveLines() {
 	u.inLine = false
 	u.s.hurry(u.id)
+	u.hurryPage()
 	if u.watched.idle {
 		u.watch()
 	}

@@ -91,3 +91,28 @@ func TestARestoreTakesFromItsDeputysLogWhatAnOldDiskLacks(t *testing.T) {
 		})
 	}
 }
+
+// The log may have been closed, so an operator must still accept the copy. By then that has all of the log.
+func TestARestoreWithoutThePrimaryKeepsWhatItsDeputyLogged(t *testing.T) {
+	t.Parallel()
+	for name, dismissed := range map[string]bool{"a live log": false, "a closed log": true} {
+		t.Run(name, func(t *testing.T) {
+			tellOfADeputy(t, func(s *sim.Story, c *nbdclient.Client, restore func(bool, ...string)) {
+				deputy := s.Deputy()
+				if s.Write(c, '3'); dismissed {
+					s.Restart(deputy)
+					s.Await("the dismissal", func() bool { return s.Unit().Deputy == "" })
+					s.Must(c.Write(sim.BlockOf('x'), 4096))
+				}
+				s.Must(s.Stop(s.A, true))
+				s.Must(s.Stop(s.B, true))
+				s.Isolate(false, s.B)
+				restore(true, s.A)
+				s.FinishRestore(s.A)
+				s.ExpectIn("v", map[int64]byte{0: sim.Failing})
+				s.AcceptLoss(s.B)
+				s.ExpectIn("v", map[int64]byte{0: '3', 4096: 0})
+			})
+		})
+	}
+}
