@@ -54,7 +54,7 @@ func (u *Unit) LeftWithout(gone Gone) Left {
 	switch {
 	case left.Has(CurrentCopy) && !u.Lacking:
 		return CurrentCopyLeft
-	case left.Has(DeputyLog) && u.MayRelieve(u.Secondary) && !gone(u.Secondary):
+	case left.Has(DeputyLog) && !u.Deputy.MayBeShort && u.MayRelieve(u.Secondary) && !gone(u.Secondary):
 		return LogLeft
 	case left.Has(CurrentCopy | StaleCopy | SetAside | SourceCopy):
 		return OldCopyLeft
