@@ -17,6 +17,9 @@ const LateCopyLevel Level = 9
 // ClosedLogsLevel is the first at which a log serves repairs and restores, and is shown to the leader once its term is over.
 const ClosedLogsLevel Level = 9
 
+// DeputyChoiceLevel is the first at which servers are told whom the log would refuse as a deputy, and idle units ask again for one.
+const DeputyChoiceLevel Level = 9
+
 // Deputy is a server that logs a unit's changes while the unit has one current copy, so that every write is still on two disks.
 // It is named by the entry that drops the unit's Secondary, and that copy and the log together have every acknowledged write.
 // A value is never changed once it is in a record. replica/deputy.go has the rules.

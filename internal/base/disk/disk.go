@@ -26,6 +26,8 @@ var (
 type FS interface {
 	// Open opens an existing file for reading and writing.
 	Open(name string) (File, error)
+	// OpenToRead is Open for a file that is only read. It works on a file system that has become read-only.
+	OpenToRead(name string) (File, error)
 	// OpenDirect opens an existing file for writes that pass the cache by.
 	OpenDirect(name string) (Direct, error)
 	// OpenLog is OpenDirect for a file that takes many small writes, one at a

@@ -1,12 +1,14 @@
 package disk
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -113,10 +115,15 @@ func (m *Mem) sibling() *Mem {
 }
 
 // Open implements FS.
-func (m *Mem) Open(name string) (File, error) {
+func (m *Mem) Open(name string) (File, error) { return m.open(name, true) }
+
+// OpenToRead implements FS. It passes a FailOpens of EROFS.
+func (m *Mem) OpenToRead(name string) (File, error) { return m.open(name, false) }
+
+func (m *Mem) open(name string, toWrite bool) (File, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.openErr != nil {
+	if m.openErr != nil && (toWrite || !errors.Is(m.openErr, syscall.EROFS)) {
 		return nil, m.openErr
 	}
 	if m.names[name] == nil {

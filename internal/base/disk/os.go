@@ -16,12 +16,16 @@ import (
 	"causeway/internal/base/rawio"
 )
 
-func (d *osFS) Open(name string) (File, error) { return d.open(name, 0) }
+func (d *osFS) Open(name string) (File, error) { return d.open(name, os.O_RDWR) }
 
-func (d *osFS) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+func (d *osFS) OpenToRead(name string) (File, error) { return d.open(name, os.O_RDONLY) }
+
+func (d *osFS) Create(name string) (File, error) {
+	return d.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
 
 func (d *osFS) open(name string, flags int) (File, error) {
-	f, err := d.openFile(name, os.O_RDWR|flags)
+	f, err := d.openFile(name, flags)
 	if err != nil {
 		return nil, orFull(err)
 	}

@@ -263,6 +263,8 @@ type Claim struct {
 	Lacks bool `cbor:",omitempty"`
 	// The rest go with a Degrade, from level 8. Deputy is the server to name if one current copy is left.
 	Deputy cluster.NodeID `cbor:",omitempty" json:",omitempty"`
+	// Patient, from level 9, is set if no client waits. The leader then leaves the claim out rather than its Deputy. The log never has it.
+	Patient bool `cbor:",omitempty" json:",omitempty"`
 	// Fence, with a relief, is the newest that the asker knows of the volume. Unrelieved, with a dismissal, is as in LogOpened.
 	Fence      cluster.Generation `cbor:",omitempty" json:",omitempty"`
 	Unrelieved cluster.Epoch      `cbor:",omitempty" json:",omitempty"`

@@ -12,6 +12,7 @@ import (
 
 // pingDeputy runs beside the probers of a drop. The function that it returns takes the
 // deputy out of the claims unless that has answered, or clients would wait for probers twice.
+// It leaves a patient claim out instead, and that unit asks again: no later entry could name its deputy.
 func (l *leader) pingDeputy(ctx context.Context, q wire.Change) (settle func([]wire.Claim) []wire.Claim) {
 	at := slices.IndexFunc(q.Claims, func(c wire.Claim) bool { return c.Deputy != 0 })
 	if at < 0 || q.Cause.Quick() { // a quick drop races it
@@ -24,14 +25,22 @@ func (l *leader) pingDeputy(ctx context.Context, q wire.Change) (settle func([]w
 		if awaitAnswer(answered, patience) {
 			named = deputy
 		}
-		claims = slices.Clone(claims)
-		for i := range claims {
-			if claims[i].Deputy != named {
-				claims[i].Deputy = 0
+		return withDeputy(claims, named)
+	}
+}
+
+// withDeputy returns the claims as the log is to have them, if only one deputy may be named, or with zero none.
+func withDeputy(claims []wire.Claim, named cluster.NodeID) (settled []wire.Claim) {
+	for _, claim := range claims {
+		if claim.Deputy != named {
+			if claim.Deputy = 0; claim.Patient {
+				continue
 			}
 		}
-		return claims
+		claim.Patient = false
+		settled = append(settled, claim)
 	}
+	return settled
 }
 
 // awaitAnswer takes an answer that is there, however long ago the patience ended.

@@ -114,7 +114,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		d.Revoked = new(s.Revoked())
 	}
 	for _, id := range distinct(c.nodes) {
-		d.Nodes = append(d.Nodes, s.Node(id).Node)
+		node := s.Node(id).Node
+		node.NoDeputy = s.Node(id).DiskLost && d.Level >= cluster.DeputyChoiceLevel
+		d.Nodes = append(d.Nodes, node)
 	}
 	described := slices.Concat(d.Entrusted, s.addSets(d, n, since))
 	for _, id := range distinct(c.volumes) {

@@ -237,7 +237,9 @@ func (t *txn) loseCopy(u *Unit, id cluster.NodeID, boot cluster.Nonce) (lost boo
 // With keep, its current copies that are not the only ones are set aside instead (declared.go), and counted.
 func (t *txn) loseDisk(n *Node, keep bool) (kept int) {
 	t.epoch()
-	n.DiskLost = true
+	if n.DiskLost = true; !t.before(9) {
+		t.touchNode(n) // so that no server chooses it as a deputy
+	}
 	t.setMayBeAhead(n, false)
 	t.drainUnfit(t.servers())
 	if !t.before(5) {

@@ -66,7 +66,7 @@ func runOf(places []place, joins func(a, b place) bool) int {
 
 // readFrom adds the changes at some places of one file. It reads none of the other logs' entries that lie between them.
 func (l *Log) readFrom(places []place, changes []byte) ([]byte, error) {
-	file, err := l.files.cfg.FS.Open(segmentName(places[0].segment.number))
+	file, err := l.files.cfg.FS.OpenToRead(segmentName(places[0].segment.number))
 	if err != nil {
 		return changes, err
 	}

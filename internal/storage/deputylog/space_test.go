@@ -58,6 +58,7 @@ func TestDroppedLogsFreeTheirSpaceBesideOneThatLasts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit = 64 << 20
 		p := start(t, disk.NewMem(1), limit)
+		p.disk.SetLatency(time.Millisecond) // so that the disk, and not the scheduler, decides how fast writer and packer are
 		light := p.begin(1)
 		for round := range cluster.UnitID(8) {
 			bulk := p.begin(2 + round)
@@ -76,6 +77,7 @@ func TestDroppedLogsFreeTheirSpaceBesideOneThatLasts(t *testing.T) {
 			}
 		}
 		light.Drop()
+		time.Sleep(time.Second)
 		p.expectNoFiles()
 	})
 }

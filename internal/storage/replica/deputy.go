@@ -161,6 +161,9 @@ func (d *Deputy) Give(from cluster.NodeID, q *wire.TakeLog) wire.Code {
 	return wire.OK
 }
 
+// PrimaryIsGivenUp reports whether an operator has declared the primary's disk lost.
+func (d *Deputy) PrimaryIsGivenUp() bool { return d.rec.Deputy.PrimaryGivenUp }
+
 // StandsBy reports whether a server is the unit's primary.
 func (d *Deputy) StandsBy(id cluster.NodeID) bool { return d.rec.Primary == id }
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/chores"
@@ -18,6 +19,8 @@ const logsShare = 16
 // deputies is this server's part in the units whose records name it as their deputy. replica/deputy.go has the rules.
 type deputies struct {
 	files *deputylog.Files
+	// upkeep is the last that a delta had, for the choice of this server's own deputies.
+	upkeep atomic.Pointer[cluster.Upkeep]
 
 	mu     sync.Mutex // taken before a deputy's
 	byUnit map[cluster.UnitID]*deputy
@@ -110,6 +113,9 @@ func (d *deputy) stop() {
 
 // apply takes a delta whose records have been adopted.
 func (ds *deputies) apply(delta *cluster.Delta) {
+	if delta.Upkeep != nil {
+		ds.upkeep.Store(delta.Upkeep)
+	}
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	ds.applied, ds.level = max(ds.applied, delta.Epoch), max(ds.level, delta.Level)

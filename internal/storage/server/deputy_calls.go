@@ -139,15 +139,22 @@ func (s *Server) giveLog(call *link.Request, q *wire.TakeLog, log *deputylog.Log
 	call.Reply(wire.OK, wire.Marshal(&wire.LogPage{End: end, Joined: s.joined, InDoubt: log.InDoubt()}), buf.Buf{B: changes})
 }
 
-// noteRelief reports whether a relief from a log is on record. On a full disk that takes from the store's reserve.
-func (s *Server) noteRelief(log *deputylog.Log) bool {
+// noteRelief puts a relief on record, and reports whether it may be given. On a full disk that takes from the store's reserve.
+//
+// With no record, a later process would tell the primary that there was no relief, and so let it go on after a gap in the managers' log.
+// So a disk that takes no write gives a relief only once an operator has given the primary up. Accepting the copy would risk the same.
+func (s *Server) noteRelief(log *deputylog.Log) (mayRelieve bool) {
 	ctx, cancel := context.WithTimeout(s.ctx, takeLogWait)
 	defer cancel()
 	err := s.store.Reserved(ctx, func() error { return s.deputies.files.NoteRelief(ctx, log.Name()) })
-	if err != nil {
-		s.log.Warn("cannot record a relief, and so gives none", "unit", log.Name().Unit, "error", err)
+	if err == nil {
+		return true
 	}
-	return err == nil
+	s.deputies.with(log.Name().Unit, func(d *deputy) { mayRelieve = d.log == log && d.rules.PrimaryIsGivenUp() })
+	if !mayRelieve {
+		s.log.Warn("cannot record a relief, so it waits for `causeway node disk-lost` of the primary", "unit", log.Name().Unit, "error", err)
+	}
+	return mayRelieve
 }
 
 // openLog carries out a replica.OpenLog. The unit is locked.

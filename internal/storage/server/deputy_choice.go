@@ -60,20 +60,24 @@ func (p *partner) hasSpaceToLog() bool {
 	return !p.Space().Full && (fullAt == nil || time.Since(*fullAt) >= fullLasts)
 }
 
-// chooseDeputy prefers a third rack, since the absent server's may be going too. It then prefers a server
-// that is not late, and one that needs no handshake. The leader pings the choice, so a late one costs nothing.
+// chooseDeputy prefers a server that is not in maintenance, and then a third rack, since the absent server's may be going too.
+// It then prefers one that is not late, and one that needs no handshake. The leader pings the choice, so a late one costs nothing.
 func (s *Server) chooseDeputy(absent cluster.NodeID) *partner {
 	view := s.member.View()
 	ownRack, absentRack := view.Node(s.id).Rack, view.Node(absent).Rack
+	resting := s.deputies.inMaintenance()
 	var best cluster.NodeID
 	var bestScore float64
 	for _, n := range view.Nodes() {
-		if n.Role != cluster.Server || n.Rack == ownRack || n.ID == absent || n.Removed || n.Failed || n.Slow || n.Draining {
+		if n.Role != cluster.Server || n.Rack == ownRack || n.ID == absent || n.Removed || n.Failed || n.NoDeputy || n.Slow || n.Draining {
 			continue
 		}
 		score, p := 1+rand.Float64(), s.knownPartner(n.ID)
 		if p != nil && (!p.hasSpaceToLog() || p.SaysSlow() || p.Gone()) || n.Down && (p == nil || !p.Back()) {
 			continue
+		}
+		if !slices.Contains(resting, n.Name) {
+			score += 8
 		}
 		if n.Rack != absentRack {
 			score += 4
@@ -94,6 +98,14 @@ func (s *Server) chooseDeputy(absent cluster.NodeID) *partner {
 	return s.partner(best)
 }
 
+// inMaintenance names the servers that an operator is about to take away.
+func (ds *deputies) inMaintenance() []string {
+	if upkeep := ds.upkeep.Load(); upkeep != nil {
+		return upkeep.InMaintenance
+	}
+	return nil
+}
+
 // knownPartner returns nil unless this server has had to do with the other.
 func (s *Server) knownPartner(id cluster.NodeID) *partner {
 	s.mu.RLock()
@@ -109,7 +121,7 @@ func (s *Server) chooseAfresh(t replica.Topic, claims []wire.Claim) {
 	deputy := s.partner(t.Partner).Deputy()
 	for i := range claims {
 		if claims[i].Deputy != 0 {
-			claims[i].Deputy = deputy
+			claims[i].Deputy, claims[i].Patient = deputy, claims[i].Patient && deputy != 0
 		}
 	}
 }

@@ -39,6 +39,8 @@ const (
 	// idleTogether bounds the idle units that are dealt with at a time, and idlePause is the rest between their requests.
 	idleTogether = 256
 	idlePause    = 100 * time.Millisecond
+	// idlePatience is how long into an absence an idle unit would rather ask again than go on with no deputy.
+	idlePatience = 4 * idleWait
 	// fewCopies is the size of a cluster in which nothing is held: all its units cost the log only milliseconds.
 	fewCopies = 2048
 )
@@ -175,7 +177,7 @@ func (s *Server) outwait(partner cluster.NodeID, look <-chan struct{}) {
 		end()
 	})
 
-	lasts := time.NewTimer(idleWait + rand.N(idleWait))
+	began, lasts := time.Now(), time.NewTimer(idleWait+rand.N(idleWait))
 	defer lasts.Stop()
 	for lasted := false; absence.Err() == nil; {
 		select {
@@ -186,7 +188,8 @@ func (s *Server) outwait(partner cluster.NodeID, look <-chan struct{}) {
 		}
 		// The units that clients wait for go first, and a rack's pairs do not follow all at once.
 		wait.Sleep(absence, idlePause+rand.N(min(lossSpread(s.member.View()), inUseSpread)+1))
-		s.sendInTurns(absence, s.idle.units(func(p heldClaim) bool {
+		patient := time.Since(began) < idlePatience && s.member.View().Level >= cluster.DeputyChoiceLevel
+		s.sendInTurns(absence, patient, s.idle.units(func(p heldClaim) bool {
 			return p.Partner == partner && (lasted || p.inUse || s.woken.has(p.Claim.Unit.Volume()))
 		}))
 	}
@@ -205,13 +208,16 @@ func awaitStart(ctx context.Context, server *link.Peer) {
 	_, _ = link.Ask[wire.Open, wire.Opened](ctx, server, wire.KindOpen, wire.Open{})
 }
 
-func (s *Server) sendInTurns(ctx context.Context, units []cluster.UnitID) {
+func (s *Server) sendInTurns(ctx context.Context, patient bool, units []cluster.UnitID) {
 	for turn := range slices.Chunk(units, idleTogether) {
 		if ctx.Err() != nil {
 			return
 		}
 		for _, id := range turn {
-			s.hurry(id)
+			if p, held := s.idle.take(id); held {
+				p.Claim.Patient = patient && p.Claim.Deputy != 0 && !s.woken.has(id.Volume())
+				s.ask(p)
+			}
 		}
 		wait.Sleep(ctx, idlePause)
 	}
