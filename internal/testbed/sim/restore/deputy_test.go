@@ -52,15 +52,24 @@ func TestARestoreFindsAReliefThatItsBackupLacks(t *testing.T) {
 	})
 }
 
+// The copy that is left gains the last write only if a deputy of the gone server has it.
 func TestARestoreServesNoCopyThatAServerWhichIsGoneMayHaveRelieved(t *testing.T) {
-	tellOfADeputy(t, func(s *sim.Story, c *nbdclient.Client, restore func(bool, ...string)) {
-		relieveUnheard(s, c)
-		restore(true, s.B)
-		s.FinishRestore(s.B)
-		s.ExpectIn("v", map[int64]byte{0: sim.Failing})
-		s.AcceptLoss(s.A)
-		s.ExpectIn("v", map[int64]byte{0: '2'})
-	})
+	t.Parallel()
+	for name, kept := range map[string]byte{"it wrote alone": '2', "it had a deputy": '3'} {
+		t.Run(name, func(t *testing.T) {
+			tellOfADeputy(t, func(s *sim.Story, c *nbdclient.Client, restore func(bool, ...string)) {
+				if kept == '2' {
+					s.WithoutDeputies()
+				}
+				relieveUnheard(s, c)
+				restore(true, s.B)
+				s.FinishRestore(s.B)
+				s.ExpectIn("v", map[int64]byte{0: sim.Failing})
+				s.AcceptLoss(s.A)
+				s.ExpectIn("v", map[int64]byte{0: kept})
+			})
+		})
+	}
 }
 
 // Only one of the two disks that took the write is old, and the restore sees the other.
