@@ -15,7 +15,7 @@ import (
 // # Why the log gives no old data
 //
 // It gives a block's last write, and none if the block has been zeroed since. The log may be short: its end may be in flight, its term
-// may be over, or its deputy on an old disk. So that write counts only as a stale copy's block does, in one of two cases:
+// over, or its deputy on an old disk. So that write counts only as a stale copy's block does, in one of two cases:
 //
 //   - It fits the primary's checksum.
 //   - The log's last change to the chunk has the version that the primary's chunk has. A version names one change, and a log

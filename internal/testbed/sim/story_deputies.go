@@ -60,6 +60,14 @@ func (s *Story) DeputyFiles(server string) (files []string) {
 	return files
 }
 
+// ExpectNoLogs allows some servers one round of asking whether their closed logs may go.
+func (s *Story) ExpectNoLogs(servers ...string) {
+	s.Helper()
+	for _, server := range servers {
+		s.AwaitWithin(2500*time.Millisecond, "the end of the logs on "+server, func() bool { return len(s.DeputyFiles(server)) == 0 })
+	}
+}
+
 // KeepFile returns a function that puts one of a stopped server's files back as it is now.
 func (s *Story) KeepFile(server, name string) (putBack func()) {
 	data, err := disk.ReadFile(s.Disk(server), name)

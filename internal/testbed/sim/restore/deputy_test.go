@@ -29,9 +29,7 @@ func TestARestoreEndsADeputysTerm(t *testing.T) {
 		s.FinishRestore()
 		s.ExpectIn("v", map[int64]byte{0: '2'})
 		s.Whole()
-		if files := s.DeputyFiles(deputy); len(files) > 0 {
-			s.Errorf("%s still has %v", deputy, files)
-		}
+		s.ExpectNoLogs(deputy)
 	})
 }
 
@@ -91,9 +89,7 @@ func TestARestoreTakesFromItsDeputysLogWhatAnOldDiskLacks(t *testing.T) {
 				s.FinishRestore()
 				s.ExpectIn("v", map[int64]byte{0: '3'})
 				s.Whole()
-				if files := s.DeputyFiles(deputy); len(files) > 0 {
-					s.Errorf("%s still has %v", deputy, files)
-				}
+				s.ExpectNoLogs(deputy)
 				s.FailOver(s.A)
 				s.ExpectIn("v", map[int64]byte{0: '3'})
 			})

@@ -23,11 +23,7 @@ func (w *writers) endOnTwoDisks(limit time.Duration) {
 	s.ExpectNoWriteOnOneDisk()
 	s.Whole()
 	w.expectAcked()
-	for _, server := range s.Named("s") {
-		if files := s.DeputyFiles(server); len(files) > 0 {
-			s.Errorf("%s still has %v", server, files)
-		}
-	}
+	s.ExpectNoLogs(s.Named("s")...)
 }
 
 func TestAPausedServerOfTwoCostsUnderAFrameAndNoWriteIsOnOneDisk(t *testing.T) {
