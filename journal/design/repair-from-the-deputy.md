@@ -18,7 +18,7 @@ Only the last was built. The others were rejected on reading the code.
 | The primary asks its deputy, as it asks any other holder of a bad block. | Each entry of a log takes 32 bytes of memory, in place of 16. |
 
 Clients' reads, the scrub, merges and refills already share one repair, `readRepair.restore`. So one more question there serves them all, and is asked only once a block is bad.
-The log lasts long enough with no new rule: a refill reads every block that the returning copy lacks, and the deputy's term ends only after that.
+The log seemed to last long enough with no new rule, since a refill reads every block that the returning copy lacks. That is false if the deputy does not answer just then.
 
 ## Which write counts
 
@@ -46,5 +46,4 @@ Both were started beside 1,000 writes a second. The unit was whole after 0.4 s, 
 
 ## What is left
 
-A deputy that fills, restarts or stays silent is dismissed, and its log is deleted. The only copy is not checked first, so rot that nobody has found by then is still lost.
-Such a unit is reported as being on one disk. Scrubbing before a dismissal would hold up its writes for as long as that takes.
+A deputy that fills, restarts or stays silent is dismissed, and its log was then deleted, so rot that nobody had found by then was still lost. [Closed logs](closed-logs.md) ended that.

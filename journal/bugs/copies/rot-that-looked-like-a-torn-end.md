@@ -6,14 +6,17 @@ A first fix had called a log damaged if a later entry showed that the damaged on
 **The rule now: nobody tells torn from rotten.** Every log to which damaged bytes may belong is in doubt, until its next entry turns up. A log in doubt gives no relief.
 The dropped copy still applies what the log has, so `accept-loss` loses only what follows the damage. Before, a damaged log was thrown away whole.
 
-A header has its own checksum, which keeps the doubt narrow in two ways:
+A change repeats its length and its unit, which keeps the doubt narrow in two ways:
 
-- A damaged change puts only its own log in doubt.
-- A file that ends within an entry whose header is sound is certainly torn, since rot does not shorten a file. A power cut leaves that on a file system that extends a file only over data that it has written.
+- If both say the same, a damaged entry puts only its own unit's logs in doubt.
+- A file that ends within an entry whose two lengths agree is certainly torn, since rot does not shorten a file. A power cut leaves that on a file system that extends a file only over data that it has written.
+
+Behind a damaged header or a bad sector, the rest of the file is searched, so that other units' logs stay whole. Clients' data lies there too, and could pass for an entry. So the search takes only one that follows a log's last mark, with its random salt.
 
 | option | why not |
 | --- | --- |
-| Search behind a damaged header for sound entries | It misses the last entries. Clients' data lies there too, and could pass for an entry. |
+| Only search behind a damaged header, and doubt no log without a gap | It misses the last entries. |
+| A checksum for the header alone | It was built, and changed the format without a new version, so neither release could read the other's logs. A second format behind a level would have left the bug in the first. The repeated fields do the same work (`TestTheFilesAreThoseOfTheLastRelease`). |
 | A commit record, synced after the entries | It is exact, but every write beside a deputy would wait for two syncs. |
 | The same, synced later | It leaves a window. |
 | Each entry twice, in one sync | It doubles the bytes just when a server is missing, and two rotten sectors still look torn. |

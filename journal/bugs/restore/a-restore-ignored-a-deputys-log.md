@@ -12,6 +12,6 @@
 | Call the unit lost if a log is ahead of its copies | Not built. A primary that crashed just before it stored a write would need an operator, who could not use the log either. |
 | Keep the deputy's term if its log is ahead | **Taken.** It needs no new rule: the primary takes the log as after any power cut, and then dismisses the restarted deputy. |
 
-A unit that the restore calls lost for another reason still does not use its log. An operator is asked there.
+A unit that the restore calls lost for another reason [keeps its log too](a-restore-without-the-primary-deleted-its-log.md), but waits for an operator.
 
 **Test:** `TestARestoreTakesFromItsDeputysLogWhatAnOldDiskLacks`.

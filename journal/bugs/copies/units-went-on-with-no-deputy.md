@@ -1,0 +1,12 @@
+# Units went on with no deputy, though one was fit
+
+**Found by** a design review and an independent tester (both models).
+
+**How it showed.** A server chose a deputy whose disk was declared lost, the log refused it, and a write went to one disk. It also chose servers in maintenance.
+And with 30,000 units on busy cores, 8 to 25% of those that lost a copy had no deputy for the whole absence.
+
+**Cause.** Servers were not told of a declaration, and did not look at maintenance. The leader took a deputy out of every claim if it missed one ping.
+
+**Fix.** Deltas say whom the log would refuse, and a server in maintenance is the last choice. A unit that no client waits for [asks again](../../design/relief-at-size.md#units-that-get-no-deputy).
+
+**Tests:** `TestAServerThatIsAboutToGoIsNotChosenAsADeputy` and `TestIdleUnitsAskAgainForADeputyThatWasLate`.
