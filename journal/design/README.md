@@ -51,6 +51,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [The classifier](classifier.md)
 - [Clients' segments are capped](client-segments.md)
 - [Clones and rollback](clones-and-rollback.md)
+- [Closed logs](closed-logs.md)
 - [Confirming reads](confirming-reads.md)
 - [Copies take what clients leave](copies-below-clients.md)
 - [What a search costs on a real network](cost-of-a-search.md)
@@ -146,6 +147,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [The managers keep each unit's highest receipt](receipts-at-the-managers.md)
 - [Following the recipes, and aiming at lent pages, lists of disks and full archives](recipes-bays-and-full-archives.md)
 - [Releasing a volume, and changing its access](releasing-a-volume.md)
+- [Relief at size](relief-at-size.md)
 - [Renaming a volume](rename.md)
 - [Repairing a block from a deputy's log](repair-from-the-deputy.md)
 - [The replica protocol as a pure core](replica-core.md)

@@ -42,4 +42,4 @@ So the request waits instead. If no client waits for a unit, the leader leaves i
 
 ## Measured
 
-MEASURED
+The benchmark of the deputy's part is `BenchmarkGivingAFullLog`.

@@ -15,6 +15,8 @@
 - [A parent's bad block failed in a clone that had overwritten it](a-clone-read-what-it-had-overwritten.md)
 - [A deputy that turned up deleted its log](a-deputy-that-turned-up-deleted-its-log.md)
 - [Two of a deputy's rules took a queue for a fault](a-deputy-under-full-ports.md)
+- [A dismissed deputy deleted the last good copy of a block](a-dismissed-deputy-deleted-the-last-good-block.md)
+- [A deputy with a full or read-only disk gave no relief](a-failing-deputy-gave-no-relief.md)
 - [A fenced gateway stopped all evening out](a-fenced-gateway-stopped-all-evening-out.md)
 - [A full server was named only after a timer](a-full-server-was-named-late.md)
 - [A gateway that was behind its client served the data that had been replaced](a-gateway-behind-its-client-served-old-data.md)
@@ -76,6 +78,7 @@
 - [A server with copies set aside was called drained](drained-with-a-copy-set-aside.md)
 - [A server that had long been dead held back its neighbour's rebuild](emptied-server-held-back-a-rebuild.md)
 - [One start on an empty disk erased a set-aside only copy](empty-start-forgot-a-set-aside-copy.md)
+- [Ended logs kept a deputy full](ended-logs-kept-a-deputy-full.md)
 - [A first look for shared blocks counted though it had failed](failed-first-lap-missed-shared-blocks.md)
 - [Flattening and rollback could lose data](flattening-and-rollback.md)
 - [A manager forgot at a restart the writes that only it had heard of](floors-lost-at-a-managers-restart.md)
@@ -167,6 +170,7 @@
 - [A primary with one stuck write refused everything](stuck-primary-refused-everything.md)
 - [A swap left the only copy on the server that it was to relieve](swap-left-the-only-copy-behind.md)
 - [A gateway that missed `use-aside` let an open client read on](swap-that-a-gateway-missed.md)
+- [The relief of many units never ended](the-relief-of-many-units-never-ended.md)
 - [The runbook compared half of a loss at a time](the-runbook-compared-half-a-loss.md)
 - [The runbook discarded copies that nobody had compared](the-runbook-discarded-uncompared-copies.md)
 - [A third copy was dropped again as it returned](third-copy-was-dropped-as-it-returned.md)
@@ -177,6 +181,7 @@
 - [Two of three servers were lost before the third could go on alone](two-of-three-were-lost-too-soon.md)
 - [An unaligned write could not replace a bad block](unaligned-write-over-a-bad-block.md)
 - [With no leader, a copy that the log did not count stopped its unit](uncounted-copy-stopped-its-unit.md)
+- [Units went on with no deputy, though one was fit](units-went-on-with-no-deputy.md)
 - [The upgrade stopped units for a server that had returned long before](upgrade-stopped-units-for-an-old-return.md)
 - [Comparing a set-aside copy deleted a locked, cloned snapshot everywhere](use-aside-deleted-a-locked-snapshot.md)
 - [`use-aside` destroyed one of the two copies that served, and released their sources](use-aside-kept-one-of-two-copies.md)

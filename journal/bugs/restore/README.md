@@ -17,6 +17,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [After opposite restores, a read counted as a write](a-read-counted-as-a-sides-write.md)
 - [A restore forgets the removed managers](a-restore-forgets-removed-managers.md)
 - [A restore ignored a deputy's log](a-restore-ignored-a-deputys-log.md)
+- [A restore without a unit's primary deleted its deputy's log](a-restore-without-the-primary-deleted-its-log.md)
 - [After opposite restores, `status` offered a mix of the two sides](advice-mixed-two-sides-of-a-volume.md)
 - [Advice that named the wrong cause](advice-named-the-wrong-cause.md)
 - [The manual's way to the other side ended on a stale copy](advice-on-the-other-side-ended-on-a-stale-copy.md)

@@ -205,12 +205,20 @@ func TestARestoreRevivesNoVolumeThatWasDestroyedInItsServersAbsence(t *testing.T
 	}
 }
 
-// b dies, and a writes alone. Its disk is then reverted to before those writes.
+// b dies, and a writes on. Its disk is then reverted to before the last write, which it gets back only if a deputy has that.
 func TestARestoreRefusesAnOnlyCopysOldDisk(t *testing.T) {
 	t.Parallel()
-	for name, backUpFirst := range map[string]bool{"the backup knows its last start": false, "the catalogs do": true} {
+	for name, c := range map[string]struct{ backUpFirst, alone bool }{
+		"the backup knows its last start": {false, true}, "the catalogs do": {true, true},
+		"the backup knows, beside a deputy": {false, false}, "the catalogs know, beside a deputy": {true, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			sim.Tell(t, admin.NewVolume{Size: sim.MiB, Shared: true}, func(s *sim.Story) {
+				kept := byte('3')
+				if c.alone {
+					kept = '2'
+					s.WithoutDeputies()
+				}
 				restore := s.BackUp()
 				s.WriteTo("v", map[int64]byte{0: '1'})
 				s.Must(s.Kill(s.B))
@@ -219,7 +227,7 @@ func TestARestoreRefusesAnOnlyCopysOldDisk(t *testing.T) {
 				s.Must(err)
 				s.Restart(s.A)
 				time.Sleep(5 * time.Second)
-				if !backUpFirst {
+				if !c.backUpFirst {
 					restore = s.BackUp()
 				}
 				s.WriteTo("v", map[int64]byte{0: '3'})
@@ -229,7 +237,7 @@ func TestARestoreRefusesAnOnlyCopysOldDisk(t *testing.T) {
 				s.FinishRestore()
 				s.ExpectIn("v", map[int64]byte{0: sim.Failing})
 				s.AcceptLoss(s.A)
-				s.ExpectIn("v", map[int64]byte{0: '2'})
+				s.ExpectIn("v", map[int64]byte{0: kept})
 			})
 		})
 	}
