@@ -25,6 +25,9 @@ func (d *osFS) Create(name string) (File, error) {
 }
 
 func (d *osFS) open(name string, flags int) (File, error) {
+	if d.inBay { // a new time of access waits for the disk, despite RWF_NOWAIT: see readCached
+		flags |= unix.O_NOATIME
+	}
 	f, err := d.openFile(name, flags)
 	if err != nil {
 		return nil, orFull(err)
