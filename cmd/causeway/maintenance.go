@@ -124,7 +124,8 @@ func recoveryProgress(ctx context.Context, c *admin.Client, server string) (prog
 		return "waiting for an answer from " + some(silent), false, err
 	}
 	s, err := c.Status(ctx)
-	weak := s.Units.Degraded + s.Units.Unavailable - s.Units.Unknown // doubt about a gateway's clients endangers no copy
+	fewCopies := s.Units.Degraded + s.Units.OneInReach
+	weak := fewCopies + s.Units.Unavailable - s.Units.Unknown + s.Units.Comparing // doubt about a gateway's clients endangers no copy
 	for _, n := range s.Attention {
 		awaited := n.Name == server || server == "" && n.Copies+n.Shards > 0
 		switch {
@@ -133,7 +134,7 @@ func recoveryProgress(ctx context.Context, c *admin.Client, server string) (prog
 		case awaited && inState(n, "down"):
 			return n.Name + " still counts as down", false, err
 		case !n.Reporting && n.Copies > 0:
-			weak = s.Units.Degraded + s.Units.Unavailable
+			weak = fewCopies + s.Units.Unavailable
 		}
 	}
 	if weak == 0 && s.Archives.Spare != nil && *s.Archives.Spare < 1 {

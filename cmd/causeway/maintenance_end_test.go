@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/control/admin"
 	"causeway/internal/testbed/sim"
 )
 
@@ -19,5 +20,18 @@ func TestOnceMaintenanceHasEndedThePartnerMayBeStopped(t *testing.T) {
 			return done && err == nil
 		})
 		expectLeaving(s, "")
+	})
+}
+
+// Idle units go on counting a server that has just died.
+func TestMaintenanceEndsOnlyOnceEveryUnitCouldLoseAServer(t *testing.T) {
+	shape := sim.Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 1}
+	sim.TellOn(t, shape, admin.NewVolume{Size: 1200 * sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
+		time.Sleep(20 * time.Second)
+		s.Must(s.Stop(s.A, true))
+		s.Await("the verdict", func() bool { return s.Status().Units.OneInReach > 0 })
+		if _, done, err := recoveryProgress(s.Context(), s.Admin(), s.B); done || err != nil {
+			s.Errorf("it is done (%t, %v), and the units are %+v", done, err, s.Status().Units)
+		}
 	})
 }

@@ -118,6 +118,9 @@ func drainProgress(ctx context.Context, c *admin.Client, name string) (progress 
 		if n.Spares > 0 {
 			return fmt.Sprintf("%s keeps a spare of %s until each has two current copies: see `causeway status`", name, words.Count(n.Spares, "unit")), false, nil
 		}
+		if n.Logs > 0 {
+			return fmt.Sprintf("%s is the deputy of %s until each has two current copies: see `causeway status`", name, words.Count(n.Logs, "unit")), false, nil
+		}
 		kept, err := c.Sources(ctx, name)
 		if err == nil && len(kept) == 0 {
 			return givenUpProgress(n)
@@ -235,7 +238,7 @@ func asOneNode(servers []admin.Node, machine string) admin.Node {
 	}
 	sum := admin.Node{Name: machine}
 	for _, n := range servers {
-		sum.Shards += n.Shards
+		sum.Shards, sum.Logs = sum.Shards+n.Shards, sum.Logs+n.Logs
 		sum.Copies, sum.Aside, sum.Unheard = sum.Copies+n.Copies, sum.Aside+n.Aside, sum.Unheard || n.Unheard
 	}
 	return sum
@@ -249,6 +252,9 @@ func diskLoss(n admin.Node, onlyCopies []admin.Risk) string {
 	}
 	if n.Shards > 0 {
 		loss += fmt.Sprintf(". It also gives up %s of archives", words.Count(n.Shards, "shard"))
+	}
+	if n.Logs > 0 {
+		loss += fmt.Sprintf(". It also gives up its log as the deputy of %s, whose latest writes are then on one disk at most", words.Count(n.Logs, "unit"))
 	}
 	if n.Aside > 0 {
 		loss += fmt.Sprintf(". Its disk also has quarantined copies of %s, which may have writes and snapshots that no other copy has", words.Count(n.Aside, "unit"))

@@ -118,6 +118,8 @@ func (r *recoverRun) finish(result recovered, left admin.Absentees, anyServers b
 		return errors.New("no leader is in reach, and no manager waits for an absent one: see `causeway status`")
 	case left.Unavailable > 0:
 		return fmt.Errorf("%s, but it does not serve %s: `causeway status` says why", strings.ToLower(done[:1])+done[1:], words.Count(left.Unavailable, "unit"))
+	case len(left.StrandedArchives) > 0:
+		return fmt.Errorf("%s, but %s", strings.ToLower(done[:1])+done[1:], describeStrandedArchives(left))
 	}
 	return r.emit(result, func() {
 		r.printf("%s, and every unit is served.\n", done)
@@ -135,6 +137,8 @@ func describeAbsentees(a admin.Absentees) string {
 	}
 	if len(a.Names()) == 0 && a.Leaderless {
 		return "No leader is in reach, and no manager waits for an absent one.\n"
+	} else if len(a.Names()) == 0 && len(a.StrandedArchives) > 0 {
+		return "No absent node holds a unit up, but " + describeStrandedArchives(a) + ".\n"
 	} else if len(a.Names()) == 0 {
 		return "No absent node holds the cluster up.\n"
 	}
@@ -151,10 +155,13 @@ func describeAbsentees(a admin.Absentees) string {
 	case a.Leaderless:
 		line("units", "all wait, since there is no leader; absent servers and gateways are listed once there is one")
 	case len(a.Stranded) == 0:
-		line("units", "%d waiting, and each has a current copy on a running server", a.Waiting)
+		line("units", "%d waiting, and running servers have a current copy of each, or a copy and a deputy's log", a.Waiting)
 	default:
-		line("units", "%d waiting; only absent servers have a current copy of %s of %s, which cannot be served until they return, unless a running deputy has their writes",
+		line("units", "%d waiting; only absent servers have a current copy of %s of %s, which cannot be served until they return",
 			a.Waiting, words.Count(len(a.Stranded), "unit"), some(a.StrandedVolumes))
+	}
+	if len(a.StrandedArchives) > 0 {
+		line("archives", "%s", describeStrandedArchives(a))
 	}
 	for _, doubt := range a.Doubts {
 		line("DOUBT", "%s", doubt)
@@ -163,6 +170,10 @@ func describeAbsentees(a admin.Absentees) string {
 		line("evidence", "a majority is back, and none of it shows an old or empty disk")
 	}
 	return b.String()
+}
+
+func describeStrandedArchives(a admin.Absentees) string {
+	return some(a.StrandedArchives) + " cannot be read until absent servers return with their shards: keep their disks"
 }
 
 // describeServers puts the servers of one machine together.

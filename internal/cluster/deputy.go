@@ -35,7 +35,8 @@ type Deputy struct {
 	// MayBeShort is set by a restore that found only a stale copy. The primary may have dismissed the deputy and gone
 	// on, so the log gives no relief. The copy applies it all the same, and an operator then accepts that copy.
 	MayBeShort bool `cbor:",omitempty" json:",omitempty"`
-	// GivenUp is set once an operator has declared this server's disk lost. A restarted primary then does not wait for it.
+	// GivenUp is set from an operator's word that this server's disk is lost, until that disk turns up.
+	// A restarted primary then does not wait for it.
 	GivenUp bool `cbor:",omitempty" json:",omitempty"`
 	// PrimaryGivenUp is the same for the primary's disk. The log then counts even if this server has restarted.
 	PrimaryGivenUp bool `cbor:",omitempty" json:",omitempty"`

@@ -50,8 +50,8 @@ type Node struct {
 	Slow bool `cbor:",omitempty"`
 	// Failed is set from a server's report that its disk has stopped, until it next joins.
 	Failed bool
-	// NoDeputy, from level 9, is set if the log would not name this server as a deputy, since its disk is lost. Only a Delta has it.
-	NoDeputy bool `cbor:",omitempty" json:",omitempty"`
+	// Diskless, from level 9, is set while the server's disk has Failed or an operator has declared it lost. Only a Delta has it.
+	Diskless bool `cbor:",omitempty" json:",omitempty"`
 	// MayBeAhead is set from a gap in the epochs until the server has been heard, or an operator has given it up.
 	// Meanwhile it may have writes from a lost end of the log.
 	MayBeAhead bool `cbor:",omitempty" json:",omitempty"`

@@ -125,6 +125,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [One process for each machine](one-process-for-each-machine.md)
 - [One scheduler for a server's background work](one-scheduler-for-background-work.md)
 - [One stream](one-stream.md)
+- [One table of duties](one-table-of-duties.md)
 - [Refusing or undoing an operator's mistakes](operator-mistakes.md)
 - [A greedy client or a narrow port should hurt nobody else](overload.md)
 - [Writing a large overwrite once](overwrites-once.md)

@@ -74,7 +74,8 @@ func (f *Fleet) needless(set *cluster.ShardSet, h Health) (shards []int) {
 		default:
 			lapsed = healed || targetLeaves || f.cramped(target, false)
 		}
-		if lapsed {
+		targetRests := target.Maintenance && !target.Takes // the whole cluster's maintenance leaves Takes set
+		if lapsed || targetRests && !m.Cause.Loss() {
 			shards = append(shards, m.Shard)
 		}
 	}

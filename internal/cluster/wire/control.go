@@ -152,6 +152,8 @@ type Status struct {
 	Floors []Floor `cbor:",omitempty"`
 	// Lost has the heads of its copies of lost units, so that an operator can be offered the newest.
 	Lost []Floor `cbor:",omitempty"`
+	// LogsTaken, from level 9, lists in order the units whose copies here can take no more from their deputies' logs.
+	LogsTaken []cluster.UnitID `cbor:",omitempty"`
 	// Generation is the highest that a server's units have known.
 	Generation cluster.Generation `cbor:",omitempty"`
 }

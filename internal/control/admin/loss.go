@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -216,12 +217,28 @@ func (s *Service) discardAside(ctx context.Context, c Call, a acceptance) (Done,
 		if err == nil {
 			s.manager.View(func(state *placement.State) { err = state.CheckNotShownSince(discard) })
 		}
+		if err == nil {
+			err = s.guardChoice(c, a)
+		}
 		if err != nil {
 			return Done{}, err
 		}
 	}
 	result, err := s.commit(ctx, c, placement.Command{Discard: discard})
 	return Done{result.Epoch}, err
+}
+
+// guardChoice refuses to discard a copy for which its unit waits. The unit would go on waiting, and nothing would show why.
+func (s *Service) guardChoice(c Call, a acceptance) (refusal error) {
+	err := s.aboutServer(c, a.Name, func(e manager.Evidence, id cluster.NodeID) {
+		offers := e.Planner.AwaitsChoice(id)
+		if at := slices.IndexFunc(a.Risks, func(r Risk) bool { return offers[r.Unit] != 0 }); at >= 0 {
+			unit := a.Risks[at].Unit
+			refusal = fmt.Errorf("unit %s waits for a choice between the copies on %s and %s, so nothing was done: "+
+				"to keep %[3]s's, run `causeway node accept-loss %[3]s` first", unit, a.Name, e.State.Name(offers[unit]))
+		}
+	})
+	return cmp.Or(err, refusal)
 }
 
 // quarantined answers even if the server does not, since its copies must be discarded before it can be removed.
@@ -247,6 +264,9 @@ func (r *Risk) noteQuarantine(state *placement.State, server cluster.NodeID) {
 
 // Data that changes under a mounted file system destroys it.
 func (s *Service) useAside(ctx context.Context, c Call, a acceptance) (Done, error) {
+	if err := s.guardLogs(ctx, c, a); err != nil {
+		return Done{}, err
+	}
 	volumes := map[cluster.VolumeID]cluster.Volume{}
 	s.manager.View(func(state *placement.State) {
 		for _, r := range a.Risks {
@@ -262,9 +282,9 @@ func (s *Service) useAside(ctx context.Context, c Call, a acceptance) (Done, err
 func (s *Service) onlyCopies(ctx context.Context, c Call, n named) (risks []Risk, _ error) {
 	stale := map[cluster.NodeID][]cluster.UnitID{}
 	if err := s.aboutServer(c, n.Name, func(e manager.Evidence, id cluster.NodeID) {
-		for _, r := range e.State.OnlyCopies(id, nil) {
-			for _, other := range e.State.Unit(r.Unit).StaleCopies() {
-				stale[other] = append(stale[other], r.Unit)
+		for _, u := range e.State.Endangered(id) {
+			for _, other := range u.StaleCopies() {
+				stale[other] = append(stale[other], u.ID)
 			}
 		}
 	}); err != nil {

@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/manager"
+	"causeway/internal/control/placement"
 )
 
 var opUnreadyPartners = op[departure, []UnreadyPartner]{"unready-partners", question}
@@ -30,6 +32,9 @@ func (c *Client) UnreadyPartners(ctx context.Context, servers []string) ([]Unrea
 	return do(ctx, c, opUnreadyPartners, departure{servers})
 }
 
+// hasLatestWrites are the duties for which another current copy must stand in. A deputy's log counts for less once it has restarted.
+const hasLatestWrites = placement.CurrentCopy | placement.DeputyLog
+
 func (s *Service) unreadyPartners(ctx context.Context, c Call, d departure) ([]UnreadyPartner, error) {
 	var leaving []cluster.NodeID
 	partners := map[cluster.NodeID][]cluster.UnitID{}
@@ -39,7 +44,7 @@ func (s *Service) unreadyPartners(ctx context.Context, c Call, d departure) ([]U
 				return
 			}
 			leaving = append(leaving, id)
-			for _, u := range e.State.Held(id) {
+			for _, u := range e.State.UnitsWith(id, hasLatestWrites) {
 				for _, partner := range u.OtherCurrent(id) {
 					partners[partner] = nil
 				}
@@ -55,7 +60,11 @@ func (s *Service) unreadyPartners(ctx context.Context, c Call, d departure) ([]U
 	s.manager.Inspect(func(e manager.Evidence) {
 		left := remainderOf(e, leaving)
 		hasGateway, hasManagers := left.reachGateways(), left.reachManagers(managers)
-		obstacle := func(partner cluster.NodeID) string {
+		uncompared := map[cluster.NodeID]func(cluster.UnitID) bool{}
+		for partner := range partners {
+			uncompared[partner] = uncomparedOn(e, partner)
+		}
+		obstacle := func(u *placement.Unit, partner cluster.NodeID) string {
 			switch {
 			case slices.Contains(leaving, partner):
 				return "is to be stopped too"
@@ -65,14 +74,16 @@ func (s *Service) unreadyPartners(ctx context.Context, c Call, d departure) ([]U
 				return "is cut off from the gateways without it, or none of them reports"
 			case !hasManagers[partner]:
 				return "is cut off from most managers without it"
+			case uncompared[partner] == nil || uncompared[partner](u.ID):
+				return "has restarted, and has yet to compare its copies"
 			}
 			return ""
 		}
 		for _, id := range leaving {
-			for _, u := range e.State.Held(id) {
+			for _, u := range e.State.UnitsWith(id, hasLatestWrites) {
 				others := u.OtherCurrent(id)
-				obstacles := each(others, obstacle)
-				if u.Current(id) && len(others) > 0 && !slices.Contains(obstacles, "") {
+				obstacles := each(others, func(partner cluster.NodeID) string { return obstacle(u, partner) })
+				if len(others) > 0 && !slices.Contains(obstacles, "") {
 					units[UnreadyPartner{Name: e.State.Name(others[0]), Of: e.State.Name(id), Reason: obstacles[0]}]++
 				}
 			}
@@ -85,4 +96,14 @@ func (s *Service) unreadyPartners(ctx context.Context, c Call, d departure) ([]U
 	}
 	slices.SortFunc(unready, func(a, b UnreadyPartner) int { return cmp.Or(compareNames(a.Of, b.Of), compareNames(a.Name, b.Name)) })
 	return unready, nil
+}
+
+// uncomparedOn says which of a server's copies could not serve alone since its start. Until that process has reported, none could.
+func uncomparedOn(e manager.Evidence, server cluster.NodeID) func(cluster.UnitID) bool {
+	report, _ := e.Matrix.Latest(server)
+	if report == nil || report.Joined != e.State.Node(server).Joined {
+		return func(cluster.UnitID) bool { return true }
+	}
+	waiting := setOf(each(report.Status.Waits, func(w wire.Wait) cluster.UnitID { return w.Unit }))
+	return func(id cluster.UnitID) bool { return waiting[id] }
 }

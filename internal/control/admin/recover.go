@@ -45,9 +45,11 @@ type Absentees struct {
 	// Waiting counts the units that wait for the absent nodes, and Unavailable all that are not known to be served.
 	Waiting     int `json:"waiting"`
 	Unavailable int `json:"unavailable"`
-	// Stranded lists the Servers' units that have no current copy on a working server. They stay unavailable.
+	// Stranded lists the Servers' units that have no current copy on a working server, nor a copy and a deputy's log. They stay unavailable.
 	Stranded        []cluster.UnitID `json:"stranded"`
 	StrandedVolumes []string         `json:"stranded_volumes"`
+	// StrandedArchives have too few shards without the servers that are absent.
+	StrandedArchives []string `json:"stranded_archives"`
 	// Doubts are the reasons, if any, to think that this was no plain power cut, or that it is not over.
 	Doubts []string `json:"doubts"`
 }
@@ -68,7 +70,7 @@ func (s *Service) absentees(ctx context.Context, c Call, _ none) (Absentees, err
 		return Absentees{}, &errRestoring
 	}
 	a := Absentees{Gateways: []string{}, Servers: []string{}, Leaderless: c.stale, Machines: map[string][]string{},
-		Stranded: []cluster.UnitID{}, StrandedVolumes: []string{}, Doubts: []string{}}
+		Stranded: []cluster.UnitID{}, StrandedVolumes: []string{}, StrandedArchives: []string{}, Doubts: []string{}}
 	var awaited policy.Absentees
 	var survivors map[cluster.NodeID][]cluster.UnitID
 	s.manager.Inspect(func(e manager.Evidence) {
@@ -97,6 +99,9 @@ func (a *Absentees) describeNodes(e manager.Evidence, awaited policy.Absentees) 
 		}
 	}
 	a.Reporting = back[cluster.Server] + back[cluster.Gateway]
+	for _, archive := range e.State.EndangeredArchives(absentServers(e)...) {
+		a.StrandedArchives = append(a.StrandedArchives, cluster.SnapshotExport(e.State.Volume(archive.Volume).Name, archive.Name()))
+	}
 	if a.Waiting == 0 {
 		return
 	}
@@ -108,7 +113,8 @@ func (a *Absentees) describeNodes(e manager.Evidence, awaited policy.Absentees) 
 		a.Machines[machine] = append(a.Machines[machine], name)
 	}
 	maps.DeleteFunc(a.Machines, func(machine string, absent []string) bool { return len(absent) < max(2, onMachine[machine]) })
-	a.Stranded = strandedUnits(e, awaited.Servers)
+	a.Stranded = each(stranded(e.State, awaited.Servers...), func(u *placement.Unit) cluster.UnitID { return u.ID })
+	a.doubtOldDisks(e, awaited)
 	a.StrandedVolumes = slices.Compact(each(a.Stranded, func(u cluster.UnitID) string { return volumeLabel(e.State, u) }))
 }
 
@@ -145,22 +151,43 @@ func (a *Absentees) describeManagers(peers []manager.Peer, awaitedByServers []st
 	}
 }
 
-// strandedUnits returns the units that declaring the servers' disks lost, one after another, would list as at risk.
-func strandedUnits(e manager.Evidence, servers []cluster.NodeID) []cluster.UnitID {
-	stranded := map[cluster.UnitID]bool{}
-	isGivenUp := func(id cluster.NodeID) bool { return slices.Contains(servers, id) }
-	for _, server := range servers {
-		for _, r := range e.State.OnlyCopies(server, nil) {
-			stranded[r.Unit] = true
-		}
-		for _, u := range slices.Concat(e.State.Held(server), e.State.QuarantinedUnits(server)) {
-			works := func(id cluster.NodeID) bool { n := e.State.Node(id); return !isGivenUp(id) && !n.Down && !n.DiskLost }
-			if !slices.ContainsFunc(u.CurrentCopies(), works) {
-				stranded[u.ID] = true
-			}
+// stranded returns the units that no copy could serve without some servers, even with a deputy's log.
+func stranded(state *placement.State, servers ...cluster.NodeID) []*placement.Unit {
+	gone := state.NotWorking(servers...)
+	return slices.DeleteFunc(state.Endangered(servers...), func(u *placement.Unit) bool { return u.LeftWithout(gone) == placement.LogLeft })
+}
+
+func absentServers(e manager.Evidence) (ids []cluster.NodeID) {
+	for _, n := range e.State.Nodes() {
+		if n.Role == cluster.Server && !n.Removed && e.Planner.Absent(n) {
+			ids = append(ids, n.ID)
 		}
 	}
-	return list(slices.Sorted(maps.Keys(stranded)))
+	return ids
+}
+
+// doubtOldDisks counts the servers that have joined on an old or empty disk since the absent nodes were last heard.
+// Such a Join drops the server's copies, so doubtDisks does not ask them.
+func (a *Absentees) doubtOldDisks(e manager.Evidence, awaited policy.Absentees) {
+	var heard []cluster.Epoch
+	for _, id := range slices.Concat(awaited.Servers, awaited.Gateways) {
+		if applied := e.Planner.Applied(e.State.Node(id)); applied != 0 {
+			heard = append(heard, applied)
+		}
+	}
+	since := e.State.GapEnd()
+	if len(heard) > 0 {
+		since = max(since, slices.Min(heard))
+	}
+	var old []string
+	for _, d := range e.State.Decisions(since) {
+		if d.Action == placement.ActionOldDisk {
+			old = append(old, d.Servers...)
+		}
+	}
+	if old = slices.Compact(slices.SortedFunc(slices.Values(old), compareNames)); len(old) > 0 {
+		a.Doubts = append(a.Doubts, fmt.Sprintf("%s came back on an old or empty disk, so others may have too: bring back the absent nodes", someOf(old)))
+	}
 }
 
 // survivingCopies lists, for each server that is present, its current copies of some units.
@@ -271,7 +298,7 @@ func (agreed recovery) coversDoubts(now Absentees) error {
 var errMoreStranded = errorf(Refused, "more units lack a current copy on a working server than were listed")
 
 // giveUpAbsent commits the removal of a gateway, or the loss of a server's disk, if that node is still absent.
-func (s *Service) giveUpAbsent(ctx context.Context, c Call, name string, stranded map[cluster.UnitID]bool) (err error) {
+func (s *Service) giveUpAbsent(ctx context.Context, c Call, name string, agreed map[cluster.UnitID]bool) (err error) {
 	var cmd placement.Command
 	s.manager.Inspect(func(e manager.Evidence) {
 		switch n := e.State.Named(name); {
@@ -283,10 +310,9 @@ func (s *Service) giveUpAbsent(ctx context.Context, c Call, name string, strande
 			cmd.Remove = name
 		default:
 			cmd.DiskLost, cmd.Confirmed = name, &placement.Confirmed{KeepCopies: true}
-			for _, r := range e.State.OnlyCopies(n.ID, nil) {
-				if cmd.Confirmed.Units = append(cmd.Confirmed.Units, r.Ref); !stranded[r.Unit] {
-					err = errMoreStranded
-				}
+			cmd.Confirmed.Units = each(e.State.Endangered(n.ID), (*placement.Unit).Ref)
+			if slices.ContainsFunc(stranded(e.State, n.ID), func(u *placement.Unit) bool { return !agreed[u.ID] }) {
+				err = errMoreStranded
 			}
 			cmd.Confirmed.Left = leftToTheirServers(e, n.ID)
 		}
@@ -301,8 +327,8 @@ func (s *Service) giveUpAbsent(ctx context.Context, c Call, name string, strande
 // leftToTheirServers returns a server's units whose current copies are all absent.
 func leftToTheirServers(e manager.Evidence, server cluster.NodeID) (left []cluster.UnitID) {
 	isPresent := func(id cluster.NodeID) bool { return !e.Planner.Absent(e.State.Node(id)) }
-	for _, u := range e.State.Held(server) {
-		if u.Current(server) && !u.Degraded && !slices.ContainsFunc(u.CurrentCopies(), isPresent) {
+	for _, u := range e.State.UnitsWith(server, placement.CurrentCopy) {
+		if !u.Degraded && !slices.ContainsFunc(u.CurrentCopies(), isPresent) {
 			left = append(left, u.ID)
 		}
 	}

@@ -7,17 +7,18 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/manager"
+	"causeway/internal/control/placement"
 )
 
-// An accepted loss ends a deputy's term, and with it the writes that only its log has.
-// So none is accepted while the dropped copy says that it can still take some from a deputy that may answer.
+// Accepting a copy ends a deputy's term, and with it the writes that only its log has. So none is accepted while that log
+// may serve, unless the dropped copy answers that it can take no more of it. Silence does not show that.
 
 func (s *Service) stuckRisks(ctx context.Context, c Call, n named) ([]Risk, error) {
 	risks, _, err := s.risks(ctx, c, n.Name, stuck)
 	if err != nil {
 		return nil, err
 	}
-	rest, refusal := s.withoutReliefs(ctx, risks)
+	rest, refusal := s.withoutReliefs(ctx, n.Name, risks)
 	if len(rest) > 0 {
 		return rest, nil
 	}
@@ -25,31 +26,48 @@ func (s *Service) stuckRisks(ctx context.Context, c Call, n named) ([]Risk, erro
 }
 
 func (s *Service) acceptLoss(ctx context.Context, c Call, a acceptance) (Done, error) {
-	if !s.repeated(c) {
-		if _, refusal := s.withoutReliefs(ctx, s.unchanged(a.Risks)); refusal != nil {
-			return Done{}, refusal
-		}
+	if err := s.guardLogs(ctx, c, a); err != nil {
+		return Done{}, err
 	}
 	return s.accept(ctx, c, a, stuck)
 }
 
-// withoutReliefs leaves out the units whose dropped copies are taking a deputy's log. refusal tells of one of those, if there are any.
-func (s *Service) withoutReliefs(ctx context.Context, risks []Risk) (rest []Risk, refusal error) {
-	type relief struct {
-		by           cluster.NodeID
-		copy, deputy string
+func (s *Service) guardLogs(ctx context.Context, c Call, a acceptance) (refusal error) {
+	if !s.repeated(c) {
+		_, refusal = s.withoutReliefs(ctx, a.Name, s.unchanged(a.Risks))
 	}
+	return refusal
+}
+
+// relief is a unit's dropped copy, and the deputy whose log it may take.
+type relief struct {
+	by           cluster.NodeID
+	copy, deputy string
+	deputyAway   bool
+}
+
+// withoutReliefs leaves out the units for which accepting a server's copy may give up writes that a log can still supply.
+// refusal tells of one of those, if there are any.
+func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Risk) (rest []Risk, refusal error) {
 	reliefs, units := map[cluster.UnitID]relief{}, map[cluster.NodeID][]cluster.UnitID{}
 	s.manager.Inspect(func(e manager.Evidence) {
+		accepted := e.State.Named(server)
 		if e.Planner == nil {
 			refusal = manager.ErrNotLeader
 			return
 		}
 		for _, r := range risks {
-			if u := e.State.Unit(r.Unit); u != nil && e.Planner.DeputyMayAnswer(u) && !e.State.Node(u.Secondary).Down {
-				reliefs[u.ID] = relief{u.Secondary, e.State.Name(u.Secondary), e.State.Name(u.Deputy.Server)}
-				units[u.Secondary] = append(units[u.Secondary], u.ID)
+			u := e.State.Unit(r.Unit)
+			if u == nil || accepted == nil || !e.State.LogMayServe(u) || !u.MayLackLog(accepted.ID) {
+				continue
 			}
+			primaryServes := u.LeftWithout(e.State.NotWorking()) == placement.CurrentCopyLeft && !e.Planner.Absent(e.State.Node(u.Primary))
+			if primaryServes && u.QuarantinedOn(accepted.ID) != nil {
+				continue // going back sets the primary's copy aside, with every write
+			}
+			deputy := e.State.Node(u.Deputy.Server)
+			reliefs[u.ID] = relief{u.Secondary, e.State.Name(u.Secondary), deputy.Name, e.Planner.Absent(deputy)}
+			units[u.Secondary] = append(units[u.Secondary], u.ID)
 		}
 	})
 	if refusal != nil {
@@ -61,10 +79,20 @@ func (s *Service) withoutReliefs(ctx context.Context, risks []Risk) (rest []Risk
 		held, answered := copies[of.by][r.Unit]
 		mayGain := held.TakesLog || asked && !answered
 		if mayGain {
-			refusal = fmt.Errorf("%s can still take the latest writes of unit %s from the log of %s, so nothing was done: "+
-				"wait for that, or stop %[3]s to give those writes up", of.copy, r.Unit, of.deputy)
+			refusal = of.refusal(r.Unit, answered)
 		}
 		return mayGain
 	})
 	return rest, refusal
+}
+
+func (r relief) refusal(unit cluster.UnitID, copyAnswers bool) error {
+	const orGiveUp = "bring %s back, or if its disk is gone for good, run `causeway node disk-lost %[1]s` first"
+	advice := fmt.Sprintf("see `causeway status`, or give those writes up with `causeway node disk-lost %s`", r.deputy)
+	if !copyAnswers {
+		advice = fmt.Sprintf(orGiveUp, r.copy)
+	} else if r.deputyAway {
+		advice = fmt.Sprintf(orGiveUp, r.deputy)
+	}
+	return fmt.Errorf("%s can still take the latest writes of unit %s from the log of %s, its deputy, so nothing was done: %s", r.copy, unit, r.deputy, advice)
 }

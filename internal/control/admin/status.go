@@ -72,7 +72,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 		status = Status{
 			Epoch: e.State.Epoch(), AnsweredBy: s.name, Stale: stale, Rebuilding: e.rebuilding(judged),
 			Units: UnitCounts{Total: judged.Units.Units, Degraded: judged.Units.Degraded + twoOfThree, TwoOfThree: twoOfThree, OneInReach: judged.OneInReach,
-				Moving: judged.Units.Moving, Paused: judged.Units.Paused, Unavailable: judged.Unavailable, Unknown: judged.Unknown,
+				Moving: judged.Units.Moving, Paused: judged.Units.Paused, Unavailable: judged.Unavailable, Unknown: judged.Unknown, Comparing: judged.Comparing,
 				JustDropped: e.State.CountJustDropped(time.Now())},
 			Outages: each(judged.Outages, func(o policy.Outage) Outage { return Outage{o.Units, o.Unknown, o.Sentence} }),
 			Volumes: judged.Units.Volumes, BytesMoved: totals.BytesMoved, BytesResynced: totals.BytesResynced,
@@ -210,7 +210,7 @@ func (e evidence) describeSettling(p verdict.Pending) Settling {
 
 func (e evidence) describeWait(w policy.Wait) Wait {
 	wait := Wait{Node: e.State.Name(w.Server), For: e.State.Name(w.For), Units: len(w.Units), Reason: w.Sentence}
-	if w.Absent {
+	if w.Absent || w.GiveUp {
 		wait.Command = "causeway node disk-lost " + wait.For
 	} else if w.Gateway {
 		wait.Command = "causeway node remove " + wait.For

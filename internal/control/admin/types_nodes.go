@@ -35,6 +35,8 @@ type Node struct {
 	LastClients int `json:"last_clients"`
 	// Spares counts the only copies that have moved off a server, and that it keeps until their units have two again.
 	Spares int `json:"spares"`
+	// Logs counts the units whose deputy a server is, and whose absent copies may need its log.
+	Logs int `json:"logs,omitempty"`
 	// Aside counts the quarantined copies on a server, other than spares.
 	Aside int `json:"aside,omitempty"`
 	// Undecided counts those of them that keep the server from being removed.

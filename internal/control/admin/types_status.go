@@ -90,6 +90,8 @@ type UnitCounts struct {
 	Unavailable int `json:"unavailable"`
 	// Unknown counts those of the Unavailable that may be served all the same: nobody can tell.
 	Unknown int `json:"unknown,omitempty"`
+	// Comparing counts those of the Unknown that have yet to compare their copies after a restart. Only a Status counts these.
+	Comparing int `json:"comparing,omitempty"`
 	// Missing units have a copy that lacks blocks, or one that is kept for them. Only a Status counts these.
 	Missing int `json:"missing,omitempty"`
 	// Full units have a current copy on a full server, so writes that need space may get ENOSPC. Only a Volume counts these.

@@ -8,6 +8,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
 	"causeway/internal/control/upgrade"
 )
@@ -85,6 +86,12 @@ func (s *Service) fleet(running map[string]wire.Running) (f upgrade.Fleet) {
 				quarantinedUnits := n.Maintenance || n.Role == cluster.Gateway && n.Draining
 				f.Members = append(f.Members, upgrade.Member{Identity: n.Identity, Rack: n.Rack, Release: n.Release, OutOfService: quarantinedUnits})
 			}
+		}
+	})
+	s.manager.Inspect(func(e manager.Evidence) {
+		if e.Planner != nil {
+			service := e.Planner.Service()
+			f.Degraded += service.OneInReach + service.Comparing
 		}
 	})
 	slices.SortFunc(f.Members, func(a, b upgrade.Member) int { return compareNames(a.Name, b.Name) })

@@ -17,8 +17,8 @@ const entryClaims = 8192
 // admitted is a change that the leader lets through.
 type admitted struct {
 	placement.Change
-	// downs may have the verdict on the partner, and then those on the rest of its rack. They go into the same entry.
-	downs []*placement.Reaction
+	// reactions go into the same entry, first. A Degrade may have the verdict on the partner, and then those on the rest of its rack.
+	reactions []*placement.Reaction
 }
 
 type committed struct {
@@ -78,14 +78,14 @@ func (l *leader) commitWaiting() {
 // nextEntry returns a command with the first of the changes, and as many more as fit.
 func nextEntry(waiting []*ticket[admitted, committed]) *placement.Command {
 	c := &placement.Command{}
-	var verdicts []*placement.Reaction
+	var added []*placement.Reaction
 	for i, claims := 0, 0; i < len(waiting) && claims < entryClaims; i++ {
 		a := waiting[i].request
 		claims += len(a.Claims)
 		c.Changes = append(c.Changes, a.Change)
-		for _, down := range a.downs {
-			if !slices.Contains(verdicts, down) {
-				verdicts, c.Reactions = append(verdicts, down), append(c.Reactions, *down)
+		for _, r := range a.reactions {
+			if !slices.Contains(added, r) {
+				added, c.Reactions = append(added, r), append(c.Reactions, *r)
 			}
 		}
 	}

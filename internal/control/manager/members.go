@@ -30,6 +30,11 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 	if q.Trial {
 		return l.tryJoin(from, q)
 	}
+	var unfit error
+	l.View(func(s *placement.State) { unfit = s.CheckJoin(from, &q) })
+	if unfit != nil {
+		return wire.Joined{Refusal: unfit.Error()}, nil
+	}
 	if refusal, err := l.checkDisk(ctx, from, q); err != nil || refusal != "" {
 		return wire.Joined{Refusal: refusal}, err
 	}

@@ -45,6 +45,7 @@ func (t *txn) endAbsences() {
 		if n.Absence != nil && !n.Down && !t.hasStaleCopy(n) { // no entry before format 5 makes one
 			n.Absence = nil
 		}
+		n.BehindSinceDeclared = n.BehindSinceDeclared && t.hasStaleCopy(n)
 	}
 }
 

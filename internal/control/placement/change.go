@@ -228,7 +228,7 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 			raiseFloor()
 		})
 		t.p.Totals.BytesResynced += max(0, claim.Bytes)
-	case c.Kind == wire.FinishMove && primary && u.Target != 0:
+	case c.Kind == wire.FinishMove && primary && u.Target != 0 && (t.before(9) || !t.MoveAwaitsDeputy(u)):
 		cause := u.Cause
 		t.editDropping(u, func() {
 			t.replaceLeaving(u, claim.Lacks)

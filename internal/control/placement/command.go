@@ -225,7 +225,10 @@ type Reaction struct {
 	Resume []Ref  `cbor:",omitempty"`
 	Cancel []Ref  `cbor:",omitempty"`
 	// DiskFailed is a server whose process of epoch Joined reported a failed disk.
+	// DiskFound, from level 9, is one whose process reported a working disk, after the declaration of epoch Declared (given_up.go).
 	DiskFailed cluster.NodeID `cbor:",omitempty"`
+	DiskFound  cluster.NodeID `cbor:",omitempty" json:",omitempty"`
+	Declared   cluster.Epoch  `cbor:",omitempty" json:",omitempty"`
 	Joined     cluster.Epoch  `cbor:",omitempty"`
 	// Stalls replaces what the log has of those servers' stalls.
 	Stalls []Stall `cbor:",omitempty"`

@@ -27,8 +27,8 @@ func (t *txn) quarantineDeclared(u *Unit, id cluster.NodeID) {
 
 // forgettable reports whether a server's copy is set aside only in case its disk turns up, and the unit
 // has done without it: the others have passed every check, and no loss has been accepted since.
-func (t *txn) forgettable(u *Unit, id cluster.NodeID) bool {
-	return u.QuarantinedOn(id).Declared && t.before(5) || t.doneWithout(u, id) || !t.before(7) && t.guardedOnLostDisk(u, id)
+func (s *State) forgettable(u *Unit, id cluster.NodeID, format byte) bool {
+	return u.QuarantinedOn(id).Declared && format < 5 || s.doneWithout(u, id) || format >= 7 && s.guardedOnLostDisk(u, id)
 }
 
 func (s *State) doneWithout(u *Unit, id cluster.NodeID) bool {
@@ -37,14 +37,14 @@ func (s *State) doneWithout(u *Unit, id cluster.NodeID) bool {
 
 // Undecided counts the quarantined copies on a server, and that keep it from being removed until an operator has chosen.
 func (s *State) Undecided(id cluster.NodeID) int {
-	return len(slices.DeleteFunc(s.QuarantinedUnits(id), func(u *Unit) bool { return u.QuarantinedOn(id).Spare || s.doneWithout(u, id) }))
+	return len(slices.DeleteFunc(s.UnitsWith(id, QuarantinedCopy), func(u *Unit) bool { return s.doneWithout(u, id) }))
 }
 
 // forgetDeclared takes such copies out of the records once the declaration seems true: the server is removed, or is back
 // on an empty disk. That lets nobody delete them. If the disk turns up after all, they are strays, and are set aside again.
 func (t *txn) forgetDeclared(n *Node) {
 	for _, u := range t.QuarantinedUnits(n.ID) {
-		if t.forgettable(u, n.ID) {
+		if t.forgettable(u, n.ID, t.cmd.format) {
 			t.edit(u, func() {
 				if !t.before(5) && !u.QuarantinedOn(n.ID).Stale {
 					u.await(n.Name, n.Declared)

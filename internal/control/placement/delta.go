@@ -115,7 +115,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	}
 	for _, id := range distinct(c.nodes) {
 		node := s.Node(id).Node
-		node.NoDeputy = s.Node(id).DiskLost && d.Level >= cluster.DeputyChoiceLevel
+		node.Diskless = s.Node(id).DiskLost && d.Level >= cluster.DeputyChoiceLevel
 		d.Nodes = append(d.Nodes, node)
 	}
 	described := slices.Concat(d.Entrusted, s.addSets(d, n, since))

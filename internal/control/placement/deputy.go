@@ -112,18 +112,17 @@ func (u *Unit) reviewDeputy(before *Unit) {
 	}
 }
 
-// giveUpForDeputies notes an operator's word that a server's disk is lost, in the units where it is the deputy or has one.
-func (t *txn) giveUpForDeputies(id cluster.NodeID) {
-	for _, u := range slices.Concat(t.UnitsWith(id, DeputyLog), t.Held(id)) {
-		if !u.HasDeputy() {
-			continue
-		}
-		d := *u.Deputy
-		d.GivenUp, d.PrimaryGivenUp = d.GivenUp || d.Server == id, d.PrimaryGivenUp || u.Primary == id
-		if d != *u.Deputy {
-			t.edit(u, func() { u.Deputy = &d })
-		}
-	}
+// MayLackLog reports whether accepting a server's copy would end a deputy's term, and may leave out writes that its log has.
+// A primary has them all, unless its disk is known to be old. A floor from another history does not show that.
+func (u *Unit) MayLackLog(server cluster.NodeID) bool {
+	hasAll := server == u.Primary && !u.Lost && (!u.Lacking || u.Outrun() != 0 || u.Forked())
+	return u.HasDeputy() && !hasAll
+}
+
+// MoveAwaitsDeputy reports whether the unit's move may not end yet. Its target would become the only current copy (lastcopy.go).
+// A deputy follows one primary, so its term would end, and writes would go to one disk.
+func (s *State) MoveAwaitsDeputy(u *Unit) bool {
+	return u.HasDeputy() && u.Target != 0 && u.Leaving == u.Primary && s.Node(u.Target).Rack == s.Node(u.Primary).Rack
 }
 
 // audienceOf lists the servers that are told of a unit's record. It may repeat one.

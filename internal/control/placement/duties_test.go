@@ -3,6 +3,7 @@ package placement
 import (
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"causeway/internal/archive/plan"
@@ -105,5 +106,68 @@ func TestAnArchiveIsEndangeredByItsFourthShard(t *testing.T) {
 	}
 	if got := f.EndangeredArchives(servers[1:4]...); len(got) != 1 {
 		t.Errorf("four servers endanger %v", got)
+	}
+}
+
+func TestTheLogKeepsADeputy(t *testing.T) {
+	d := newDeputised(t)
+	deputy := d.Name(d.deputy)
+	d.refuse(Command{Remove: deputy}, "is the deputy of 1 unit")
+	d.refuse(d.start(d.Name(d.primary), d.Node(d.deputy).Rack), deputy+", which is the deputy")
+	d.markDown(d.primary)
+	d.refuse(Command{DiskLost: deputy, Confirmed: &Confirmed{KeepCopies: true}}, "since the risks were listed")
+	d.must(Command{DiskLost: deputy, Confirmed: &Confirmed{Units: []Ref{d.u.Ref()}, KeepCopies: true}})
+	d.must(Command{Remove: deputy})
+}
+
+func TestTheLogEndsNoMoveThatWouldEndADeputysTerm(t *testing.T) {
+	d := newDeputised(t)
+	neighbour := d.Nodes()[slices.IndexFunc(d.Nodes(), func(n *Node) bool { return n.ID != d.primary && n.Rack == d.Node(d.primary).Rack })]
+	d.must(Command{Drain: &Switch{d.Name(d.primary), true}})
+	d.must(react(Reaction{Start: []Move{{d.u.Ref(), neighbour.ID, d.primary, MoveDrain}}}))
+	if d.must(d.ask(d.primary, wire.FinishMove, d.u, 2)); d.u.Target != neighbour.ID || !d.u.DeputyIs(d.deputy) {
+		t.Errorf("the unit is %+v", d.u.Unit)
+	}
+}
+
+func TestTheUpgradeMendsTheDeclarationsOfLevel8(t *testing.T) {
+	d := newDeputised(t)
+	d.u.Deputy = &cluster.Deputy{Server: d.deputy, Joined: d.u.Deputy.Joined, Named: d.u.Deputy.Named, PrimaryGivenUp: true}
+	d.p.Format = 8
+	d.must(Command{Rebalance: &Switch{On: true}, format: 9}) // the first entry at the new level
+	if d.u.Deputy.PrimaryGivenUp {
+		t.Errorf("the deputy is %+v", d.u.Deputy)
+	}
+}
+
+func TestAServerMayNotJoinARackThatHasThreeShardsOfItsSet(t *testing.T) {
+	f, id := oneSet(t)
+	keepers := slices.DeleteFunc(slices.Clone(f.ShardSet(id).Servers), func(id cluster.NodeID) bool {
+		return f.Node(id).Rack == "r4" || f.Node(id).Rack == "r1" || f.Load(id).Copies > 0
+	})
+	name := f.Name(keepers[0])
+	f.refuse(f.start(name, "r1"), "as many shards of an archive as it can do without")
+	f.must(f.start(name, "r4"))
+}
+
+func TestNoShardMovesToAServerThatHasBegunItsMaintenance(t *testing.T) {
+	f, id := oneSet(t)
+	if !f.startsShardMove(id, 0, "s13", cluster.ShardDrain) {
+		t.Fatal("no move began")
+	}
+	f.must(Command{Maintain: &Maintain{[]string{"s13"}, true}})
+	if set := f.changeSet(id, plan.Change{Finish: []int{0}}); set.Servers[0] != f.Named("s1").ID {
+		t.Errorf("the set is %+v", set)
+	}
+}
+
+// An old release takes shards for units, so its disk seems to have some that the log never had.
+func TestAServerThatIsTooOldIsToldSoAndNothingElse(t *testing.T) {
+	f := newFixture(t, 2, 2, 1)
+	j := f.restart(1).Join
+	j.Cluster, j.Release = f.Cluster(), cluster.Release{Version: "old", Oldest: cluster.OldestLevel - 1, Newest: cluster.OldestLevel}
+	j.Strays = []Stray{{Unit: cluster.SetOf(9, 0).Shard(0)}}
+	if err := f.CheckJoin(j.From, &j.Join); err == nil || !strings.Contains(err.Error(), "level") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -48,6 +48,9 @@ func (t *txn) migrateFrom(was byte) {
 		t.outdateOnUnwritten()
 		t.demoteGroupsOfReaders()
 	}
+	if reaches(9) {
+		t.migrateGivenUp()
+	}
 }
 
 // upgradeEarlyFormats raises a state from before levels as far as the entry's format, or the first level.

@@ -89,7 +89,7 @@ func (t *txn) admit(j *Join) (*Node, error) {
 		return nil, fmt.Errorf("%s has been started again since this process began: stop one of the two", name)
 	}
 	if server {
-		if err := t.checkNewRack(n, j.Rack); err != nil {
+		if err := t.checkNewRack(n, j.Rack, t.cmd.format); err != nil {
 			return nil, err
 		}
 	}
@@ -100,22 +100,6 @@ func errOtherCluster(server string) error {
 	return fmt.Errorf("%s's disk belongs to another cluster: point it at that cluster's managers, or if those have lost their disks, keep this one as it is and run `causeway managers restore`; only if its data is not wanted, give it an empty folder", server)
 }
 
-// checkNewRack refuses a change of rack that would put two copies of a unit in one.
-func (s *State) checkNewRack(n *Node, rack string) error {
-	if rack == n.Rack {
-		return nil
-	}
-	for _, u := range s.Held(n.ID) {
-		for _, id := range u.keptApartFrom(n.ID) {
-			if s.Node(id).Rack == rack {
-				return fmt.Errorf("in rack %s, %s would share a rack with %s, which has the other copy of some units: start it in rack %s and drain it first",
-					rack, n.Name, s.Name(id), n.Rack)
-			}
-		}
-	}
-	return nil
-}
-
 // CheckStart says why a server's Join would be refused, as far as that shows without opening its store.
 func (s *State) CheckStart(c wire.Check) error {
 	if c.Disk != nil && c.Disk.Cluster != 0 && s.p.Cluster != 0 && c.Disk.Cluster != s.p.Cluster {
@@ -123,20 +107,25 @@ func (s *State) CheckStart(c wire.Check) error {
 	}
 	err := cmp.Or(s.checkProcessName(c.Name), s.CheckRack(c.Site), s.CheckRoomFor(c.Identity))
 	if n := s.named[c.Name]; err == nil && n != nil && n.Role == cluster.Server {
-		return s.checkNewRack(n, c.Rack)
+		return s.checkNewRack(n, c.Rack, Format)
 	}
 	return err
 }
 
-// keptApartFrom lists the holders that may not share a server's rack. Only a move's target and the copy that it replaces may.
-func (u *Unit) keptApartFrom(id cluster.NodeID) []cluster.NodeID {
-	switch {
-	case id == u.Target:
-		return u.OtherCopies(u.Leaving)
-	case id == u.Leaving || u.Target == 0:
-		return u.OtherCopies(id)
+// CheckJoin says why the leader refuses a Join before it asks the log, whose rules below level 9 are laxer.
+// The level comes first: a release that is too old misreads its own disk, and any other refusal would be of that.
+func (s *State) CheckJoin(from cluster.Identity, j *wire.Join) error {
+	if s.p.Restoring {
+		return nil
 	}
-	return append(u.OtherCopies(id), u.Target)
+	if err := s.checkLevel(&Join{From: from, Join: *j}); err != nil {
+		return err
+	}
+	n := s.named[from.Name]
+	if isOurs := j.Cluster == 0 || j.Cluster == s.p.Cluster; isOurs && n != nil && n.Identity == from && n.Role == cluster.Server {
+		return s.checkNewRack(n, j.Rack, Format)
+	}
+	return nil
 }
 
 // boot records a node's new process.
@@ -190,6 +179,7 @@ func (t *txn) boot(n *Node, j *Join) {
 			doubted++
 		}
 	}
+	t.takeBackGivenUp(n, !old)
 	switch {
 	case found > 0:
 		d.Fact.Kind, d.Fact.Count = fact.BackWithDisk, found
@@ -256,6 +246,7 @@ func (t *txn) loseDisk(n *Node, keep bool) (kept int) {
 			t.loseCopy(u, n.ID, n.Boot)
 		}
 	}
+	n.BehindSinceDeclared = !t.before(9) && t.hasStaleCopy(n)
 	return kept
 }
 

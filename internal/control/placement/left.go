@@ -54,12 +54,16 @@ func (u *Unit) LeftWithout(gone Gone) Left {
 	switch {
 	case left.Has(CurrentCopy) && !u.Lacking:
 		return CurrentCopyLeft
-	case left.Has(DeputyLog) && !u.Deputy.MayBeShort && u.MayRelieve(u.Secondary) && !gone(u.Secondary):
+	case u.hasLogWithout(gone) && !u.Deputy.MayBeShort:
 		return LogLeft
 	case left.Has(CurrentCopy | StaleCopy | SetAside | SourceCopy):
 		return OldCopyLeft
 	}
 	return NothingLeft
+}
+
+func (u *Unit) hasLogWithout(gone Gone) bool {
+	return u.MayRelieve(u.Secondary) && !gone(u.Secondary) && !gone(u.Deputy.Server)
 }
 
 // ShardsLeftWithout counts a set's shards that remain. The set can be read while they are as many as its code's Data.
@@ -106,3 +110,11 @@ func (s *State) EndangeredArchives(servers ...cluster.NodeID) (archives []cluste
 	}
 	return archives
 }
+
+// NeededLogs returns the units for which a server's log may yet serve: an operator has given up neither it nor the copy that would take it.
+func (s *State) NeededLogs(server cluster.NodeID) []*Unit {
+	return slices.DeleteFunc(s.UnitsWith(server, DeputyLog), func(u *Unit) bool { return !s.LogMayServe(u) })
+}
+
+// LogMayServe reports whether the unit's dropped copy and its deputy's log could stand in for its primary, now or on their return.
+func (s *State) LogMayServe(u *Unit) bool { return u.hasLogWithout(s.GivenUp()) }

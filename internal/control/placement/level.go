@@ -77,9 +77,9 @@ func (s *State) levelAfterRestore(disks []Inventory) (cluster.Level, error) {
 }
 
 // checkLevel refuses a node that cannot run at the level of its Join. Those from before levels name no release.
-func (t *txn) checkLevel(j *Join) error {
+func (s *State) checkLevel(j *Join) error {
 	if j.Release == (cluster.Release{}) {
 		return nil
 	}
-	return j.Release.CheckLevel(j.From.Name, cluster.Level(t.p.Format))
+	return j.Release.CheckLevel(j.From.Name, cluster.Level(s.p.Format))
 }

@@ -60,32 +60,40 @@ func (s *State) lacks(u *Unit, server cluster.NodeID, copies Copies) *fact.Fact 
 	}
 }
 
-// OnlyCopies is the dry run of DiskLost: the units of which the server has a copy,
-// and no working server has a current one. copies has what their stale copies hold.
+// OnlyCopies is the dry run of DiskLost: the units that the server endangers. copies has what their stale copies hold.
 func (s *State) OnlyCopies(server cluster.NodeID, copies Copies) []Risk {
-	var risks []Risk
-	for _, u := range s.Held(server) {
-		switch {
-		case u.onlyOn(server):
-			risks = append(risks, s.risk(u, fact.Fact{Kind: fact.RisksOnlyCopy, Name: s.Name(server), Cause: s.staleCopy(u, copies)}))
-		case !s.worksWithout(u, server):
-			risks = append(risks, s.risk(u, s.lastAtHand(u, server)))
+	var held, others []Risk // the log's refusals name the first, so this order stays
+	for _, u := range s.Endangered(server) {
+		risk := s.risk(u, s.lossWithout(u, server, copies))
+		if u.DutyOf(server).Has(Holding) {
+			held = append(held, risk)
+		} else {
+			others = append(others, risk)
 		}
 	}
-	for _, u := range s.QuarantinedUnits(server) {
-		if !slices.Contains(holdersOf(&u.Unit), server) && !s.worksWithout(u, server) {
-			risks = append(risks, s.risk(u, s.lastAtHand(u, server)))
-		}
+	return append(held, others...)
+}
+
+// lossWithout says what an endangered unit may lose with a server's disk.
+func (s *State) lossWithout(u *Unit, server cluster.NodeID, copies Copies) fact.Fact {
+	loss := fact.Fact{Name: s.Name(server)}
+	switch logMayServe := s.LogMayServe(u) && !u.Deputy.MayBeShort; {
+	case u.onlyOn(server) && logMayServe:
+		loss.Kind, loss.Cause = fact.RisksOnlyCopy, &fact.Fact{Kind: fact.CopyNeedsLog, Name: s.Name(u.Secondary), Other: s.Name(u.Deputy.Server)}
+	case u.onlyOn(server):
+		loss.Kind, loss.Cause = fact.RisksOnlyCopy, s.staleCopy(u, copies)
+	case u.DeputyIs(server):
+		loss.Kind, loss.Other = fact.RisksLastLog, s.Name(u.Primary)
+	case server == u.Secondary && logMayServe:
+		loss.Kind, loss.Other = fact.RisksLogsCopy, s.Name(u.Deputy.Server)
+	default:
+		loss.Kind, loss.Other = fact.RisksLastAtHand, s.Name(u.Other(server))
 	}
-	return risks
+	return loss
 }
 
 // onlyOn reports whether the server has the only current copy. One that is Lost counts: a failed disk may yet come back.
 func (u *Unit) onlyOn(server cluster.NodeID) bool { return u.Degraded && u.Primary == server }
-
-func (s *State) lastAtHand(u *Unit, server cluster.NodeID) fact.Fact {
-	return fact.Fact{Kind: fact.RisksLastAtHand, Name: s.Name(server), Other: s.Name(u.Other(server))}
-}
 
 // staleCopy says what is left of a unit without its primary: the newest whole copy, if any has answered.
 func (s *State) staleCopy(u *Unit, copies Copies) *fact.Fact {
@@ -100,11 +108,12 @@ func (s *State) staleCopy(u *Unit, copies Copies) *fact.Fact {
 // Risks is the dry run of Accept. policy.Planner.Stuck chooses the units, or
 // Quarantine does. copies has what the server holds of them.
 func (s *State) Risks(server cluster.NodeID, units []cluster.UnitID, copies Copies) []Risk {
-	return s.risks(server, units, copies, false)
+	return s.risks(server, units, copies, Format)
 }
 
-// risks words them as entries before format 5 did, if released is set.
-func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copies, released bool) []Risk {
+// risks words them as the entries of a format do.
+func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copies, format byte) []Risk {
+	released := format < 5
 	var risks []Risk
 	for _, id := range units {
 		u := s.Unit(id)
@@ -118,6 +127,8 @@ func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 			loss.Kind = fact.RisksIncomplete
 		case h.Mixed:
 			loss.Kind = fact.RisksMixed
+		case asked && u.Current(server) && u.Outrun() != 0 && format >= 9: // the floor is that disk's head, which no client need have seen
+			loss.Kind, loss.Other = fact.RisksOutrun, s.Name(u.Outrun())
 		case asked && u.Current(server) && h.Head.Compare(u.Floor) < 0:
 			loss.Kind = fact.RisksKnownWrites
 		case s.doubt(u, server) != "":
@@ -138,6 +149,9 @@ func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 			loss.Kind = fact.RisksStaleCopy
 		default:
 			loss.Kind = fact.RisksEverything
+		}
+		if u.MayLackLog(server) && format >= 9 {
+			loss = fact.Fact{Kind: fact.RisksEndsLog, Name: s.Name(server), Other: s.Name(u.Deputy.Server), Cause: new(loss)}
 		}
 		if asked && !h.Empty && s.needsFormerParent(u, server, h) && !s.isReadable(s.Volume(id.Volume()).Flattened.From) {
 			loss = fact.Fact{Kind: fact.RisksLostParent, Cause: new(loss)}
@@ -229,7 +243,7 @@ func (t *txn) accept(a *Accept) error {
 	}
 	d := Decision{Action: ActionAccept, Servers: []string{n.Name},
 		Fact: fact.Fact{Kind: fact.Accepted, Name: n.Name, Count: len(ids)}}
-	for _, r := range t.risks(n.ID, ids[:min(len(ids), namedVolumes)], Copies{n.ID: held}, t.before(5)) {
+	for _, r := range t.risks(n.ID, ids[:min(len(ids), namedVolumes)], Copies{n.ID: held}, t.cmd.format) {
 		d.Details = append(d.Details, r.fact())
 	}
 	servers := t.placer()
@@ -286,10 +300,10 @@ func (t *txn) declareDiskLost(name string) error {
 		}
 	}
 	for _, r := range t.OnlyCopies(n.ID, nil) {
-		if t.Unit(r.Unit).onlyOn(n.ID) {
+		if u := t.Unit(r.Unit); u.onlyOn(n.ID) {
 			only++
-		} else if t.before(4) {
-			continue // its dry run listed no others
+		} else if t.before(4) || t.before(9) && !u.DutyOf(n.ID).Has(Holding|SetAside) {
+			continue // its dry run did not list this one
 		}
 		if t.cmd.Confirmed != nil && !confirmed[r.Ref] {
 			return errChanged(r.Unit)
@@ -303,7 +317,7 @@ func (t *txn) declareDiskLost(name string) error {
 	if only > 0 {
 		d.Details = append(d.Details, fact.Fact{Kind: fact.HadOnlyCopies, Count: only})
 	}
-	t.giveUpForDeputies(n.ID)
+	t.giveUpDisk(n)
 	if kept := t.loseDisk(n, t.cmd.Confirmed != nil && t.cmd.Confirmed.KeepCopies); kept > 0 {
 		d.Details = append(d.Details, fact.Fact{Kind: fact.KeptInQuarantine, Count: kept})
 	}

@@ -126,65 +126,6 @@ func (s *State) hasServerOutside(others []cluster.NodeID, besides ...*Node) bool
 	})
 }
 
-// stillHolds names the trash if it is in the way, since no list of volumes shows those units.
-func (s *State) stillHolds(name string, held []*Unit) error {
-	advice := fmt.Sprintf("run `causeway node drain %s`, and wait for the moves", name)
-	trash := map[cluster.VolumeID]bool{}
-	for _, v := range s.Trash() {
-		trash[v.ID] = true
-	}
-	if slices.ContainsFunc(held, func(u *Unit) bool { return trash[u.ID.Volume()] }) {
-		advice += "; some are of volumes in the trash, which move last, or go with `causeway volume empty-trash`"
-	}
-	return fmt.Errorf("%s still holds %s: %s", name, words.Count(len(held), "unit"), advice)
-}
-
-func (t *txn) remove(name string) error {
-	n, err := t.node(name)
-	if err != nil {
-		return err
-	}
-	held := t.Held(n.ID)
-	if slices.ContainsFunc(held, func(u *Unit) bool { return u.Target != n.ID }) {
-		return t.stillHolds(name, held)
-	}
-	if err := t.checkNoShards(n); err != nil {
-		return err
-	}
-	if kept := t.UnitsWith(n.ID, SourceCopy); len(kept) > 0 {
-		return fmt.Errorf("%s may have blocks of %s that it could not read for their new copies: mend its disk, or run `causeway node give-up %[1]s`", name, words.Count(len(kept), "unit"))
-	}
-	if spares := t.UnitsWith(n.ID, SpareCopy); len(spares) > 0 {
-		return fmt.Errorf("%s keeps a spare of %s that moved while on one copy: give them a second copy first, as `causeway status` says", name, words.Count(len(spares), "unit"))
-	}
-	if quarantined := slices.DeleteFunc(t.QuarantinedUnits(n.ID), func(u *Unit) bool { return t.forgettable(u, n.ID) }); len(quarantined) > 0 {
-		return fmt.Errorf("%s has copies of %s set aside: %s", name, words.Count(len(quarantined), "unit"), QuarantineChoice(name))
-	}
-	if last := t.mayBeLastOn(n); len(last) > 0 {
-		return fmt.Errorf("%s may still have its old copy of %s that no working server has: bring those servers back, or run `causeway node disk-lost` on them, as `causeway status` says", name, words.Count(len(last), "unit"))
-	}
-	t.touchNode(n)
-	t.forgetDeclared(n)
-	t.setMayBeAhead(n, false)
-	for _, u := range held {
-		t.edit(u, func() { t.endMove(u) })
-	}
-	n.Removed = true
-	delete(t.named, name)
-	t.separateMachines(nil)
-	// What remains of a verdict that named the node settles again by itself.
-	verdicts := slices.DeleteFunc(slices.Clone(t.p.Verdicts), func(v Standing) bool {
-		return slices.Contains(v.Servers, n.ID) || slices.Contains(v.Gateways, n.ID)
-	})
-	if !t.before(5) {
-		t.lapseApprovals(verdicts)
-	}
-	t.p.Verdicts = verdicts
-	t.followVerdicts()
-	t.decideAbout(n, ActionRemove, fact.Fact{Kind: fact.Removed})
-	return nil
-}
-
 // flip sets a switch, and decides if that changed it.
 func (t *txn) flip(sw *bool, on bool, d Decision) {
 	if *sw == on {

@@ -16,6 +16,10 @@ func (t *txn) react(r *Reaction) {
 		d.Servers = append(d.Servers, n.Name)
 		t.failDisk(n)
 	}
+	if n := t.Node(r.DiskFound); n != nil && !n.Removed && n.LeftInDoubt() && n.Declared == r.Declared {
+		d.Servers = append(d.Servers, n.Name)
+		t.findDisk(n)
+	}
 	t.noteStalls(r.Stalls)
 	for _, name := range r.Bare { // nor any of these
 		if n := t.named[name]; n != nil {

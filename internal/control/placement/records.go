@@ -20,6 +20,8 @@ type Node struct {
 	DiskLost bool
 	// Declared is the epoch at which an operator last declared the server's disk lost.
 	Declared cluster.Epoch `cbor:",omitempty"`
+	// BehindSinceDeclared, from level 9, is set until that server next has no stale copy.
+	BehindSinceDeclared bool `cbor:",omitempty" json:",omitempty"`
 	// BackEarly is set if that was under a release that weighed no heads, and the server came back under it too.
 	BackEarly bool `cbor:",omitempty"`
 	// Reracked is set once a server has changed its rack, which the others on its machine must then follow.

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"causeway/internal/archive/plan"
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/control/fact"
 )
@@ -194,7 +193,7 @@ func (t *txn) changeMoves(set *cluster.ShardSet, c *plan.Change) (done []fact.Fa
 		switch {
 		case slices.Contains(c.Cancel, m.Shard):
 			note(fact.ShardMoveCancelled, m)
-		case slices.Contains(c.Finish, m.Shard):
+		case slices.Contains(c.Finish, m.Shard) && !t.endsOnRestingServer(m):
 			note(fact.ShardMoved, m)
 			set.Servers[m.Shard] = m.Server
 		default:
@@ -209,6 +208,11 @@ func (t *txn) changeMoves(set *cluster.ShardSet, c *plan.Change) (done []fact.Fa
 		}
 	}
 	return done
+}
+
+// endsOnRestingServer reports whether ending a move would swap a shard that can be read for one whose server is about to stop.
+func (t *txn) endsOnRestingServer(m cluster.ShardMove) bool {
+	return !t.before(9) && !m.Cause.Loss() && t.Node(m.Server).Maintenance
 }
 
 // mayStart keeps a move from taking a shard to a machine or a rack that has its share. Only one that is already there may go anywhere.
@@ -234,15 +238,6 @@ func (t *txn) mayStart(set *cluster.ShardSet, m cluster.ShardMove) bool {
 		}
 	}
 	return true
-}
-
-// checkNoShards refuses to remove a server that has some.
-func (s *State) checkNoShards(n *Node) error {
-	if count := s.ShardsOn(n.ID); count > 0 {
-		return fmt.Errorf("%s still holds %s of archives: run `causeway node drain %[1]s`, and wait until `causeway archive list` shows no moves",
-			n.Name, words.Count(count, "shard"))
-	}
-	return nil
 }
 
 // noteServers adds some to the holders.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
 )
 
 // Absentees are the absent nodes that keep restarted copies from serving.
@@ -38,13 +39,10 @@ func (b *Planner) Absentees() (a Absentees) {
 	}
 	for id := range units {
 		u := b.state.Unit(id)
-		for _, holder := range u.Holders() {
-			if n := b.state.Node(holder); b.Absent(n) && (u.Current(holder) || n.MayBeAhead) && !n.DiskLost {
-				servers[holder] = true
+		for server, duty := range u.Duties() {
+			if n := b.state.Node(server); b.Absent(n) && isAwaited(u, n, duty) {
+				servers[server] = true
 			}
-		}
-		if d := u.Deputy; d != nil && !d.GivenUp && b.Absent(b.state.Node(d.Server)) && !b.state.Node(d.Server).Removed {
-			servers[d.Server] = true
 		}
 	}
 	a.Units, a.Servers = slices.Sorted(maps.Keys(units)), slices.Sorted(maps.Keys(servers))
@@ -58,6 +56,14 @@ func (b *Planner) Absentees() (a Absentees) {
 	}
 	a.Managers = slices.Compact(slices.Sorted(slices.Values(a.Managers)))
 	return a
+}
+
+// isAwaited reports whether a unit's restarted copies wait for a server that has one of its duties.
+func isAwaited(u *placement.Unit, n *placement.Node, duty placement.Duty) bool {
+	if duty == placement.DeputyLog {
+		return !u.Deputy.GivenUp && !n.Removed
+	}
+	return !n.DiskLost && (duty == placement.CurrentCopy || duty.Has(placement.Holding) && n.MayBeAhead)
 }
 
 // waitingUnits returns the units of some waits, as a set.

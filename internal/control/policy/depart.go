@@ -121,6 +121,10 @@ func (p *plan) depart(d *departure, units []*placement.Unit, o *obstacles) {
 			o.stalled = append(o.stalled, u.Target)
 		}
 		leaving := p.firstToLeave(d, u)
+		// Such a move has copied all, and its absent copy may be back in a moment.
+		if d.ID == u.Primary && u.Paused && p.state.MoveAwaitsDeputy(u) && (leaving == d.ID || !p.state.Node(leaving).Down) {
+			continue
+		}
 		target := p.chooseTarget(d, u, leaving, o)
 		if target == 0 {
 			continue

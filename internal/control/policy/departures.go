@@ -106,10 +106,10 @@ func (b *Planner) thoseThatLostTwo() map[cluster.NodeID][]*placement.Unit {
 }
 
 // stillDeclared reports whether the rebuild that a server's lost disk called for is unfinished. A start ends the declaration, however brief.
-// A new leader knows only of the units that are as that left them.
+// Below level 9, a new leader knows only of the units that are as that left them.
 func (b *Planner) stillDeclared(n *placement.Node) bool {
 	untouched := func(u *placement.Unit) bool { return u.Epoch <= n.Declared && u.Stale(n.ID) }
-	return n.Declared != 0 && (b.rebuilding[n.ID] || slices.ContainsFunc(b.state.Held(n.ID), untouched))
+	return n.Declared != 0 && (n.BehindSinceDeclared || b.rebuilding[n.ID] || slices.ContainsFunc(b.state.Held(n.ID), untouched))
 }
 
 // departures applies the brakes, and returns the servers that should give up units, most urgent first.

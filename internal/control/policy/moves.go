@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/control/placement"
 )
@@ -182,9 +183,14 @@ func (p *plan) tend() {
 	}
 	p.pausedSince = pausedSince
 
+	awaitDeputies := 0
 	for _, u := range paused {
 		d, target := p.reasonFor(u), p.state.Node(u.Target)
 		if d == nil || !d.due || !p.sends(u) {
+			continue
+		}
+		if p.state.MoveAwaitsDeputy(u) { // it stays free for a move that replaces its absent copy
+			awaitDeputies++
 			continue
 		}
 		fits := p.receives(u, target) || p.reaches(u, target) && p.freesTarget(u)
@@ -210,6 +216,10 @@ func (p *plan) tend() {
 		} else {
 			p.resume(u, d)
 		}
+	}
+	if awaitDeputies > 0 {
+		p.note("The moves of %s wait for their absent copies, since ending them would take their deputies away: "+
+			"bring those copies back, or add a server in another rack.", words.Count(awaitDeputies, "unit"))
 	}
 }
 

@@ -158,7 +158,7 @@ func (b *Planner) Step(now time.Duration) *placement.Command {
 	b.watchVerdicts(standing)
 
 	// Each stage plans on the state as it is, so it runs only if the ones before change nothing.
-	reactions := b.failedDisks()
+	reactions := append(b.failedDisks(), b.foundDisks()...)
 	if len(reactions) == 0 {
 		reactions = slices.Concat(b.settle(standing), b.lift(standing), b.readmitNeeded(standing))
 	}

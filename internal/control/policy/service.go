@@ -24,6 +24,8 @@ type Service struct {
 	Outages []Outage
 	// OneInReach counts the units that have several current copies, and only one on a server that is not down.
 	OneInReach int
+	// Comparing counts those of the Unknown with a restarted copy that has yet to compare itself. It could not serve alone.
+	Comparing int
 
 	evidence *serviceEvidence // nil if the same goes for every unit
 	all      cause
@@ -187,7 +189,7 @@ func (b *Planner) service(waits []Wait) Service {
 		}
 	}
 	units[e.everywhere] += others
-	service := Service{evidence: e, OneInReach: oneInReach}
+	service := Service{evidence: e, OneInReach: oneInReach, Comparing: units[comparing]}
 	for c := served + 1; c < causes; c++ {
 		named := slices.AppendSeq(e.gateways[c], maps.Keys(copiesOf[c]))
 		service.add(c, units[c], b.state.Names(named))

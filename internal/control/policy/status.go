@@ -57,7 +57,7 @@ type Move struct {
 // Status describes the cluster: the log as it is, and the evidence as of the last Step.
 func (b *Planner) Status() Status {
 	st := Status{Ready: b.result.Ready, Pending: b.result.Pending, Units: b.state.Counts(),
-		Fences: b.fences(), Moves: b.copying(), Waits: b.waits(), Notes: slices.Clone(b.notes)}
+		Fences: b.fences(), Moves: b.copying(), Waits: b.waits(), Notes: b.noteFoundDisks(slices.Clone(b.notes))}
 	waiting := waitingUnits(st.Waits)
 	for _, standing := range b.state.Verdicts() {
 		v := Verdict{Standing: standing, Volumes: b.VolumesOf(standing)}

@@ -22,6 +22,10 @@ type Wait struct {
 	// Absent means that For is gone, and that declaring its disk lost releases every unit.
 	// Server is then the first of its partners that wait. Any of those may still be accepted.
 	Absent bool
+	// GiveUp means that declaring For's disk lost releases every unit, even if For is not Absent.
+	GiveUp bool
+	// Relief means that a deputy's log may serve. Any copy may be asked for, and the command then asks the dropped one about that log.
+	Relief bool
 	// Gateway means that For is a silent gateway, and that the units go on once it and the others in the sentence are removed.
 	Gateway bool
 	// Manager names a silent manager. The units go on once it is back, or `managers release` has excused it.
@@ -82,38 +86,6 @@ func (b *Planner) addForAbsent(g waitGroups, u *placement.Unit, absent *placemen
 	return true
 }
 
-// reliefAwaitsOperator reports whether a deputy's log is at hand, and counts only once the primary's disk is given up.
-func (b *Planner) reliefAwaitsOperator(u *placement.Unit) bool {
-	d := u.Deputy
-	if d == nil || d.GivenUp || d.PrimaryGivenUp {
-		return false
-	}
-	deputy := b.state.Node(d.Server)
-	return deputy.Joined != d.Joined && !deputy.Removed && !b.Absent(deputy)
-}
-
-// DeputyMayAnswer is false only of a deputy that is known to be gone. A new leader has yet to hear from any.
-func (b *Planner) DeputyMayAnswer(u *placement.Unit) bool {
-	if !u.HasDeputy() || u.Deputy.GivenUp {
-		return false
-	}
-	deputy := b.state.Node(u.Deputy.Server)
-	return !deputy.Removed && !deputy.Failed && (!deputy.Down || b.matrix.Fresh(deputy.ID))
-}
-
-// addForDeputy adds a unit whose only current copy has restarted, and has yet to take its deputy's log.
-func (b *Planner) addForDeputy(g waitGroups, u *placement.Unit, primary *placement.Node) {
-	switch deputy := b.state.Node(u.Deputy.Server); {
-	case b.addForAbsent(g, u, deputy):
-	case b.inTouch(deputy, primary.ID):
-		g.addWhileHeard(u, primary, deputy)
-	default:
-		g.add(u, Wait{Server: primary.ID, For: deputy.ID, Offer: primary.ID},
-			"%s has restarted, and waits for its deputy %s to confirm that its disk is not old: bring %[2]s back, or accept %[1]s's copy.",
-			primary.Name, deputy.Name)
-	}
-}
-
 // addWhileHeard adds a wait that will end by itself, since what it waits for is reporting. No loss is worth accepting then.
 func (g waitGroups) addWhileHeard(u *placement.Unit, server, awaited *placement.Node) {
 	g.add(u, Wait{Server: server.ID, For: awaited.ID}, endsByItself, server.Name, awaited.Name)
@@ -167,6 +139,7 @@ func (b *Planner) waits() []Wait {
 		return copies[at]
 	}
 	staleCopyServes := func(u *placement.Unit) bool { return atHand(stale(u)) }
+	relief := reliefAdvice{b, groups, atHand}
 	// A spare is newer than the stale copy, so it is the one to offer. It reports false if none is at hand.
 	addForSpare := func(u *placement.Unit, or cluster.NodeID) bool {
 		spares := slices.DeleteFunc(u.Spares(), func(id cluster.NodeID) bool { return out(id) || b.state.Node(id).DiskLost })
@@ -198,6 +171,7 @@ func (b *Planner) waits() []Wait {
 				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
 					"%s's disk was reverted to an earlier state, and served before that was found out, so no disk has every write: start it on the disk that you want to keep, and accept the loss.", n.Name)
 			case w.For == 0 && addForSpare(u, n.ID):
+			case w.For == 0 && relief.add(u, n.Name+" has the only current copy, but on a disk that lacks writes which others saw", "bring back its newer disk"):
 			case w.For == 0 && staleCopyServes(u):
 				groups.add(u, Wait{Server: n.ID, Offer: stale(u), Or: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept %s's stale copy, or %[1]s's if its disk dates from after %[2]s fell behind.",
@@ -233,13 +207,7 @@ func (b *Planner) waits() []Wait {
 				// The verdict outlasts the fault by some seconds, in which no loss is worth accepting.
 				groups.add(u, w, "%s has the only current copy, and is marked down but has just been heard from: look again in a few seconds.", n.Name)
 			case addForSpare(u, stale(u)):
-			case u.Degraded && staleCopyServes(u) && b.reliefAwaitsOperator(u):
-				groups.add(u, w, "%s has the only current copy and is out of reach, and its deputy has restarted: bring %[1]s back, "+
-					"or run `causeway node disk-lost %[1]s`, and %s takes the writes that it lacks from the deputy's log.", n.Name, name(stale(u)))
-			case u.Degraded && staleCopyServes(u) && u.MayRelieve(stale(u)) && b.DeputyMayAnswer(u):
-				w.Offer = stale(u)
-				groups.add(u, w, "%s has the only current copy and is out of reach: wait while %s takes the writes that it lacks from its deputy's log. "+
-					"If the unit still waits then, bring %[1]s back, or accept %[2]s's stale copy, which may lack writes and older data.", n.Name, name(stale(u)))
+			case relief.add(u, n.Name+" has the only current copy and is out of reach", "bring "+n.Name+" back"):
 			case u.Degraded && staleCopyServes(u):
 				w.Offer = stale(u)
 				groups.add(u, w, "%s has the only current copy and is out of reach: bring it back, or accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", n.Name, name(stale(u)))
@@ -270,6 +238,7 @@ func (b *Planner) waits() []Wait {
 				groups.add(u, Wait{Server: u.Primary, Offer: newest, Or: stale(u)},
 					"No copy is known to have every write, but the one that is quarantined on %s was written after the others: accept it.", name(newest))
 			case addForSpare(u, stale(u)):
+			case relief.add(u, "The only current copy was on a disk that "+name(u.Primary)+" no longer has", "start "+name(u.Primary)+" on that disk"):
 			case !out(u.Primary) && heads.favourPrimary(u, stale(u)):
 				groups.add(u, Wait{Server: u.Primary, Offer: u.Primary, Or: stale(u)},
 					"%s, or accept the copy on its present disk, which is ahead of %s's.", lost, name(stale(u)))
@@ -313,10 +282,11 @@ func (b *Planner) Stuck(server cluster.NodeID) []cluster.UnitID {
 			lastResort := u.Lost && (server == u.Primary || u.QuarantinedOn(server) != nil || !staleLeft || u.Side != nil && u.Stale(server))
 			// The stale copy that is offered may be half refilled, and the other whole.
 			otherStale := u.Stale(server) && (u.Stale(w.Offer) || u.Stale(w.Or))
+			ofRelief := w.Relief && (u.Stale(server) || server == u.Primary && u.Lacking)
 			switch {
 			case server == w.Offer:
 				offered = append(offered, id)
-			case server == w.Or || otherStale || w.Absent && u.Current(server) && server != w.For || w.Gateway && u.Current(server) || lastResort:
+			case server == w.Or || otherStale || ofRelief || w.Absent && u.Current(server) && server != w.For || w.Gateway && u.Current(server) || lastResort:
 				possible = append(possible, id)
 			}
 		}
@@ -326,4 +296,17 @@ func (b *Planner) Stuck(server cluster.NodeID) []cluster.UnitID {
 	}
 	slices.Sort(offered)
 	return slices.Compact(offered)
+}
+
+// AwaitsChoice returns the units that wait since a server's disk has turned up with later writes, and the servers whose copies are offered for them.
+func (b *Planner) AwaitsChoice(server cluster.NodeID) map[cluster.UnitID]cluster.NodeID {
+	offers := map[cluster.UnitID]cluster.NodeID{}
+	for _, w := range b.waits() {
+		for _, id := range w.Units {
+			if w.For == server && w.Offer != 0 && b.state.Unit(id).Outrun() == server {
+				offers[id] = w.Offer
+			}
+		}
+	}
+	return offers
 }

@@ -28,7 +28,7 @@ type Member struct {
 type Fleet struct {
 	Level   cluster.Level
 	Members []Member
-	// Degraded counts the units that have one current copy.
+	// Degraded counts the units that have one current copy, or only one that could serve alone.
 	Degraded int
 }
 

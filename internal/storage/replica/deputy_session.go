@@ -178,10 +178,12 @@ func (p *primary) mayRefill(id cluster.NodeID) bool {
 	return true
 }
 
-// isUnfit reports whether the deputy will take no more changes.
+// isUnfit reports whether the deputy will take no more changes, or they would be of no use.
 func (p *primary) isUnfit(deputy *follower) bool {
 	node := p.Host.Node(deputy.id)
-	return deputy.deputy.unfit || node.Joined > p.rec.Deputy.Joined || node.Removed || p.rec.Deputy.GivenUp
+	dropped := p.Host.Node(p.rec.Secondary)
+	isUseless := dropped.Diskless && !dropped.Failed // it was declared lost, so no copy could take the log
+	return deputy.deputy.unfit || node.Joined > p.rec.Deputy.Joined || node.Removed || p.rec.Deputy.GivenUp || isUseless
 }
 
 // awaitsDroppedCopy reports whether the primary must dismiss its deputy, and may not:

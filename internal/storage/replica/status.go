@@ -66,6 +66,10 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 		status.Lost = append(status.Lost, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
 		listed = true
 	}
+	if e.rec.MayRelieve(e.Self) && !r.TakesLog() && e.Host.Level() >= 9 {
+		status.LogsTaken = append(status.LogsTaken, e.rec.ID)
+		listed = true
+	}
 	if wait, ok := r.waitsFor(); ok {
 		status.Waits = append(status.Waits, wait)
 		listed = true

@@ -69,7 +69,7 @@ func (s *Server) chooseDeputy(absent cluster.NodeID) *partner {
 	var best cluster.NodeID
 	var bestScore float64
 	for _, n := range view.Nodes() {
-		if n.Role != cluster.Server || n.Rack == ownRack || n.ID == absent || n.Removed || n.Failed || n.NoDeputy || n.Slow || n.Draining {
+		if n.Role != cluster.Server || n.Rack == ownRack || n.ID == absent || n.Removed || n.Failed || n.Diskless || n.Slow || n.Draining {
 			continue
 		}
 		score, p := 1+rand.Float64(), s.knownPartner(n.ID)

@@ -18,6 +18,7 @@
 - [A dismissed deputy deleted the last good copy of a block](a-dismissed-deputy-deleted-the-last-good-block.md)
 - [A deputy with a full or read-only disk gave no relief](a-failing-deputy-gave-no-relief.md)
 - [A fenced gateway stopped all evening out](a-fenced-gateway-stopped-all-evening-out.md)
+- [A finished move ended a deputy's term](a-finished-move-ended-a-deputys-term.md)
 - [A full server was named only after a timer](a-full-server-was-named-late.md)
 - [A gateway that was behind its client served the data that had been replaced](a-gateway-behind-its-client-served-old-data.md)
 - [A half-filled clone read zeros where a trim had been overwritten](a-half-filled-clone-showed-a-trim-for-a-later-write.md)
@@ -36,6 +37,7 @@
 - [A second relief failed after a power cut](a-second-relief-failed-after-a-power-cut.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [A volume's short last block, once lost, could never be written](a-short-last-block-could-never-be-written.md)
+- [A useless deputy passed for a second disk](a-useless-deputy-passed-for-a-second-disk.md)
 - [A write hid that its copies were reverted with their memory](a-write-hid-a-revert.md)
 - [An absence was counted after the server had caught up](absence-counted-after-catching-up.md)
 - [A manager that was away hid a write](absent-manager-hid-a-write.md)

@@ -11,17 +11,24 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A deputy was removed unasked](a-deputy-was-removed-unasked.md)
 - [A detour hid a renewed certificate from the leader](a-detour-hid-a-renewal.md)
 - [A new leader lost the warning that a reader could now write](a-new-leader-lost-the-warning-about-a-reader.md)
+- [A change of rack put too much in one rack](a-new-rack-took-too-much.md)
 - [A pause passed for a reboot](a-pause-passed-for-a-reboot.md)
+- [A plain power cut was called a loss](a-plain-power-cut-was-called-a-loss.md)
 - [A renewed node counted by its old certificate](a-renewed-node-counted-by-its-old-certificate.md)
 - [Before `upgrade finish`, a restart still ended the wait of `maintenance on`](a-restart-ended-maintenances-wait-at-level-6.md)
 - [A gateway's restart ended the wait of `maintenance on`](a-restart-ended-maintenances-wait.md)
+- [A rolling restart stopped idle units](a-rolling-restart-stopped-idle-units.md)
 - [A second accepted loss, on a disk that was put back, took whole snapshots](a-second-loss-on-an-old-disk-took-snapshots.md)
 - [A second reboot in one maintenance was not waited for](a-second-reboot-was-not-waited-for.md)
+- [A shard moved to a server in maintenance](a-shard-moved-to-a-server-in-maintenance.md)
 - [A manager that waited to be added answered for the cluster](a-waiting-manager-answered-for-the-cluster.md)
 - [Adding a lock to a schedule destroyed a snapshot](added-lock-destroyed-a-snapshot.md)
 - [Alert timers restarted with the leader](alert-timers-restarted.md)
+- [An old declaration stopped a unit](an-old-declaration-stopped-a-unit.md)
+- [An old release was told to empty its disk](an-old-release-was-told-to-empty-its-disk.md)
 - [A replica's answers left during its panic](answers-during-a-panic.md)
 - [The API removed a last witness unasked](api-removed-a-witness-unasked.md)
 - [The API revoked the credential in use](api-revoked-the-credential-in-use.md)
@@ -97,6 +104,9 @@
 - [An HTTP handler's panic was logged only for debugging](panic-in-an-http-handler.md)
 - [A parent's lost client makes its clones unknown](parents-lost-client-makes-clones-unknown.md)
 - [A spent quota gave EIO](quotas.md)
+- [`recover` left units on one copy for good](recover-left-units-on-one-copy-for-good.md)
+- [`recover` said nothing of archives](recover-said-nothing-of-archives.md)
+- [`recover` saw no doubt in an old disk](recover-saw-no-doubt-in-an-old-disk.md)
 - [`attach` took an outdated refusal as final](refusal-from-a-gateway-that-was-behind.md)
 - [Refused commands stayed in every snapshot](refused-commands-grew-the-log.md)
 - [A revoked or removed server passed its health check](refused-server-was-healthy.md)
@@ -132,6 +142,7 @@
 - [A sleeping `attach` was forgotten in three more ways](sleeping-attach-was-forgotten-again.md)
 - [A stalled log stopped failover](stalled-log-stops-failover.md)
 - [A starting `attach` believed a revoked gateway](starting-attach-believed-a-revoked-gateway.md)
+- [`status` advised a loss that a deputy would prevent](status-advised-a-loss-that-a-deputy-would-prevent.md)
 - [`status` worded all copies that were set aside alike](status-had-no-way-back.md)
 - [`status` offered to undo older acceptances as the way back](status-offered-to-undo-older-acceptances.md)
 - [A serial shown as a name, two dates for one rebuild, and needless advice to revoke](three-misleading-messages.md)

@@ -148,6 +148,7 @@ func TestASecondLossKeepsTheSnapshotsOnADiskThatWasPutBack(t *testing.T) {
 		revert()
 		s.Await("the loss", func() bool { return s.Record().Lost })
 		time.Sleep(10 * time.Second)
+		s.GiveUpDisk(copies[1]) // or it could take the deputy's log
 		s.AcceptLoss(copies[0])
 		o.expect("after", image)
 		s.ExpectError("a read of the earlier snapshot", o.open("before").Read(make([]byte, block), 0), nbd.EIO)

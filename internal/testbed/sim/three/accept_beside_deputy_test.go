@@ -57,11 +57,14 @@ func TestAcceptLossDoesNotBeatARelief(t *testing.T) {
 	}
 }
 
-func TestALossIsAcceptedOnceTheDeputyHasStoppedToo(t *testing.T) {
+func TestALossIsAcceptedOnlyOnceAStoppedDeputyIsGivenUp(t *testing.T) {
 	tellOfADeputy(t, func(s *sim.Story, c *nbdclient.Client, deputy string) {
 		slowRelief(s, c, deputy)
 		time.Sleep(3 * time.Second)
 		s.Must(s.Stop(deputy, true))
+		time.Sleep(10 * time.Second)
+		s.ExpectRefusal(acceptWhatIsOffered(s, s.B), "run `causeway node disk-lost "+deputy+"` first")
+		s.GiveUpDisk(deputy)
 		var risks []admin.Risk
 		s.AwaitWithin(time.Minute, "an offer", func() bool {
 			risks, _ = s.Admin().Stuck(s.Context(), s.B)

@@ -1,0 +1,63 @@
+package policy
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// An accepted loss ends a deputy's term. So none is offered while the dropped copy may yet take writes from the log,
+// now or once it and the deputy are back. That ends when the copy says so, or an operator gives up either disk.
+
+// reliefAdvice words the waits of units whose primaries cannot serve. It lasts for one look at the units.
+type reliefAdvice struct {
+	*Planner
+	groups waitGroups
+	// atHand says whether a server could serve.
+	atHand func(cluster.NodeID) bool
+}
+
+// add reports false, and adds nothing, unless the unit's log may serve. trouble says why the primary does not, and remedy what would mend that.
+func (a reliefAdvice) add(u *placement.Unit, trouble, remedy string) bool {
+	if !a.state.LogMayServe(u) || u.LostInRestore() {
+		return false
+	}
+	primary, dropped, deputy := a.state.Node(u.Primary), a.state.Node(u.Secondary), a.state.Node(u.Deputy.Server)
+	add := func(w Wait, advice string) {
+		w.Server, w.Relief = dropped.ID, true
+		a.groups.add(u, w, "%[4]s. "+advice, primary.Name, dropped.Name, deputy.Name, trouble, remedy)
+	}
+	_, tookAll := slices.BinarySearch(a.said(dropped).LogsTaken, u.ID)
+	isReadOnly := deputy.Failed && a.said(deputy).DiskFailed // its log may still be read, and counts as if it had restarted
+	switch hasRestarted := deputy.Joined != u.Deputy.Joined || isReadOnly; {
+	case !a.atHand(dropped.ID):
+		add(Wait{For: dropped.ID}, "Its deputy %[3]s has logged the writes that %[2]s lacks: %[5]s, or bring back %[2]s and keep %[3]s running.")
+	case !a.inTouch(deputy, dropped.ID) && !isReadOnly:
+		add(Wait{For: deputy.ID}, "Its deputy %[3]s has logged the writes that %[2]s lacks, and is out of reach: %[5]s, or bring back %[3]s. "+
+			"Only if %[3]s's disk is gone for good, `causeway node disk-lost %[3]s` gives those writes up.")
+	case hasRestarted && !u.Deputy.PrimaryGivenUp:
+		add(Wait{For: primary.ID, Absent: a.Absent(primary), GiveUp: true}, "Its deputy %[3]s has restarted, or its disk has stopped: %[5]s, "+
+			"or run `causeway node disk-lost %[1]s`, and %[2]s takes the writes that it lacks from the deputy's log.")
+	case tookAll:
+		add(Wait{For: primary.ID, Offer: dropped.ID}, "%[2]s has taken what it can from the log of the deputy %[3]s, and has not taken over: %[5]s, "+
+			"or accept %[2]s's copy, which may lack writes and older data.")
+	default:
+		add(Wait{For: deputy.ID}, "Wait while %[2]s takes the writes that it lacks from the log of the deputy %[3]s, which loses nothing. "+
+			"If the unit still waits then, %[5]s, or accept %[2]s's stale copy, which is refused until then.")
+	}
+	return true
+}
+
+// addForDeputy adds a unit whose only current copy has restarted, and has yet to take its deputy's log.
+func (b *Planner) addForDeputy(g waitGroups, u *placement.Unit, primary *placement.Node) {
+	switch deputy := b.state.Node(u.Deputy.Server); {
+	case b.addForAbsent(g, u, deputy):
+	case b.inTouch(deputy, primary.ID):
+		g.addWhileHeard(u, primary, deputy)
+	default:
+		g.add(u, Wait{Server: primary.ID, For: deputy.ID, Offer: primary.ID},
+			"%s has restarted, and waits for its deputy %s to confirm that its disk is not old: bring %[2]s back, or accept %[1]s's copy.",
+			primary.Name, deputy.Name)
+	}
+}

@@ -1,0 +1,102 @@
+package operators
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/testbed/sim"
+)
+
+func TestRecoverDoubtsADiskThatMissedAStart(t *testing.T) {
+	sim.Tell(t, sixteenUnits, func(s *sim.Story) {
+		writeEachUnit(s, '1')
+		revert, err := s.CopyDisk(s.B)
+		s.Must(err)
+		s.Restart(s.B)
+		s.Whole()
+		writeEachUnit(s, '2')
+		cutPower(s, func() { s.Must(revert()) }, s.A)
+		expectDoubt(s, awaitAbsentees(s, s.A), s.B+" came back on an old or empty disk")
+	})
+}
+
+func TestRecoverHasNoDoubtOfADiskThatWasReplacedEarlier(t *testing.T) {
+	sim.Tell(t, sixteenUnits, func(s *sim.Story) {
+		writeEachUnit(s, '1')
+		s.ChangeDisk(s.B, nil)
+		s.Whole()
+		cutPower(s, func() {}, s.A)
+		goOnWithout(s, s.A)
+	})
+}
+
+// recoverWithoutACutPair cuts the power of all but A and B, which lose only their network, and heals that after `recover`.
+func recoverWithoutACutPair(s *sim.Story) (written map[int64]byte) {
+	written = writeEachUnit(s, '1')
+	rest := slices.DeleteFunc(slices.Clone(s.Names), func(name string) bool { return name == s.A || name == s.B })
+	for _, name := range rest {
+		s.Must(s.Stop(name, true))
+	}
+	s.Isolate(true, s.A, s.B)
+	for _, name := range rest {
+		s.Must(s.Start(name))
+	}
+	time.Sleep(10 * time.Second)
+	goOnWithout(s, slices.Sorted(slices.Values([]string{s.A, s.B}))...)
+	s.Isolate(false, s.A, s.B)
+	time.Sleep(time.Minute)
+	return written
+}
+
+func TestServersThatWereOnlyCutOffServeAgainAfterRecover(t *testing.T) {
+	sim.Tell(t, sixteenUnits, func(s *sim.Story) {
+		written := recoverWithoutACutPair(s)
+		if status := s.Status(); status.Units.Degraded+status.Units.Unavailable > 0 {
+			s.Fatalf("the units are %+v, and the waits %+v", status.Units, status.Waits)
+		}
+		s.ExpectIn("v", written)
+	})
+}
+
+func TestStatusAsksForTheirRestartInAnUpgrade(t *testing.T) {
+	sim.TellOn(t, sim.Shapes[0].AtLevel(cluster.OldestLevel), sixteenUnits, func(s *sim.Story) {
+		if recoverWithoutACutPair(s); !s.Noted("restart it") {
+			s.Errorf("the notes are %q", s.Status().Notes)
+		}
+	})
+}
+
+// The power fails with a write on A alone, which no client was told of. A returns after `recover`.
+func TestAdviceAfterAPlainPowerCutBlamesNoDisk(t *testing.T) {
+	tellAtBothLevels(t, sim.Shapes[0], func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		time.Sleep(3 * time.Second)
+		s.EachManager(s.Kill)
+		s.Must(s.Pause(s.B, true))
+		s.BeginWrite(c, sim.MiB, 4096, 'x')
+		time.Sleep(time.Second)
+		cutPower(s, func() {}, s.A)
+		goOnWithout(s, s.A)
+		s.Await("the rebuild", func() bool { return s.Unit().Current == 2 })
+		s.Must(s.Start(s.A))
+		time.Sleep(20 * time.Second)
+		s.ExpectStoppedFor(s.A)
+
+		aside, err := s.Admin().Aside(s.Context(), s.A)
+		s.Must(err)
+		_, err = s.Admin().DiscardAside(s.Context(), s.A, aside)
+		s.ExpectRefusal(err, "run `causeway node accept-loss "+s.B+"` first")
+		risks, err := s.Admin().Stuck(s.Context(), s.B)
+		s.ExpectRisk(risks, err, "No acknowledged write is lost unless a disk was reverted")
+
+		s.AcceptLoss(s.B)
+		s.ExpectIn("v", map[int64]byte{0: '1'})
+		aside, err = s.Admin().Aside(s.Context(), s.A)
+		s.Must(err)
+		_, err = s.Admin().DiscardAside(s.Context(), s.A, aside)
+		s.Must(err)
+	})
+}
