@@ -16,7 +16,7 @@ type Jitter struct {
 func (j *Jitter) Note(now, took, brisk time.Duration) {
 	j.unproven = max(j.unproven, took)
 	if took <= brisk {
-		j.delays.note(now, jitterHalfLife, j.unproven)
+		j.delays.renew(now, jitterHalfLife, j.unproven)
 		j.unproven = 0
 	}
 }

@@ -30,3 +30,16 @@ func TestJitterIsOnlyWhatComesAndGoes(t *testing.T) {
 		}
 	}
 }
+
+func TestJitterIsNotForgottenWhileItGoesOn(t *testing.T) {
+	const ms, every = time.Millisecond, 100 * time.Millisecond
+	var j health.Jitter
+	for i := range time.Duration(100) {
+		now, took := i*every, 25*ms-i*time.Microsecond // none is a record
+		if got := j.Delay(now); i >= 2 && got < took {
+			t.Fatalf("after %v of delays of %v, the usual one is %v", now, took, got)
+		}
+		j.Note(now, took, 20*ms)
+		j.Note(now, ms, 20*ms)
+	}
+}

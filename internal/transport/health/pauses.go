@@ -1,7 +1,6 @@
 package health
 
 import (
-	"math"
 	"time"
 
 	"causeway/internal/transport/timing"
@@ -35,7 +34,7 @@ func (p Pauses) With(now, late time.Duration) Pauses {
 }
 
 func (p Pauses) totalAt(now time.Duration) time.Duration {
-	return time.Duration(float64(p.total) * math.Exp2(-float64(now-p.endedAt)/float64(starvedHalfLife)))
+	return peak{p.total, p.endedAt}.faded(now, starvedHalfLife)
 }
 
 // Starved reports whether the process keeps having to wait for a processor.

@@ -34,6 +34,7 @@
 - [Forged reports of use stopped a limit's other clients](forged-use-stopped-a-limits-other-clients.md)
 - [A gateway's memory grew with every attach](gateway-memory-and-workstations.md)
 - [A hundred capped servers kept light clients waiting for 14 s](hundred-narrow-ports.md)
+- [A gateway forgot the managers' jitter while it went on](jitter-was-forgotten-while-it-went-on.md)
 - [Requests with no route hold up other volumes' large ones](large-requests-wait-for-stuck-ones.md)
 - [Large writes fail on evenly capped disks](large-writes-fail-on-capped-disks.md)
 - [A window's last byte was held back, and then gave a proof](last-byte-of-a-window.md)
