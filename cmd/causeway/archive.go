@@ -34,7 +34,7 @@ func splitArchive(arg string) (admin.ArchiveRef, error) {
 func (a *app) archiveCreate() *cobra.Command {
 	var spec admin.NewArchive
 	var dryRun, noWait bool
-	cmd := a.operate("create VOLUME[@SNAPSHOT]", "Archive a snapshot: by default the oldest, or a new one if there is none", cobra.ExactArgs(1),
+	cmd := a.operate("create VOLUME[@SNAPSHOT]", "Archive a volume as it is now, or a snapshot of it", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			ref, err := splitArchive(args[0])
 			if err != nil {
@@ -301,8 +301,8 @@ func (a *app) archiveDelete() *cobra.Command {
 				return err
 			}
 			export, unready := cluster.SnapshotExport(x.Volume, x.Name), x.State == admin.ArchiveEncoding || x.State == admin.ArchiveFailed
-			if now && !unready {
-				if err := a.confirm(ctx, yes, fmt.Sprintf("this destroys archive %s for good, with %s of data", export, formatSize(x.Data))); err != nil {
+			if !unready {
+				if err := a.confirmArchiveDeletion(ctx, c, x, now, yes); err != nil {
 					return err
 				}
 			}
@@ -314,6 +314,22 @@ func (a *app) archiveDelete() *cobra.Command {
 		})
 	cmd.Flags().BoolVar(&now, "now", false, "destroy it, and free its space at once")
 	return yesFlag(cmd, &yes)
+}
+
+func (a *app) confirmArchiveDeletion(ctx context.Context, c *admin.Client, x admin.Archive, now, yes bool) error {
+	export := cluster.SnapshotExport(x.Volume, x.Name)
+	loss := fmt.Sprintf("this destroys archive %s for good, with %s of data", export, formatSize(x.Data))
+	if !now {
+		kept, err := trashFor(ctx, c)
+		if err != nil {
+			return err
+		}
+		loss = fmt.Sprintf("this moves archive %s to the trash, which destroys its %s of data after %s", export, formatSize(x.Data), kept)
+	}
+	if x.State == admin.ArchiveReady {
+		loss += ", and any client that reads it gets I/O errors"
+	}
+	return a.confirm(ctx, yes, loss)
 }
 
 func archiveToDelete(ctx context.Context, c *admin.Client, arg string) (admin.Archive, error) {

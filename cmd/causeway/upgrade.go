@@ -23,16 +23,13 @@ func init() {
 		var yes bool
 		finish := a.operate("finish", "Raise the cluster's level, after which it cannot be downgraded", cobra.ExactArgs(0),
 			func(ctx context.Context, c *admin.Client, _ []string) error {
-				if isTerminal(a.stdin) { // scripts have never been asked
-					if err := a.confirm(ctx, yes, "after this, no node can go back to the release before"); err != nil {
-						return err
-					}
+				if err := a.confirm(ctx, yes, "after this, no node can go back to the release before"); err != nil {
+					return err
 				}
 				done, err := c.FinishUpgrade(ctx)
 				return a.committed(done, err, "The upgrade is finished.")
 			})
-		finish.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask on a terminal")
-		return commandGroup("upgrade", "Change to a new release while clients work", status, finish)
+		return commandGroup("upgrade", "Change to a new release while clients work", status, yesFlag(finish, &yes))
 	})
 }
 

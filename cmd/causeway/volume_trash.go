@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"causeway/internal/base/words"
+	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 )
 
@@ -21,15 +24,15 @@ func (a *app) volumeDelete() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			settings, err := c.Settings(ctx)
+			kept, err := trashFor(ctx, c)
 			if err != nil {
 				return err
 			}
-			kept, err := settingNamed(settings, "trash-for")
+			archives, err := c.Archives(ctx, v.Name)
 			if err != nil {
 				return err
 			}
-			loss := fmt.Sprintf("this moves volume %s (%s) to the trash, which destroys its data after %s", v.Name, formatSize(v.Size), kept.Value)
+			loss := fmt.Sprintf("this moves volume %s (%s) to the trash, which destroys its data after %s", v.Name, formatSize(v.Size), kept)
 			outcome := "Deleted %s. `causeway volume undelete %[1]s` brings it back while it is in the trash."
 			if o.Now {
 				loss, outcome = fmt.Sprintf("this destroys all the data in volume %s (%s), for good", v.Name, formatSize(v.Size)), "Deleted %s."
@@ -37,9 +40,7 @@ func (a *app) volumeDelete() *cobra.Command {
 			if v.Snapshots > 0 {
 				loss += ", along with its " + words.Count(v.Snapshots, "snapshot")
 			}
-			if v.Archive != nil {
-				loss += ", and its archive goes with it"
-			}
+			loss += andArchives(archiveNames(archives))
 			if o.Force {
 				loss += ", and any client that has it open gets I/O errors"
 			}
@@ -52,6 +53,52 @@ func (a *app) volumeDelete() *cobra.Command {
 	cmd.Flags().BoolVar(&o.Force, "force", false, "delete it even if it is open")
 	cmd.Flags().BoolVar(&o.Now, "now", false, "destroy its data at once, instead of keeping it in the trash")
 	return yesFlag(cmd, &yes)
+}
+
+// trashFor returns the setting of that name, as text.
+func trashFor(ctx context.Context, c *admin.Client) (string, error) {
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return "", err
+	}
+	kept, err := settingNamed(settings, "trash-for")
+	return kept.Value, err
+}
+
+func archiveNames(archives []admin.Archive) (names []string) {
+	for _, x := range archives {
+		names = append(names, cluster.SnapshotExport(x.Volume, x.Name))
+	}
+	return names
+}
+
+// andArchives ends the question before a volume's deletion. An operator may well think that an archive outlives its volume.
+func andArchives(names []string) string {
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", and that destroys %s too (%s)", words.Count(len(names), "archive"), some(names))
+}
+
+// describeTrashedArchives is a sentence on the archives that were deleted by themselves, if there are any. They keep their space.
+func describeTrashedArchives(ctx context.Context, c *admin.Client, volumes []admin.TrashedVolume) (string, error) {
+	archives, err := c.Archives(ctx, "")
+	withVolumes := archivesOf(volumes)
+	archives = slices.DeleteFunc(archives, func(x admin.Archive) bool {
+		return x.State != admin.ArchiveDeleted || slices.Contains(withVolumes, cluster.SnapshotExport(x.Volume, x.Name))
+	})
+	if len(archives) == 0 {
+		return "", err
+	}
+	return fmt.Sprintf("The trash has %s (%s), which `causeway archive delete VOLUME@ARCHIVE --now` destroys.",
+		words.Count(len(archives), "deleted archive"), some(archiveNames(archives))), nil
+}
+
+func archivesOf(trash []admin.TrashedVolume) (names []string) {
+	for _, v := range trash {
+		names = append(names, v.Archives...)
+	}
+	return names
 }
 
 func (a *app) volumeUndelete() *cobra.Command {
@@ -86,26 +133,35 @@ func (a *app) volumeEmptyTrash() *cobra.Command {
 					return fmt.Errorf("the trash has no volume %q: see `causeway volume list --trash`", name)
 				}
 			}
+			archivesLeft, err := describeTrashedArchives(ctx, c, trash)
+			if err != nil {
+				return err
+			}
 			trash = slices.DeleteFunc(trash, func(v admin.TrashedVolume) bool { return len(names) > 0 && !slices.Contains(names, v.Name) })
 			if len(trash) == 0 {
 				s, err := c.Status(ctx)
-				return a.committed(admin.Done{Epoch: s.Epoch}, err, "The trash is empty.")
+				return a.committed(admin.Done{Epoch: s.Epoch}, err, "%s", cmp.Or(archivesLeft, "The trash is empty."))
 			}
 			var doomed []string
 			for _, v := range trash {
 				doomed = append(doomed, v.Name)
 			}
 			count := words.Count(len(trash), "volume")
-			if err := a.confirm(ctx, yes, fmt.Sprintf("this destroys all the data in %s (%s), for good", count, some(doomed))); err != nil {
+			loss := fmt.Sprintf("this destroys all the data in %s (%s), for good%s", count, some(doomed), andArchives(archivesOf(trash)))
+			if err := a.confirm(ctx, yes, loss); err != nil {
 				return err
 			}
 			done, err := c.EmptyTrash(ctx, trash)
-			return a.committed(done, err, "Destroyed %s, and freed %s.", count, formatSize(spaceHeld(trash)))
+			return a.committed(done, err, "%s", strings.TrimSpace(fmt.Sprintf("Destroyed %s, and freed %s. %s", count, formatSize(spaceHeld(trash)), archivesLeft)))
 		}), &yes)
 }
 
 func (a *app) listTrash(ctx context.Context, c *admin.Client) error {
 	trash, err := c.Trash(ctx)
+	if err != nil {
+		return err
+	}
+	archivesAlone, err := describeTrashedArchives(ctx, c, trash)
 	if err != nil {
 		return err
 	}
@@ -120,6 +176,12 @@ func (a *app) listTrash(ctx context.Context, c *admin.Client) error {
 			}
 		})
 		a.printf("The trash holds %s, counting every copy.\n", formatSize(spaceHeld(trash)))
+		if names := archivesOf(trash); len(names) > 0 {
+			a.printf("These archives are destroyed with their volumes: %s.\n", strings.Join(names, ", "))
+		}
+		if archivesAlone != "" {
+			a.printf("%s\n", archivesAlone)
+		}
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
 
@@ -74,20 +75,25 @@ func (a archivePiece) serveHere() reply {
 	case !io.Valid(len(a.p.body.B), v.UnitSize):
 		return reply{code: wire.Invalid}
 	case io.Op == wire.Read:
-		return a.read(v)
+		return a.read(a.request(v))
 	case io.Op == wire.Map && len(a.p.body.B) == 0:
 		return a.mapHoles(v)
 	}
 	return reply{code: wire.Invalid}
 }
 
-func (a archivePiece) read(v *cluster.Volume) reply {
-	p, d := a.p, a.g.dispatcher
+func (a archivePiece) request(v *cluster.Volume) *coder.Read {
+	p := a.p
 	archive, _ := p.io.Snapshot.Archive()
-	answer := a.Read(a.g.pipeline.ctx, &coder.Read{
+	return &coder.Read{
 		Volume: v.ID, Archive: archive, Offset: v.Layout().VolumeOffset(p.io.Unit.Index(), p.io.Offset), Length: p.io.Length,
 		Judged: p.io.Judged, Demand: p.io.Demand, Deadline: p.deadline, GivenUp: p.givenUp, PassedOn: p.passedOn, Client: a,
-	})
+	}
+}
+
+func (a archivePiece) read(q *coder.Read) reply {
+	p, d := a.p, a.g.dispatcher
+	answer := a.Read(a.g.pipeline.ctx, q)
 	switch {
 	case answer.Code == wire.Fenced:
 		d.mu.Lock()
@@ -107,6 +113,13 @@ func (a archivePiece) mapHoles(v *cluster.Volume) reply {
 	if code != wire.OK {
 		return reply{code: code}
 	}
+	switch code = a.admitMap(v); code {
+	case wire.OK:
+	case wire.TimedOut, wire.Corrupt: // no server has judged the client, so it learns nothing
+		isHole = func(int64) bool { return false }
+	default:
+		return reply{code: code}
+	}
 	var extents []wire.Extent
 	for at := io.Offset; at < io.Offset+io.Length && len(extents) < wire.MapExtents; {
 		offset := layout.VolumeOffset(io.Unit.Index(), at)
@@ -118,6 +131,23 @@ func (a archivePiece) mapHoles(v *cluster.Volume) reply {
 	}
 	return reply{header: wire.Marshal(extents)}
 }
+
+// admitMap reads one byte for the client. The servers judge only reads, and this gateway may have missed that the client is shut out.
+func (a archivePiece) admitMap(v *cluster.Volume) wire.Code {
+	if a.p.io.Judged.Epoch == 0 { // it is no client's
+		return wire.OK
+	}
+	q := a.request(v)
+	q.Length, q.PassedOn, q.Client = 1, link.Onward{}, impatient{a}
+	r := a.read(q)
+	r.body.Release()
+	return r.code
+}
+
+// impatient is a coder.Client that does not wait for shards which are out of reach.
+type impatient struct{ archivePiece }
+
+func (impatient) Stalled() wire.Code { return wire.TimedOut }
 
 // Rejudge implements coder.Client.
 func (a archivePiece) Rejudge(header []byte) (wire.Judged, wire.Code) {

@@ -57,7 +57,7 @@ func (s *step) write(ctx context.Context, at cluster.ShardAt, q wire.ShardWrite,
 	header := wire.Marshal(q)
 	for began := time.Now(); !s.hasFailed(at.Shard); wait.Sleep(ctx, timing.Stall) {
 		crossing := s.out.enter(ctx)
-		answer := call(ctx, s.bulk(at.Server), upkeepPatience, wire.KindShardWrite, header, chunk)
+		answer := s.callShard(ctx, at, wire.KindShardWrite, header, chunk)
 		var timed wire.Timed
 		if answer.code == wire.OK && q.Hash != 0 {
 			timed.Cut(answer.header)

@@ -90,7 +90,7 @@ func (g *gathering) read(ctx context.Context, shards []int, fromDisk bool) error
 			q := wire.ShardRead{ShardRef: wire.RefOf(g.Set, i), Offset: int64(g.row) * cluster.ChunkSize, Length: cluster.ChunkSize,
 				Purpose: g.Purpose, FromDisk: fromDisk}
 			crossing := g.in.enter(ctx)
-			o := call(ctx, g.bulk(g.Set.Servers[i]), upkeepPatience, wire.KindShardRead, q.Append(nil), noBody)
+			o := g.callShard(ctx, cluster.ShardAt{Shard: i, Server: g.Set.Servers[i]}, wire.KindShardRead, q.Append(nil), noBody)
 			defer o.body.Release()
 			r := parseReply(i, q.Length, o.code, o.header, o.body)
 			crossing.end(r.timed, g.Purpose)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/member"
@@ -21,7 +22,7 @@ const (
 	// stepFor is how long a step starts new rows, and rowsAtOnce how many it has under way. That also bounds what it queues at a server.
 	stepFor    = 2 * time.Second
 	rowsAtOnce = 3
-	// longestStep ends one that waits for a hung disk. It is enough for those rows at the lowest budget.
+	// longestStep ends one that is stuck. It is enough for those rows at the lowest budget.
 	longestStep = 10 * time.Minute
 	// upkeepPatience is how long a step waits for a server that is silent, or busy.
 	upkeepPatience = timing.Retry
@@ -124,6 +125,21 @@ func (s *step) note(change func(*wire.ArchiveStepped)) {
 }
 
 func (s *step) bulk(id cluster.NodeID) server { return s.server(s.view, id, link.Bulk) }
+
+// callShard is call, for as long as the shard's disk works. A budget may hold an answer back, so lateness alone proves nothing.
+func (s *step) callShard(ctx context.Context, at cluster.ShardAt, kind wire.Kind, header []byte, body buf.Buf) outcome {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(upkeepPatience, func() {
+		for {
+			if _, code := s.askRows(ctx, s.Set, at, upkeepPatience); code == wire.Busy || !wait.Sleep(ctx, upkeepPatience) {
+				cancel()
+				return
+			}
+		}
+	}).Stop()
+	return call(ctx, s.bulk(at.Server), upkeepPatience, kind, header, body)
+}
 
 // endsStep reports whether a server's refusal is of this gateway, or of the step's record.
 func endsStep(code wire.Code) bool { return code == wire.Stale || code == wire.Fenced }

@@ -34,6 +34,9 @@ type Host interface {
 	Read(id cluster.UnitID, offset int64, size int, done func(buf.Buf, store.CorruptError, error))
 	// ReadDisk reads a chunk from the disk itself.
 	ReadDisk(id cluster.UnitID, chunk int64) (buf.Buf, store.CorruptError, error)
+	// DiskHung reports whether the disk has work, and finishes none. DiskAnswers reads a block from the disk itself, and reports whether that ended in time.
+	DiskHung() bool
+	DiskAnswers(id cluster.UnitID, offset int64) bool
 	// Arrive takes note of a client's read, and Timed returns what goes with its answer.
 	Arrive(call *link.Request, q *wire.ShardRead)
 	Timed(call *link.Request) wire.Timed

@@ -61,11 +61,14 @@ func (r *read) begin() wire.Code {
 	r.k.mu.Lock()
 	defer r.k.mu.Unlock()
 	r.shard, r.began = r.k.serving(r.ShardRef), time.Now()
-	if r.shard == nil {
+	if r.shard == nil || !r.mayServe() {
 		return wire.NotFound
 	}
 	return wire.OK
 }
+
+// mayServe keeps a surplus shard from clients, since its server no longer hears of the volume's access lists. k.mu is held.
+func (r *read) mayServe() bool { return r.Purpose != wire.ForClient || r.k.placed(r.Unit) != nil }
 
 func (r *read) pay(data buf.Buf, bad store.CorruptError, err error) {
 	r.k.payment(r.Purpose)(r.k.ctx, r.began, int(r.Length))
@@ -77,7 +80,7 @@ func (r *read) answer(data buf.Buf, bad store.CorruptError, err error) {
 	defer data.Release()
 	k := r.k
 	k.mu.Lock()
-	complete, volume := r.shard.complete, k.archives[r.Unit.Volume()].Volume
+	complete, volume := r.shard.complete && r.mayServe(), k.archives[r.Unit.Volume()].Volume
 	k.mu.Unlock()
 	news, missed := k.host.Missed(volume, r.Judged)
 	switch {
@@ -129,6 +132,9 @@ func (k *Keeper) noteBad(s *shard, row int) {
 func (k *Keeper) answerRows(_ context.Context, _ cluster.Identity, ref wire.ShardRef) (rows wire.ShardRows, _ wire.Code) {
 	if !ref.Unit.IsShard() {
 		return rows, wire.Invalid
+	}
+	if k.host.DiskHung() { // so no step counts on the shard
+		return rows, wire.Busy
 	}
 	k.mu.Lock()
 	s := k.serving(ref)

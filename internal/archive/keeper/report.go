@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -74,8 +75,17 @@ func (k *Keeper) Lacks() bool {
 	return r != nil && len(r.Lacking) > 0
 }
 
+// diskAnswers tries the disk with the label of one of some shards. Nothing else shows that the disk under an idle archive has hung.
+func (k *Keeper) diskAnswers(refs []wire.ShardRef) bool {
+	k.mu.Lock()
+	at := slices.IndexFunc(refs, func(ref wire.ShardRef) bool { s := k.serving(ref); return s != nil && s.key != 0 })
+	k.mu.Unlock()
+	return !k.host.DiskHung() && (at < 0 || k.host.DiskAnswers(refs[at].Unit, labelRow*cluster.ChunkSize))
+}
+
+// answerStates gives the word on which guards let servers go, and surplus shards are deleted. So memory alone is not enough for it.
 func (k *Keeper) answerStates(_ context.Context, _ cluster.Identity, refs []wire.ShardRef) ([]wire.ShardState, wire.Code) {
-	if k.store.Usage().Failed || k.ctx.Err() != nil {
+	if k.store.Usage().Failed || k.ctx.Err() != nil || !k.diskAnswers(refs) {
 		return nil, wire.Busy
 	}
 	k.mu.Lock()

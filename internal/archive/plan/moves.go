@@ -176,6 +176,13 @@ func (f *Fleet) rebuildElsewhere(in Input, set *cluster.ShardSet, shard int, h H
 	if target := f.target(set, shard, nil); target != nil {
 		return target, cause, Nothing
 	}
+	// Surplus is deleted only once the set is whole. So until then, to wait for a server that keeps none could be to wait for good.
+	if h[Whole] < len(set.Servers) {
+		holds := func(s *server) bool { return slices.Contains(set.Servers, s.ID) }
+		if target := f.choose(f.spreadWithout(set, shard), set.Room(), holds); target != nil {
+			return target, cause, Nothing
+		}
+	}
 	return nil, "", NoPlace
 }
 

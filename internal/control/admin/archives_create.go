@@ -14,7 +14,7 @@ import (
 	"causeway/internal/control/snapshots"
 )
 
-// archivedSnapshot names the one that is taken for a volume that has none.
+// archivedSnapshot names the one that is taken for an archive, if the name is free.
 const archivedSnapshot = "archived"
 
 // plannedArchive has the log's command too, which lacks its snapshot if one must be taken.
@@ -31,7 +31,7 @@ func (s *Service) planArchive(ctx context.Context, n NewArchive) (p plannedArchi
 	case !n.KeepCopies:
 		return p, errorf(Invalid, `an archive cannot take the place of a volume's copies yet: add --keep-copies ("keep_copies": true)`)
 	}
-	v, snapshot, err := s.snapshotToArchive(n)
+	v, snapshot, err := s.snapshotToArchive(ctx, n)
 	if err != nil {
 		return p, err
 	}
@@ -63,24 +63,28 @@ func (s *Service) planArchive(ctx context.Context, n NewArchive) (p plannedArchi
 	return p, nil
 }
 
-// snapshotToArchive returns no snapshot if one must be taken.
-func (s *Service) snapshotToArchive(n NewArchive) (_ cluster.Volume, _ cluster.Snapshot, err error) {
+// snapshotToArchive returns no snapshot if one must be taken. None that exists is chosen unasked, since it may be from before the volume had its data.
+func (s *Service) snapshotToArchive(ctx context.Context, n NewArchive) (_ cluster.Volume, _ cluster.Snapshot, err error) {
 	v, err := s.snapshotsOf(n.Volume)
 	if err == nil {
 		s.manager.View(func(state *placement.State) { err = state.CheckArchive(v.volume.ID) })
 	}
-	if err != nil {
+	if err != nil || n.Snapshot == "" {
 		return v.volume, cluster.Snapshot{}, err
 	}
-	if n.Snapshot != "" {
-		_, p, err := s.findSnapshot(SnapshotRef{Volume: n.Volume, Name: n.Snapshot})
-		return v.volume, p, err
+	_, p, err := s.findSnapshot(SnapshotRef{Volume: n.Volume, Name: n.Snapshot})
+	if err == nil {
+		err = s.checkNotLost(ctx, v.volume, p)
 	}
-	var oldest cluster.Snapshot
-	if ready := v.IDs(cluster.SnapshotReady); len(ready) > 0 {
-		oldest, _ = v.Ready(ready[0])
+	return v.volume, p, err
+}
+
+// checkNotLost asks the units. The plan refuses a volume some of whose units do not answer.
+func (s *Service) checkNotLost(ctx context.Context, v cluster.Volume, p cluster.Snapshot) error {
+	if spaces, silent := s.manager.SnapshotUnits(ctx, v.ID); spaces[p.ID].Units+silent < v.Layout().Units(p.Size) {
+		return errorf(Refused, "part of snapshot %s@%s is lost, and an archive must have all of it: name another, or none", v.Name, p.Name)
 	}
-	return v.volume, oldest, nil
+	return nil
 }
 
 // dataBySet spreads what each unit stores evenly over its part of the volume.
@@ -120,6 +124,7 @@ func (s *Service) createArchive(ctx context.Context, c Call, n NewArchive) (Arch
 	}
 	defer s.archiving.Release(1)
 	if !s.repeated(c) {
+		n.Snapshot = cmp.Or(n.Snapshot, s.takenFor(c, n.Volume))
 		p, err := s.planArchive(ctx, n)
 		if err == nil && p.create.Snapshot == 0 {
 			p, err = s.planWithNewSnapshot(ctx, c, n, p.create.Volume)
@@ -140,10 +145,44 @@ func (s *Service) createArchive(ctx context.Context, c Call, n NewArchive) (Arch
 	return Archive{Volume: n.Volume, Name: made.Name(), State: ArchiveDeleted}, first.Err // it has been destroyed since
 }
 
+// takingFor is the call under which the log records the snapshot for an archive. So a repeat of that archive's call finds it.
+func takingFor(c Call) Call {
+	if c.ID != 0 {
+		c.ID = ^c.ID
+	}
+	return c
+}
+
+// takenFor names the snapshot that an earlier attempt at a call has taken, if any.
+func (s *Service) takenFor(c Call, volume string) string {
+	first, found := s.answered(takingFor(c))
+	if !found || first.Err != nil {
+		return ""
+	}
+	v, _ := s.snapshotsOf(volume) // the plan gives that error
+	for _, id := range slices.Backward(v.IDs(cluster.SnapshotReady)) {
+		if p, _ := v.Ready(id); p.Dated == first.Epoch {
+			return p.Name
+		}
+	}
+	return ""
+}
+
 func (s *Service) planWithNewSnapshot(ctx context.Context, c Call, n NewArchive, id cluster.VolumeID) (plannedArchive, error) {
-	if err := s.manager.TakeSnapshot(ctx, id, snapshots.Request{Name: archivedSnapshot}, placement.Command{Operator: c.Operator}); err != nil {
+	v, err := s.snapshotsOf(n.Volume)
+	if err != nil {
 		return plannedArchive{}, err
 	}
+	isTaken := func(name string) bool {
+		return slices.ContainsFunc(v.List, func(p cluster.Snapshot) bool { return p.Name == name })
+	}
 	n.Snapshot = archivedSnapshot
+	for number := 2; isTaken(n.Snapshot); number++ {
+		n.Snapshot = fmt.Sprint(archivedSnapshot, "-", number)
+	}
+	last := placement.Command{Operator: c.Operator, Request: takingFor(c).ID}
+	if err := s.manager.TakeSnapshot(ctx, id, snapshots.Request{Name: n.Snapshot}, last); err != nil {
+		return plannedArchive{}, err
+	}
 	return s.planArchive(ctx, n)
 }

@@ -17,6 +17,7 @@ import (
 //
 // A client is served only through a gateway and a server with a current copy, and either refuses one that it knows to be shut out.
 // So a change holds once every gateway has heard, or every such server has, and one dead node delays nothing for long.
+// An archive is served by the servers of its shards, which count likewise.
 // But only its servers can stop a write that a gateway has already let in from an attach: see wire.Judged.
 
 // IsPending reports whether an error is that of a command which is in the log, and whose effect does not hold everywhere yet.
@@ -79,7 +80,19 @@ func (s *Service) uninformed(id cluster.VolumeID, epoch cluster.Epoch) []string 
 	if !attached && s.manager.GatewaysHave(epoch) {
 		return nil
 	}
-	return s.manager.UninformedServers(id, epoch)
+	return merged(s.manager.UninformedServers(id, epoch), s.uninformedKeepers(id, epoch))
+}
+
+// uninformedKeepers is the part of uninformed that is for the readers of archives, whom a gateway that has heard stops by itself.
+func (s *Service) uninformedKeepers(id cluster.VolumeID, epoch cluster.Epoch) []string {
+	if s.manager.MemberGatewaysHave(epoch) {
+		return nil
+	}
+	return s.manager.UninformedKeepers(id, epoch)
+}
+
+func merged(lists ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
 func writtenByAttach(o owners.Ownership) bool {

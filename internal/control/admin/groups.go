@@ -123,9 +123,17 @@ func (s *Service) changeGroup(ctx context.Context, c Call, change placement.Chan
 
 // uninformedOfAny is uninformed for thousands of volumes, in one pass over their units.
 func (s *Service) uninformedOfAny(ids []cluster.VolumeID, epoch cluster.Epoch) []string {
+	var keepers []string
+	var archived bool
+	s.manager.View(func(state *placement.State) {
+		archived = slices.ContainsFunc(ids, func(id cluster.VolumeID) bool { v := state.Volume(id); return v != nil && len(v.Archives) > 0 })
+	})
+	if archived {
+		keepers = s.uninformedKeepers(0, epoch)
+	}
 	uninformed := s.manager.UninformedServers(0, epoch)
 	if len(uninformed) == 0 {
-		return nil
+		return keepers
 	}
 	gatewaysHave, concerned := s.manager.GatewaysHave(epoch), map[string]bool{}
 	for _, id := range ids {
@@ -135,7 +143,7 @@ func (s *Service) uninformedOfAny(ids []cluster.VolumeID, epoch cluster.Epoch) [
 			}
 		})
 	}
-	return slices.DeleteFunc(uninformed, func(server string) bool { return !concerned[server] })
+	return merged(slices.DeleteFunc(uninformed, func(server string) bool { return !concerned[server] }), keepers)
 }
 
 func (s *Service) lackingAnyFence(ctx context.Context, ids []cluster.VolumeID) []string {
@@ -145,5 +153,5 @@ func (s *Service) lackingAnyFence(ctx context.Context, ids []cluster.VolumeID) [
 		asking.Go(func() { behind[i] = s.lackingFence(ctx, id) })
 	}
 	asking.Wait()
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(behind...))))
+	return merged(behind...)
 }

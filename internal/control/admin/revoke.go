@@ -92,6 +92,9 @@ func (s *Service) revoke(ctx context.Context, c Call, r Revocation) (Revoked, er
 	// The credential may be a gateway's, so it is not enough that the gateways have heard. It is for a revoked server, which never hears.
 	behind := await(ctx, func() []string {
 		servers := s.manager.UninformedServers(0, result.Epoch)
+		if len(r.Serials) > 0 || !s.manager.MemberGatewaysHave(result.Epoch) {
+			servers = merged(servers, s.manager.UninformedKeepers(0, result.Epoch))
+		}
 		if s.manager.GatewaysHave(result.Epoch) {
 			return slices.DeleteFunc(servers, func(name string) bool { return slices.Contains(r.Names, cluster.ProcessOf(name)) })
 		}

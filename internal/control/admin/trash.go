@@ -44,6 +44,8 @@ type TrashedVolume struct {
 	SecondsLeft *float64 `json:"seconds_left"`
 	// Held is what all its copies take on the servers that answered.
 	Held int64 `json:"held_bytes"`
+	// Archives names those that are destroyed with it, as VOLUME@ARCHIVE.
+	Archives []string `json:"archives,omitempty"`
 }
 
 type (
@@ -92,6 +94,9 @@ func (s *Service) listTrash(ctx context.Context, c Call, _ none) (trash []Trashe
 		service := evidence{e, c.stale}.serviceByUnit()
 		trash = each(e.State.Trash(), func(v placement.Trashed) TrashedVolume {
 			described := TrashedVolume{Volume: describeVolume(e.State, v.Volume, service), Deleted: v.Deleted, DeletedEpoch: v.Epoch}
+			for _, a := range v.Volume.Archives {
+				described.Archives = append(described.Archives, cluster.SnapshotExport(v.Volume.Name, a.Name()))
+			}
 			if !v.Kept {
 				described.SecondsLeft = new(v.Left.Seconds())
 			}

@@ -98,7 +98,7 @@ type Shard struct {
 // NewArchive describes an archive to make.
 type NewArchive struct {
 	Volume string `json:"volume"`
-	// Snapshot defaults to the volume's oldest. If it has none, one is taken.
+	// Snapshot defaults to a new one.
 	Snapshot string `json:"snapshot"`
 	// Code is "8+3" or "6+3". It defaults to the first of those that the racks allow.
 	Code string `json:"code"`

@@ -34,12 +34,40 @@ func (m *Manager) UninformedServers(id cluster.VolumeID, epoch cluster.Epoch) (n
 	return names
 }
 
+// UninformedKeepers names, in order, the servers that may serve a volume's archives, or with an ID of zero any, and are not known to
+// have applied an epoch. A shard answers by itself, so one that was placed elsewhere meanwhile counts too. That may be on any server.
+// Such a server is often dead for good, so this takes an operator's word that a node is removed, or its disk lost.
+func (m *Manager) UninformedKeepers(id cluster.VolumeID, epoch cluster.Epoch) (names []string) {
+	m.View(func(s *placement.State) {
+		if v := s.Volume(id); len(s.ShardSets()) == 0 || id != 0 && (v == nil || len(v.Archives) == 0) {
+			return
+		}
+		for _, n := range m.lacking(s, cluster.Server, epoch) {
+			if !n.Removed && !n.DiskLost {
+				names = append(names, n.Name)
+			}
+		}
+	})
+	slices.Sort(names)
+	return names
+}
+
+// MemberGatewaysHave is GatewaysHave, but takes an operator's word that a gateway is removed.
+func (m *Manager) MemberGatewaysHave(epoch cluster.Epoch) (all bool) {
+	m.View(func(s *placement.State) { all = m.memberGatewaysHave(s, epoch) })
+	return all
+}
+
+func (m *Manager) memberGatewaysHave(s *placement.State, epoch cluster.Epoch) bool {
+	return !slices.ContainsFunc(m.lacking(s, cluster.Gateway, epoch), func(n *placement.Node) bool { return !n.Removed })
+}
+
 // UninformedQuarantined names the servers that may not know that their copies of some units were set aside by an epoch,
 // if a gateway may not know either. Together they would go on serving those copies.
 // Such a server is often dead for good, so this takes an operator's word that a node is removed, or its disk lost.
 func (m *Manager) UninformedQuarantined(units []cluster.UnitID, epoch cluster.Epoch) (names []string) {
 	m.View(func(s *placement.State) {
-		if !slices.ContainsFunc(m.lacking(s, cluster.Gateway, epoch), func(n *placement.Node) bool { return !n.Removed }) {
+		if m.memberGatewaysHave(s, epoch) {
 			return
 		}
 		for _, n := range m.lacking(s, cluster.Server, epoch) {

@@ -62,6 +62,14 @@ func (h shardHost) ReadDisk(id cluster.UnitID, chunk int64) (buf.Buf, store.Corr
 	return data, bad, err
 }
 
+func (h shardHost) DiskHung() bool { return h.s.hangs.hung.Load() }
+
+func (h shardHost) DiskAnswers(id cluster.UnitID, offset int64) bool {
+	data, _, err := h.s.readPromptly(h.s.store.Verify, id, offset, cluster.BlockSize)
+	data.Release()
+	return err == nil
+}
+
 func (h shardHost) Arrive(call *link.Request, q *wire.ShardRead) {
 	h.s.noteRequest(call, &wire.IO{Length: q.Length, Demand: q.Demand})
 }

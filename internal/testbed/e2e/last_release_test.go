@@ -53,7 +53,7 @@ func TestALoadedClusterRollsFromTheLastRelease(t *testing.T) {
 		t.Fatalf("the upgrade is at %+v", status)
 	}
 
-	u.do("upgrade finish")
+	u.do("upgrade finish --yes")
 	h.add(binary)
 	u.roll(binary, func() {})
 	h.check(binary)

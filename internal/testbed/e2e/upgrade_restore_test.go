@@ -24,7 +24,7 @@ func TestARestoreFromBeforeAnUpgradeKeepsTheLevel(t *testing.T) {
 	u.restart("servers,gateways")
 	u.until("the upgrade's last step", func() bool { return u.upgrade().CanFinish })
 	u.writeAndLeave("a", stamp("after", 1))
-	u.do("upgrade finish")
+	u.do("upgrade finish --yes")
 
 	restoreWith := func(managers string) {
 		u.do("lab kill all")

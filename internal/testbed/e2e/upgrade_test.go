@@ -41,9 +41,9 @@ func TestALoadedClusterRollsToALaterReleaseAndBack(t *testing.T) {
 	later := buildLater(t)
 	u := startRolling(t, binary)
 	u.needCuts()
-	u.refused("upgrade finish", "no node runs a release with a later level")
+	u.refused("upgrade finish --yes", "no node runs a release with a later level")
 
-	u.roll(later, func() { u.refused("upgrade finish", "maintenance on --rack r") })
+	u.roll(later, func() { u.refused("upgrade finish --yes", "maintenance on --rack r") })
 	u.expectLevel(cluster.NewestLevel, store.FormatVersion)
 	u.roll(binary, func() {
 		u.must(u.Lab.Cut("g2", "s3", lab.Fault{}))
@@ -62,7 +62,8 @@ func TestALoadedClusterRollsToALaterReleaseAndBack(t *testing.T) {
 	u.do("node drain s6")
 	u.expectLevel(cluster.NewestLevel, store.FormatVersion)
 
-	u.do("upgrade finish")
+	u.refused("upgrade finish", "add --yes")
+	u.do("upgrade finish --yes")
 	u.until("every node's new call", func() bool { return u.laterCommands() >= 9 })
 	u.until("the stores to be raised", func() bool { return slices.Min(u.storeFormats()) == laterFormat })
 	u.rollRack("r1") // so that records with the new field are signed, and passed on

@@ -94,6 +94,7 @@
 - [A new primary waited 3 s for a process that had ended](handover-from-a-restarted-server.md)
 - [A returning server's last copy was overwritten before it could be set aside](healed-servers-copy-overwritten.md)
 - [A copy with a hung disk could take over](hung-copy-took-over.md)
+- [A hung disk counted as a shard, and stalled the repair of others](hung-disk-counted-as-a-shard.md)
 - [A new primary with a hung disk could have the old one dropped](hung-successor-had-the-old-primary-dropped.md)
 - [An idle server with a hung disk failed reads once its partner was dead](hung-survivor-fails-reads.md)
 - [An idle server with a hung disk was approved as the only copy](idle-hung-disk-went-on-alone.md)
@@ -170,6 +171,7 @@
 - [`status` asked for a server that was up](status-hid-a-set-aside-obstacle.md)
 - [Steady trims stopped the deletion of the newest snapshot](steady-trims-stopped-a-deletion.md)
 - [A primary with one stuck write refused everything](stuck-primary-refused-everything.md)
+- [A healthy spare server was never given a lost shard](surplus-kept-a-lost-shard-from-its-place.md)
 - [A swap left the only copy on the server that it was to relieve](swap-left-the-only-copy-behind.md)
 - [A gateway that missed `use-aside` let an open client read on](swap-that-a-gateway-missed.md)
 - [The relief of many units never ended](the-relief-of-many-units-never-ended.md)

@@ -34,6 +34,8 @@
 - [The API revoked the credential in use](api-revoked-the-credential-in-use.md)
 - [The API took a switch that was left out for "off"](api-took-a-missing-switch-for-off.md)
 - [An approval waited in a hung log, and made a dead server the only copy](approval-waited-in-a-hung-log.md)
+- [`archive create` took the oldest snapshot](archive-took-the-oldest-snapshot.md)
+- [Three commands destroyed archives unannounced, and a fourth did not ask](archives-were-destroyed-unannounced.md)
 - [`attach` went on sending its data to a revoked gateway](attach-used-a-revoked-gateway.md)
 - [An attach went on using a revoked gateway whose spare was revoked too](attach-used-two-revoked-gateways.md)
 - [Requests through `attach` were in no metric](attach-was-in-no-metric.md)
@@ -135,6 +137,7 @@
 - [A server that moved to another rack's machine counted as a second rack](server-moved-to-another-racks-machine.md)
 - [A server that ran but could not join still counted as a copy](server-that-cannot-join.md)
 - [A server with a manager's name took that manager out](server-with-a-managers-name.md)
+- [A reader that was shut out went on reading an archive](shut-out-reader-read-an-archive.md)
 - [The others' silence vouched for a revoked manager](silence-vouched-for-a-revoked-manager.md)
 - [`rollback` and `delete` went ahead beside a sleeping `attach`](silent-attach-was-not-counted.md)
 - [A silent gateway was called drained](silent-gateway-called-drained.md)
