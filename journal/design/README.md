@@ -105,6 +105,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Lending pages to a socket](lending-pages.md)
 - [Fixing bugs without stopping the cluster](level-7.md)
 - [Level 8, and what became of level 6](level-8.md)
+- [Level 9, and work that had been written for level 8](level-9.md)
 - [Upgrades that stop nobody: a level in the log](levels.md)
 - [One limit, many gateways](limits.md)
 - [Link health as a pure core](link-health.md)

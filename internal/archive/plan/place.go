@@ -95,28 +95,36 @@ func (f *Fleet) Allows(c cluster.Code) error {
 		c, c.Shards(), cluster.Parity, places, advice)
 }
 
-// Estimate returns the bytes that all the shards of some data take, if few of its rows are partly empty.
-func Estimate(c cluster.Code, data int64) int64 {
-	return data + (data+int64(c.Data())-1)/int64(c.Data())*cluster.Parity
+// Load is what a new set is expected to store.
+type Load struct {
+	Data int64
+	// Parity is the size of each such shard. If it is too low, the rows are taken to be full.
+	Parity int64
 }
 
-// Place chooses the servers of a new archive's sets, given the bytes of data in each, and reserves their room.
-func (f *Fleet) Place(c cluster.Code, data []int64) ([]*cluster.ShardSet, error) {
+// stored returns the bytes that all the shards take.
+func (l Load) stored(c cluster.Code) int64 {
+	k := int64(c.Data())
+	return l.Data + max(l.Parity, (l.Data+k-1)/k)*cluster.Parity
+}
+
+// Place chooses the servers of a new archive's sets, and reserves their room.
+func (f *Fleet) Place(c cluster.Code, loads []Load) ([]*cluster.ShardSet, error) {
 	if err := f.Allows(c); err != nil {
 		return nil, err
 	}
 	var needs, spare int64
-	for _, bytes := range data {
-		needs += Estimate(c, bytes)
+	for _, l := range loads {
+		needs += l.stored(c)
 	}
 	for _, s := range f.servers {
 		if s.takes() {
 			spare += max(f.spare(s), 0)
 		}
 	}
-	sets := make([]*cluster.ShardSet, len(data))
-	for i, bytes := range data {
-		set := &cluster.ShardSet{Data: bytes, Stored: Estimate(c, bytes)}
+	sets := make([]*cluster.ShardSet, len(loads))
+	for i, l := range loads {
+		set := &cluster.ShardSet{Data: l.Data, Stored: l.stored(c)}
 		var p spread
 		for range c.Shards() {
 			s := f.choose(p, set.Room(), nil)

@@ -34,7 +34,7 @@ func fleetOf(all []Server) *Fleet {
 
 // archived returns full sets that are checked, and counts them as used.
 func archived(t testing.TB, all []Server, c cluster.Code, count int) (inputs []Input) {
-	sets, err := fleetOf(all).Place(c, slices.Repeat([]int64{c.SetSize()}, count))
+	sets, err := fleetOf(all).Place(c, slices.Repeat([]Load{{Data: c.SetSize()}}, count))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -54,7 +54,7 @@ func TestShardsAreSpreadOverMachinesAndRacks(t *testing.T) {
 		racks, machines, c := 2+random.IntN(12), 1+random.IntN(5), cluster.Codes[random.IntN(2)]
 		all := servers(racks, machines, 1+random.IntN(3))
 		f := fleetOf(all)
-		sets, err := f.Place(c, slices.Repeat([]int64{c.SetSize()}, 100))
+		sets, err := f.Place(c, slices.Repeat([]Load{{Data: c.SetSize()}}, 100))
 		if fits := racks*min(machines, cluster.Parity) >= c.Shards(); fits != (err == nil) {
 			t.Fatalf("%v on %d racks of %d machines: %v", c, racks, machines, err)
 		}
@@ -73,7 +73,7 @@ func TestShardsAreSpreadOverMachinesAndRacks(t *testing.T) {
 
 func TestAnArchiveIsGivenNoRoomThatAnotherIsPromised(t *testing.T) {
 	all, c := servers(3, 3, 1), cluster.Code(6)
-	data := slices.Repeat([]int64{c.SetSize()}, 200) // 78% of each disk
+	data := slices.Repeat([]Load{{Data: c.SetSize()}}, 200) // 78% of each disk
 	first, err := fleetOf(all).Place(c, data)
 	if err != nil {
 		t.Fatal(err)

@@ -14,6 +14,10 @@ type Usage struct {
 	Units []cluster.UnitID
 	// Snapshot, from level 8, counts only its layers.
 	Snapshot cluster.SnapshotID `cbor:",omitempty"`
+	// From level 9, either of these asks for another number. Missing counts the bytes that a copy lacks, since nobody could read them.
+	// RowChunks counts the rows of so many chunks that have any data, in any layer.
+	Missing   bool `cbor:",omitempty"`
+	RowChunks int  `cbor:",omitempty"`
 }
 
 // LookUp asks the leader for the volume that has a name. The answer is a cluster.Volume. The code

@@ -9,6 +9,7 @@ import (
 	"causeway/internal/archive/plan"
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
 	"causeway/internal/control/snapshots"
@@ -35,10 +36,9 @@ func (s *Service) planArchive(ctx context.Context, n NewArchive) (p plannedArchi
 	if err != nil {
 		return p, err
 	}
-	units, silent := s.manager.SnapshotBytes(ctx, v.ID, snapshot.ID)
-	if silent > 0 {
-		return p, errorf(Refused, "the servers of %s of volume %s did not answer, so nothing was done: see `causeway status`, and try again",
-			words.Count(silent, "unit"), v.Name)
+	units, err := s.measureUnits(ctx, v, wire.Usage{Snapshot: snapshot.ID})
+	if err != nil {
+		return p, err
 	}
 	var all manager.Archives
 	s.manager.Inspect(func(e manager.Evidence) { all = s.manager.Archives(e) })
@@ -53,7 +53,11 @@ func (s *Service) planArchive(ctx context.Context, n NewArchive) (p plannedArchi
 	if err != nil {
 		return p, err
 	}
-	sets, err := all.Place(code, dataBySet(v.Layout(), size, code, units))
+	loads, err := s.loadsOf(ctx, v, size, code, units)
+	if err != nil {
+		return p, err
+	}
+	sets, err := all.Place(code, loads)
 	if err != nil {
 		return p, fmt.Errorf("volume %s cannot be archived: %w", v.Name, err)
 	}
@@ -87,6 +91,41 @@ func (s *Service) checkNotLost(ctx context.Context, v cluster.Volume, p cluster.
 	return nil
 }
 
+// measureUnits refuses unless every unit has answered.
+func (s *Service) measureUnits(ctx context.Context, v cluster.Volume, q wire.Usage) ([]int64, error) {
+	units, silent := s.manager.MeasureUnits(ctx, v.ID, q)
+	if silent > 0 {
+		return nil, errorf(Refused, "the servers of %s of volume %s did not answer, so nothing was done: see `causeway status`, and try again",
+			words.Count(silent, "unit"), v.Name)
+	}
+	return units, nil
+}
+
+func (s *Service) hasLevel(level cluster.Level) (has bool) {
+	s.manager.View(func(state *placement.State) { has = state.Level() >= level })
+	return has
+}
+
+// loadsOf takes what each unit stores. A row with any data has up to a chunk in each shard of parity, so scattered data needs more of that.
+// A unit's own rows stand in for the volume's, which its stripes cut across.
+func (s *Service) loadsOf(ctx context.Context, v cluster.Volume, size int64, code cluster.Code, stored []int64) ([]plan.Load, error) {
+	layout, parity := v.Layout(), make([]int64, len(stored))
+	if s.hasLevel(9) {
+		rows, err := s.measureUnits(ctx, v, wire.Usage{RowChunks: code.Data()})
+		if err != nil {
+			return nil, err
+		}
+		for i := range min(len(stored), len(rows)) {
+			parity[i] = min(rows[i]*cluster.ChunkSize, stored[i], layout.Below(i, size)/int64(code.Data()))
+		}
+	}
+	loads, parities := make([]plan.Load, code.Sets(size)), dataBySet(layout, size, code, parity)
+	for i, data := range dataBySet(layout, size, code, stored) {
+		loads[i] = plan.Load{Data: data, Parity: parities[i]}
+	}
+	return loads, nil
+}
+
 // dataBySet spreads what each unit stores evenly over its part of the volume.
 func dataBySet(layout cluster.Layout, size int64, code cluster.Code, units []int64) []int64 {
 	data := make([]int64, code.Sets(size))
@@ -106,7 +145,7 @@ func dataBySet(layout cluster.Layout, size int64, code cluster.Code, units []int
 func (p *plannedArchive) sumUp(state *placement.State) {
 	servers, racks := map[cluster.NodeID]bool{}, map[string]bool{}
 	for _, set := range p.create.Sets {
-		p.Data, p.Needs = p.Data+set.Data, p.Needs+plan.Estimate(p.create.Code, set.Data)
+		p.Data, p.Needs = p.Data+set.Data, p.Needs+set.Stored
 		inRack := map[string]int{}
 		for _, id := range set.Servers {
 			rack := state.Node(id).Rack

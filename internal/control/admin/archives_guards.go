@@ -57,7 +57,7 @@ func (at shardsAtStake) has(id cluster.NodeID) bool { return slices.Contains(at.
 // It asks the servers what they have. With resting, it does not count on those in maintenance either.
 func (s *Service) guardShards(ctx context.Context, names []string, resting bool, advice string) error {
 	at := s.shardsOn(names)
-	at.sets = slices.DeleteFunc(at.sets, func(set *cluster.ShardSet) bool { return !set.Checked })
+	at.sets = slices.DeleteFunc(at.sets, func(set *cluster.ShardSet) bool { return !set.Checked && !resting })
 	if len(at.sets) == 0 {
 		return nil
 	}
@@ -65,6 +65,9 @@ func (s *Service) guardShards(ctx context.Context, names []string, resting bool,
 	for _, set := range at.sets {
 		whole, readable, taken := 0, 0, 0
 		for shard, state := range states[set.ID] {
+			if !set.Checked { // its snapshot protects it now, but it may be ready by the time of the reboot
+				state = wire.ShardWhole
+			}
 			switch id := set.Servers[shard]; {
 			case state == wire.ShardLacking:
 			case at.has(id):

@@ -2,8 +2,11 @@ package admin
 
 import (
 	"context"
+	"slices"
 
+	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
 )
 
@@ -83,6 +86,22 @@ func (s *Service) flattenVolume(ctx context.Context, c Call, n named) (_ Flatten
 	if err != nil || done == nil {
 		return Flattening{Done: max(v.Inherited-left, 0), Total: v.Inherited}, err
 	}
+	if err := s.checkNoneMissing(ctx, v); err != nil {
+		return Flattening{}, err
+	}
 	_, err = s.commit(ctx, c, placement.Command{Flattened: done})
 	return flat(v), err
+}
+
+// checkNoneMissing keeps a clone's parent while a copy lacks blocks, since the parent may have the last good copy of those.
+func (s *Service) checkNoneMissing(ctx context.Context, v cluster.Volume) error {
+	if !s.hasLevel(9) {
+		return nil
+	}
+	missing, err := s.measureUnits(ctx, v, wire.Usage{Missing: true})
+	if at := slices.IndexFunc(missing, func(bytes int64) bool { return bytes > 0 }); at >= 0 {
+		return errorf(Refused, "the volume is still a clone, because its unit %d is missing %s that its parent may have: "+
+			"see `causeway status`, and run the command again once those are fetched or written again", at, words.Count(int(missing[at]/cluster.BlockSize), "block"))
+	}
+	return err
 }

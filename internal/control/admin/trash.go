@@ -94,8 +94,8 @@ func (s *Service) listTrash(ctx context.Context, c Call, _ none) (trash []Trashe
 		service := evidence{e, c.stale}.serviceByUnit()
 		trash = each(e.State.Trash(), func(v placement.Trashed) TrashedVolume {
 			described := TrashedVolume{Volume: describeVolume(e.State, v.Volume, service), Deleted: v.Deleted, DeletedEpoch: v.Epoch}
-			for _, a := range v.Volume.Archives {
-				described.Archives = append(described.Archives, cluster.SnapshotExport(v.Volume.Name, a.Name()))
+			for _, a := range v.Archives {
+				described.Archives = append(described.Archives, cluster.SnapshotExport(v.Name, a.Name()))
 			}
 			if !v.Kept {
 				described.SecondsLeft = new(v.Left.Seconds())

@@ -113,7 +113,7 @@ type ArchivePlan struct {
 	Snapshot string    `json:"snapshot"`
 	Taken    time.Time `json:"taken,omitzero"`
 	Code     string    `json:"code"`
-	// Data is the most that the snapshot stores. Needs is an estimate, which is low for data that is scattered in small pieces.
+	// Data is the most that the snapshot stores. Needs is an estimate. Before level 9 it is low for data that is scattered in small pieces.
 	Data  int64 `json:"data_bytes"`
 	Needs int64 `json:"needs_bytes"`
 	Frees int64 `json:"frees_bytes"`

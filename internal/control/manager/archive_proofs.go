@@ -117,16 +117,17 @@ func (k *archivist) dropSurplus(sets []*cluster.ShardSet, surplus map[cluster.Un
 	askEachWithin[[]wire.ShardDrop, struct{}](k.l.ctx, k.l.Manager, holdingsWait, wire.KindShardDrop, drops)
 }
 
-// SnapshotBytes asks the servers for the most that each of a volume's units stores of a snapshot, or with zero of the volume as it is.
+// MeasureUnits puts a question, which names no units, to the current copies of a volume's. It returns the highest answer for each unit.
 // silent counts the units of which no current copy answered.
-func (m *Manager) SnapshotBytes(ctx context.Context, id cluster.VolumeID, snapshot cluster.SnapshotID) (bytes []int64, silent int) {
+func (m *Manager) MeasureUnits(ctx context.Context, id cluster.VolumeID, q wire.Usage) (bytes []int64, silent int) {
 	questions := map[string]wire.Usage{}
 	m.View(func(s *placement.State) {
 		bytes = slices.Repeat([]int64{-1}, len(s.UnitsOf(id)))
 		for _, u := range s.UnitsOf(id) {
 			for _, server := range u.CurrentCopies() {
 				if n := s.Node(server); !n.Down && !n.DiskLost && !u.Lost {
-					questions[n.Name] = wire.Usage{Units: append(questions[n.Name].Units, u.ID), Snapshot: snapshot}
+					q.Units = append(questions[n.Name].Units, u.ID)
+					questions[n.Name] = q
 				}
 			}
 		}

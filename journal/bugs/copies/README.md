@@ -83,6 +83,7 @@
 - [Ended logs kept a deputy full](ended-logs-kept-a-deputy-full.md)
 - [A first look for shared blocks counted though it had failed](failed-first-lap-missed-shared-blocks.md)
 - [Flattening and rollback could lose data](flattening-and-rollback.md)
+- [A flattening freed the parent that had a block's last copy](flattening-freed-a-blocks-last-copy.md)
 - [A manager forgot at a restart the writes that only it had heard of](floors-lost-at-a-managers-restart.md)
 - [A copy that had just fallen behind inherited another's stall](fresh-copy-inherited-a-stall.md)
 - [With no leader, a full secondary stopped every unit of the pair](full-secondary-blocked-the-connection.md)
@@ -112,6 +113,7 @@
 - [The log lacked more than a server's last 2 s of writes](log-fell-behind-the-writes.md)
 - [A write that its primary had lost was taken from the learner, and served](lost-write-was-proven-on-a-learner.md)
 - [A workstation's made-up receipt stopped a unit](made-up-receipt-stopped-a-unit.md)
+- [`maintenance on` took four shards of an archive that was being encoded](maintenance-ignored-an-encoding-archive.md)
 - [A mended disk was erased at its second start](mended-disk-erased-at-its-second-start.md)
 - [A mended disk was wiped by the empty copy that was accepted in its place](mended-disk-refilled-from-its-replacement.md)
 - [A move did not end after its target's port was mended](mended-target-stayed-too-narrow.md)
@@ -155,6 +157,7 @@
 - [A leader never asked a manager that returned for its floors](returning-managers-floors-were-not-asked-for.md)
 - [The right disk was refilled with old data](right-disk-was-refilled.md)
 - [Rot in a deputy's log looked like a torn end](rot-that-looked-like-a-torn-end.md)
+- [An archive of scattered data filled three servers, and never ended](scattered-archive-filled-servers.md)
 - [A second `disk-lost` let `remove` forget a copy that might be the only one](second-disk-lost-forgot-a-copy.md)
 - [A secondary that took the lead had nothing to prove a source's blocks with](secondary-got-no-proofs.md)
 - [Sector writes behind a failed one stopped the unit](sector-writes-behind-a-failed-one-stopped-the-unit.md)

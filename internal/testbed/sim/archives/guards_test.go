@@ -184,3 +184,65 @@ func TestAServerThatKeepsASurplusShardIsTheLastChoiceForALostOne(t *testing.T) {
 		f.expectSound()
 	})
 }
+
+func TestMaintenanceLeavesEnoughShardsToASetThatIsBeingEncoded(t *testing.T) {
+	tell(t, tight, small, func(f *film) {
+		f.PauseMoves(true)
+		f.begin()
+		_, err := f.Admin().MaintainServers(f.Context(), f.shardsOnly()[:4], true, false)
+		f.ExpectRefusal(err, "5 whole shards")
+	})
+}
+
+func TestThePlanAllowsForScatteredData(t *testing.T) {
+	for name, stride := range map[string]int64{"in one piece": mib, "scattered": 13 * mib} {
+		t.Run(name, func(t *testing.T) {
+			sim.TellOn(t, tight, admin.NewVolume{Size: 256 * mib, UnitSize: 128 * mib}, func(s *sim.Story) {
+				f, c := &film{Story: s}, s.Connect("w1", "g1")
+				for i := range int64(18) {
+					s.Must(c.Write(sim.ChunkOf(i), i*stride))
+				}
+				time.Sleep(2 * time.Second)
+				planned, err := s.Admin().PlanArchive(s.Context(), admin.NewArchive{Volume: "v", KeepCopies: true})
+				s.Must(err)
+				f.archive()
+				if stored := f.listed().Stored; planned.Needs < stored*9/10 || planned.Needs > stored*5/4 {
+					s.Errorf("it was to need %d bytes, and stores %d", planned.Needs, stored)
+				}
+			})
+		})
+	}
+}
+
+// The clone's secondary is away while the parent's data is copied, and one of those blocks then rots on the only copy.
+func TestACloneKeepsTheArchiveThatHasABlocksLastCopy(t *testing.T) {
+	tell(t, tight, small, func(f *film) {
+		f.archive()
+		f.Set("deputy-log", "off") // as if the clone were larger than that log
+		f.clone("c")
+		units, err := f.Admin().Placement(f.Context(), "c")
+		f.Must(err)
+		only, away := units[0].Copies[0], units[0].Copies[1]
+		flatten := func() error {
+			_, err := f.Admin().FlattenVolume(f.Context(), "c", func(admin.Flattening) {})
+			return err
+		}
+		f.kill(away)
+		f.ExpectRefusal(flatten(), "on one copy")
+
+		at := mib * slices.IndexFunc(f.holders(), func(name string) bool { return name != only })
+		f.Restart(only) // so that neither its memory nor its journal has the block
+		time.Sleep(time.Minute)
+		f.Rot(only, f.image[at:][:block])
+		f.Disk(only).DropCache()
+		f.start(away)
+		f.Await("the block to be missing", func() bool { s := f.Status(); return s.MissingBytes > 0 && s.Units.Degraded == 0 })
+		f.ExpectRefusal(flatten(), "missing 1 block")
+
+		c, err := f.TryToOpen("c")
+		f.Must(err)
+		f.Must(c.Write(f.image[at:][:block], int64(at)))
+		f.Must(flatten())
+		f.expectAll(c)
+	})
+}
