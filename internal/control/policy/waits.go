@@ -238,7 +238,8 @@ func (b *Planner) waits() []Wait {
 				groups.add(u, Wait{Server: u.Primary, Offer: newest, Or: stale(u)},
 					"No copy is known to have every write, but the one that is quarantined on %s was written after the others: accept it.", name(newest))
 			case addForSpare(u, stale(u)):
-			case relief.add(u, "The only current copy was on a disk that "+name(u.Primary)+" no longer has", "start "+name(u.Primary)+" on that disk"):
+			case u.LostInRestore() && relief.add(u, "A restore found no copy that is known to have every write", "restore again with the disk that it did not see"):
+			case !u.LostInRestore() && relief.add(u, "The only current copy was on a disk that "+name(u.Primary)+" no longer has", "start "+name(u.Primary)+" on that disk"):
 			case !out(u.Primary) && heads.favourPrimary(u, stale(u)):
 				groups.add(u, Wait{Server: u.Primary, Offer: u.Primary, Or: stale(u)},
 					"%s, or accept the copy on its present disk, which is ahead of %s's.", lost, name(stale(u)))

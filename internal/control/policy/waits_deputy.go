@@ -20,7 +20,7 @@ type reliefAdvice struct {
 
 // add reports false, and adds nothing, unless the unit's log may serve. trouble says why the primary does not, and remedy what would mend that.
 func (a reliefAdvice) add(u *placement.Unit, trouble, remedy string) bool {
-	if !a.state.LogMayServe(u) || u.LostInRestore() {
+	if !a.state.LogMayServe(u) {
 		return false
 	}
 	primary, dropped, deputy := a.state.Node(u.Primary), a.state.Node(u.Secondary), a.state.Node(u.Deputy.Server)
@@ -36,6 +36,8 @@ func (a reliefAdvice) add(u *placement.Unit, trouble, remedy string) bool {
 	case !a.inTouch(deputy, dropped.ID) && !isReadOnly:
 		add(Wait{For: deputy.ID}, "Its deputy %[3]s has logged the writes that %[2]s lacks, and is out of reach: %[5]s, or bring back %[3]s. "+
 			"Only if %[3]s's disk is gone for good, `causeway node disk-lost %[3]s` gives those writes up.")
+	case u.Deputy.MayBeShort || u.LostInRestore():
+		return false // such a log gives no relief, and `accept-loss` waits for the copy to take it
 	case hasRestarted && !u.Deputy.PrimaryGivenUp:
 		add(Wait{For: primary.ID, Absent: a.Absent(primary), GiveUp: true}, "Its deputy %[3]s has restarted, or its disk has stopped: %[5]s, "+
 			"or run `causeway node disk-lost %[1]s`, and %[2]s takes the writes that it lacks from the deputy's log.")

@@ -260,3 +260,16 @@ func TestAPrimaryMayNotRestartInItsDeputysRack(t *testing.T) {
 		s.ExpectIn("v", logged)
 	})
 }
+
+func TestNoLossIsAdvisedAfterARestoreWhileTheDeputyIsAway(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		deputy := logAWrite(s)
+		restore := s.BackUp()
+		s.Must(s.Stop(s.A, true))
+		restore(true, s.A)
+		s.FinishRestore(s.A)
+		s.Must(s.Stop(deputy, true))
+		time.Sleep(20 * time.Second)
+		expectOnlyWait(s, "", "bring back "+deputy)
+	})
+}
