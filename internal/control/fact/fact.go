@@ -81,6 +81,7 @@ const (
 	RisksLastLog            Kind = "risks-last-log"
 	RisksLogsCopy           Kind = "risks-logs-copy"
 	RisksEndsLog            Kind = "risks-ends-log"
+	RisksBypassedLog        Kind = "risks-bypassed-log"
 	RisksOutrun             Kind = "risks-outrun"
 	RisksMixed              Kind = "risks-mixed"
 	RisksIncomplete         Kind = "risks-incomplete"

@@ -70,3 +70,19 @@ func (t *txn) findDisk(n *Node) {
 	}
 	t.takeBackGivenUp(n, true)
 }
+
+// MayHaveForked returns a server that may be why a unit has a Forked floor with no disk reverted, or zero. It is the last to have
+// been given up and to have returned. If it was the unit's deputy, its log may end in writes that were never acknowledged.
+// No record names a former deputy, so only advice rests on this.
+func (s *State) MayHaveForked(u *Unit) (server cluster.NodeID) {
+	if !u.Forked() {
+		return 0
+	}
+	latest := max(u.Born, u.Accepted)
+	for _, n := range s.p.Nodes {
+		if n.Declared > latest && n.ID != u.Primary && !n.Removed && !n.Down {
+			server, latest = n.ID, n.Declared
+		}
+	}
+	return server
+}

@@ -129,6 +129,8 @@ func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 			loss.Kind = fact.RisksMixed
 		case asked && u.Current(server) && u.Outrun() != 0 && format >= 9: // the floor is that disk's head, which no client need have seen
 			loss.Kind, loss.Other = fact.RisksOutrun, s.Name(u.Outrun())
+		case asked && u.Current(server) && format >= 9 && s.MayHaveForked(u) != 0:
+			loss.Kind = fact.RisksBypassedLog
 		case asked && u.Current(server) && h.Head.Compare(u.Floor) < 0:
 			loss.Kind = fact.RisksKnownWrites
 		case s.doubt(u, server) != "":

@@ -167,6 +167,11 @@ func (b *Planner) waits() []Wait {
 				groups.add(u, Wait{Server: n.ID, For: u.Outrun(), Offer: n.ID},
 					"A disk of %s, which the cluster went on without, has turned up with writes that %s is not known to have. If no disk was reverted to an earlier state, any that it lacks were never acknowledged, "+
 						"and accepting %[2]s's copy loses nothing. Otherwise compare the two first: `causeway node use-aside %[1]s` goes back to the one that turned up.", name(u.Outrun()), n.Name)
+			case w.For == 0 && b.state.MayHaveForked(u) != 0:
+				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
+					"%s has served without some writes that another node has shown, perhaps %s, which the cluster went on without. "+
+						"If no disk was reverted and no machine cloned, those were in a deputy's log and never acknowledged, and accepting %[1]s's copy loses nothing. "+
+						"Otherwise no disk has every write: start %[1]s on the disk that you want to keep, and accept the loss.", n.Name, name(b.state.MayHaveForked(u)))
 			case w.For == 0 && u.Forked():
 				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
 					"%s's disk was reverted to an earlier state, and served before that was found out, so no disk has every write: start it on the disk that you want to keep, and accept the loss.", n.Name)

@@ -44,6 +44,7 @@ var sentences = map[fact.Kind]string{
 	fact.RisksLastLog:            "{{.Name}} is its deputy, and {{.Other}} is down, or its disk has failed or lacks writes, so {{.Name}}'s log may be the last with the latest writes.",
 	fact.RisksLogsCopy:           "No current copy works, and only {{.Name}}'s can take the latest writes from the log of the deputy {{.Other}}.",
 	fact.RisksEndsLog:            "{{word .Cause}} Only what {{.Name}} has taken from the log of the deputy {{.Other}} is kept.",
+	fact.RisksBypassedLog:        "No acknowledged write is lost unless a disk was reverted to an earlier state, or a machine was cloned; then the writes that {{.Name}}'s disk lacks are lost.",
 	fact.RisksOutrun:             "No acknowledged write is lost unless a disk was reverted to an earlier state; then the later writes, which only {{.Other}} has, stay in its quarantined copy.",
 	fact.RisksIncomplete:         "{{word .Cause}}. What it lacks gives I/O errors until it is written again.",
 	fact.RisksMixed:              "{{.Name}}'s resync had not ended: each block is as it was when {{.Name}} fell behind, or newer. Any write or snapshot since then may be lost.",

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
 	"causeway/internal/testbed/sim"
 )
 
@@ -99,4 +100,35 @@ func TestAdviceAfterAPlainPowerCutBlamesNoDisk(t *testing.T) {
 		_, err = s.Admin().DiscardAside(s.Context(), s.A, aside)
 		s.Must(err)
 	})
+}
+
+// The same write is only in the log of a deputy, which returns after `recover`.
+func TestADeputyThatReturnsAfterAPlainPowerCutBlamesNoDisk(t *testing.T) {
+	t.Parallel()
+	for name, writes := range map[string]bool{"idle since": false, "written since": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{Size: 16 * sim.MiB, UnitSize: 16 * sim.MiB, Shared: true}, func(s *sim.Story) {
+				deputy, c := logAWrite(s), s.Connect("w1", "g1")
+				s.Write(c, '2')
+				time.Sleep(3 * time.Second)
+				loseUnsynced, err := s.CopyDisk(s.A) // as if the power had failed before A's sync
+				s.Must(err)
+				s.EachManager(s.Kill)
+				s.Must(c.Write(sim.BlockOf('x'), 2*sim.MiB))
+				cutPower(s, func() { s.Must(loseUnsynced()) }, deputy)
+				goOnWithout(s, deputy)
+				s.Await("two copies", func() bool { return s.Unit().Current == 2 })
+				if writes {
+					s.WriteTo("v", map[int64]byte{3 * sim.MiB: '3'})
+				}
+				s.Must(s.Start(deputy))
+				time.Sleep(20 * time.Second)
+				expectOnlyWait(s, "causeway node accept-loss "+s.A, deputy)
+				risks, err := s.Admin().Stuck(s.Context(), s.A)
+				s.ExpectRisk(risks, err, "No acknowledged write is lost unless a disk was reverted")
+				s.AcceptLoss(s.A)
+				s.ExpectIn("v", logged)
+			})
+		})
+	}
 }
