@@ -184,7 +184,8 @@ func (h *hedger) hedge(p *piece, unit *route, holder cluster.NodeID, now time.Ti
 func (h *hedger) inOwnQueue(p *piece, holder cluster.NodeID, now time.Time) bool {
 	peer := h.routes.peer(holder)
 	heard := peer != nil && !suspect(peer) && !peer.Evidence().Mute
-	return heard && now.Sub(p.hedging.since) < timing.MaxPatience && h.d.admission.isHeavy(p)
+	stoodStill := now.Sub(h.policy.MovedUp(holder, p.hedging.since))
+	return heard && stoodStill < timing.MaxPatience && h.d.admission.isHeavy(p)
 }
 
 // fitSecondary may return nil. Each try starts at another.
@@ -286,6 +287,7 @@ func (h *hedger) served(p *piece, header []byte) {
 	if !p.hedging.since.IsZero() {
 		p.hedging.term = wire.ParseReceipt(header).Since
 		h.policy.Answered(unit.primary, time.Since(p.hedging.since), p.hedging.late)
+		h.policy.LeftQueue(unit.primary, p.hedging.since, time.Now())
 	}
 }
 

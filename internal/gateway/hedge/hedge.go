@@ -42,6 +42,9 @@ type server struct {
 	lateRun int
 	lateAt  time.Time
 
+	// front is the longest waiting of the reads that it has lately answered.
+	front struct{ sentAt, answeredAt time.Time }
+
 	slow, onTrial bool
 	rest          time.Duration
 	trialAt       time.Time
@@ -70,6 +73,21 @@ func (p *Policy) Answered(id cluster.NodeID, took time.Duration, wasLate bool) {
 	}
 	p.usual.Add(took)
 	p.spent = max(p.spent-1, 0)
+}
+
+// LeftQueue takes the times of a read that its primary has answered.
+func (p *Policy) LeftQueue(id cluster.NodeID, sentAt, now time.Time) {
+	if front := &p.server(id).front; now.Sub(sentAt) >= front.answeredAt.Sub(front.sentAt) || now.Sub(front.answeredAt) >= timing.MaxPatience {
+		front.sentAt, front.answeredAt = sentAt, now
+	}
+}
+
+// MovedUp returns when a waiting read was sent, or when it last moved up in its server's queue. Reads that overtake it do not count.
+func (p *Policy) MovedUp(id cluster.NodeID, sentAt time.Time) time.Time {
+	if front := p.server(id).front; !front.sentAt.After(sentAt) && front.answeredAt.After(sentAt) {
+		return front.answeredAt
+	}
+	return sentAt
 }
 
 // Late says that a read has outlasted the Patience, and whether that is news. Tell of all such reads before asking to hedge any.

@@ -121,3 +121,18 @@ func TestAServerThatRelapsesRestsForLonger(t *testing.T) {
 		t.Errorf("after many prompt reads it rested for %v", got)
 	}
 }
+
+func TestAReadMovesUpOnlyAsEarlierOnesAreAnswered(t *testing.T) {
+	var p Policy
+	at := func(n time.Duration) time.Time { return start.Add(n * ms) }
+	p.LeftQueue(1, at(0), at(30))
+	p.LeftQueue(1, at(0), at(230))
+	p.LeftQueue(1, at(235), at(240))
+	if got := p.MovedUp(1, at(0)); got != at(230) {
+		t.Errorf("a read behind two others last moved up after %v", got.Sub(start))
+	}
+	p.LeftQueue(1, at(10), at(300))
+	if got := p.MovedUp(1, at(5)); got.After(at(230)) {
+		t.Errorf("a read that was overtaken moved up after %v", got.Sub(start))
+	}
+}

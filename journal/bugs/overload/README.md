@@ -14,6 +14,7 @@
 - [A deep queue cost QEMU its iSCSI session](a-closed-window-cost-the-session.md)
 - [A gateway took three times the memory of its requests](a-gateway-took-three-times-its-requests.md)
 - [A healed cut passed for a queue](a-healed-cut-passed-for-a-queue.md)
+- [A read in a queue that moved was hedged](a-moving-queue-was-hedged.md)
 - [One narrow server passed for a gateway's narrow port](a-narrow-server-passed-for-a-slow-gateway.md)
 - [A queue on the way in had no length until it had passed](a-queue-on-the-way-in.md)
 - [A starved node, and a flood's first moment](a-starved-node-and-a-floods-start.md)
