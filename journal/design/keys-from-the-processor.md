@@ -1,5 +1,7 @@
 # A body's key comes from the processor
 
+**This was withdrawn:** see [the last section](#why-it-was-withdrawn).
+
 ## The problem
 
 A process that is reverted with its memory draws the same keys again. So a [large body's](sealing.md) key depended on the body, through a GMAC of all of it.
@@ -15,7 +17,7 @@ That pass took 110 µs a MiB on an EPYC, beside 135 for the sealing itself, at e
 | **`RDRAND`, after the body is fixed** | Chosen. It takes 1.3 µs, with the HMAC. |
 | The same for records of under 16 KiB | Not built. Their pass is 1% of a node under small requests. |
 
-`transport/seal/fresh.go` has the argument. A reviewer (a model) attacked it, and found it sound for bodies in private memory, which all are.
+`transport/seal/fresh.go` in dae66154 has the argument. A reviewer (a model) attacked it, and found it sound for bodies in private memory, which all are.
 
 We first kept the pass for bodies under 64 KiB. At 20 KiB it already took 4.5 µs, so that limit went.
 

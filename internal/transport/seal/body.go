@@ -44,18 +44,13 @@ type BodyKey [keySize + 8]byte
 func NewBodyKey(suite Suite, body []byte) BodyKey {
 	var drawn BodyKey
 	draw(drawn[:])
-	return drawn.forBody(suite, body, processorWord)
+	return drawn.boundTo(suite, body)
 }
 
-// forBody gives different bodies different keys, even if a process that was reverted draws the same again. See fresh.go.
-func (k *BodyKey) forBody(suite Suite, body []byte, processor generator) BodyKey {
-	if bits, ok := processor.fresh(); ok {
-		return BodyKey(derive(k[:], "fresh body", []byte{byte(suite)}, bits[:]))
-	}
-	return k.boundTo(suite, body)
-}
-
-// boundTo takes a pass over the body. Its GMAC under the drawn key stands for it. Nobody sees either.
+// boundTo gives different bodies different keys, even if a process that was reverted draws the same again. No source of
+// random bits would do that: a snapshot holds the kernel's generator, and a hypervisor can replay the processor's.
+//
+// It takes a pass over the body, whose GMAC under the drawn key stands for it. Nobody sees either.
 func (k *BodyKey) boundTo(suite Suite, body []byte) BodyKey {
 	drawn := k.Cipher(GCM)
 	return BodyKey(derive(k[:], "body", []byte{byte(suite)}, drawn.gcm.Seal(nil, drawn.nonce[:gcmNonceSize], nil, body)))

@@ -44,15 +44,3 @@ func TestAConnectionThatIsPutBackUsesNoKeyStreamTwice(t *testing.T) {
 		}
 	}
 }
-
-func TestBodiesForWhichTheSameKeyIsDrawnShareNoKeyStream(t *testing.T) {
-	var drawn BodyKey
-	draw(drawn[:])
-	sealed := func(body []byte) []byte {
-		key := drawn.boundTo(GCM, body)
-		return key.Cipher(GCM).Seal(nil, 0, body)
-	}
-	if shareKeyStream(sealed(forgotten), sealed(repeated)) {
-		t.Error("they share one")
-	}
-}

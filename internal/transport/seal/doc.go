@@ -34,7 +34,7 @@
 // never takes one twice under one salt, and a body's key seals one body. A process that is reverted with
 // its memory does repeat serial numbers and forget marks, so each sender also draws a salt for its own records.
 // It also repeats the record numbers of its open connections, and perhaps what it draws. So a record's nonce depends on the text too
-// (digest.go). So does a body's key, unless it has bits that no snapshot holds (fresh.go).
+// (digest.go). So does a body's key (body.go).
 // Whoever has recorded both histories learns only which records are the same in both.
 //
 // # Limits
