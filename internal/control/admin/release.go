@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/owners"
 	"causeway/internal/control/placement"
 )
@@ -94,7 +96,11 @@ func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume,
 		}
 	}
 	if r.NoBar {
-		cmd.Release.Connected, cmd.Release.AllAnswered = s.connectedPrincipals(ctx, r.Name)
+		var asking sync.WaitGroup // so that a silent gateway is waited for only once
+		asking.Go(func() { cmd.Release.Connected, cmd.Release.AllAnswered = s.connectedPrincipals(ctx, r.Name) })
+		identities, hosts := s.manager.Connected(ctx, wire.Clients{Volume: id, Name: r.Name})
+		asking.Wait()
+		s.manager.View(func(state *placement.State) { state.SpareConnected(cmd.Release, identities, hosts) })
 	}
 	v, err := s.commitVolume(ctx, c, cmd)
 	committed, released := err == nil || IsPending(err), releasedPrincipals(before)

@@ -56,29 +56,10 @@ func (m *Manager) ProposeIfClosed(ctx context.Context, c *placement.Command, vol
 
 // users asks the log and the gateways who has a volume open.
 func (m *Manager) users(ctx context.Context, v cluster.Volume) *OpenError {
-	open, questions := &OpenError{Volume: v.Name}, map[string]wire.Clients{}
-	m.View(func(s *placement.State) {
-		open.Users = s.Users(v.ID)
-		for _, n := range s.Nodes() {
-			if n.Role == cluster.Gateway && !n.Removed {
-				questions[n.Name] = wire.Clients{Volume: v.ID, Name: v.Name}
-			}
-		}
-	})
-	var lastWords []wire.LastWord
-	var silent []string
-	var asking sync.WaitGroup
-	asking.Go(func() { lastWords, silent = m.askLastWords(ctx, wire.LastWords{Volume: v.ID}) })
-	answers := askEach[wire.Clients, []string](ctx, m, wire.KindClients, questions)
-	for gateway := range questions {
-		clients, answered := answers[gateway]
-		open.Users = append(open.Users, clients...)
-		if !answered {
-			open.Silent = append(open.Silent, gateway)
-		}
-	}
-	asking.Wait()
-	open.Users, open.Silent = append(open.Users, leftOpen(lastWords)...), append(open.Silent, silent...)
+	open := &OpenError{Volume: v.Name}
+	m.View(func(s *placement.State) { open.Users = s.Users(v.ID) })
+	w := m.askAboutClients(ctx, wire.Clients{Volume: v.ID, Name: v.Name})
+	open.Users, open.Silent = slices.Concat(open.Users, w.clients, leftOpen(w.lastWords)), w.silent
 	slices.Sort(open.Users)
 	slices.Sort(open.Silent)
 	open.Users, open.Silent = slices.Compact(open.Users), slices.Compact(open.Silent)

@@ -1,6 +1,7 @@
 package owners
 
 import (
+	"cmp"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -11,7 +12,7 @@ import (
 //
 // It has two meanings. To take a volume that is in use is how a crashed guest is started again, and how a tool that
 // does not disconnect cleanly is ended. That says nothing of a guest that is saved or only frozen, or of a workstation
-// that sleeps. So it keeps guests, the tags of other workstations' sockets, and the records that may stand for either:
+// that sleeps. So it keeps guests, other tags that may be a saved guest's, and the records that may stand for either:
 // hashed tags, and a restore's record if it lost the names of some guests. Only the release of an idle volume forgets those.
 //
 // The wider meaning needs the volume to be idle both as it was shown and as the entry is applied, with no client
@@ -93,8 +94,63 @@ func (t Change) forgetClients(v Volume, c *Release, from []string) {
 		return r.Forget(func(e ClientRecord) bool {
 			neighbour := e.kind == socketProcess && !t.lost(e) && !v.Ownership.ownedBy(e.Writer) && slices.Contains(tagged, e.Identity)
 			gone := t.lost(e) && !connected(e) || slices.Contains(from, e.Identity) && !neighbour
-			mayBeFrozen := e.Guest || e.kind == socketTag && !slices.Contains(from, cluster.Principal(e.Identity))
-			return gone && !unshown[e.Identity] && (!inUse || !mayBeFrozen)
+			return gone && !unshown[e.Identity] && (!inUse || !t.mayBeSaved(e, from))
 		})
 	})
+}
+
+// mayBeSaved reports whether a client's cache may outlast the crash of the writers that a volume is released from.
+// A guest's saved memory outlasts its workstation's crash too, and a guest that gives only a tag looks like any other tag.
+func (t Change) mayBeSaved(e ClientRecord, from []string) bool {
+	if t.before(9) {
+		return e.Guest || e.kind == socketTag && !slices.Contains(from, cluster.Principal(e.Identity))
+	}
+	return e.Guest || e.kind == socketTag || e.state == disconnected && !slices.Contains(from, e.Identity)
+}
+
+// noteRunning takes a sign that some clients have run just now, so that no release which showed them earlier forgets them.
+// A connection that gets a record of its own is such a sign already.
+func (t Change) noteRunning(name string, which func(ClientRecord) bool) {
+	r := t.clients.ClientTables[name]
+	if t.before(9) || !slices.ContainsFunc(r, which) {
+		return
+	}
+	now := t.nextGeneration()
+	for i := range r {
+		if which(r[i]) {
+			r[i].Newest = now
+		}
+	}
+}
+
+// SpareConnected keeps a release from forgetting the outdated clients that are connected. Those have read-only exports, which
+// the log does not list, and would write from their caches after their next reconnection. It takes the gateways' word for the
+// identities that are connected to them, and for the hosts whose attaches have any client. It only ever narrows the release.
+func (s View) SpareConnected(c *Release, identities, hosts []string) {
+	v, found := s.cluster.VolumeByName(c.Name)
+	if !found {
+		return
+	}
+	hashed, tags := s.clients.Hashed[v.Name], map[string]bool{}
+	c.InUse = c.InUse || len(hosts) > 0 && len(hashed.Tags)+len(hashed.Bare) > 0
+	for _, identity := range identities {
+		_, outdatedTag := slices.BinarySearch(hashed.Bare, hashBare(identity))
+		c.InUse = c.InUse || outdatedTag || hashed.mention(identity)
+		tags[cmp.Or(cluster.TagOf(identity), identity)] = true // a tag is outdated under any certificate
+	}
+	listed, writers := s.ListedClients(v.ID), v.Ownership.identities()
+	spared := map[string]bool{}
+	for _, identity := range listed.Outdated {
+		connected := tags[cmp.Or(cluster.TagOf(identity), identity)] || slices.Contains(hosts, cluster.Principal(identity))
+		if connected && !slices.Contains(writers, identity) {
+			spared[identity] = true
+		}
+	}
+	if len(spared) == 0 {
+		return
+	}
+	if !c.Checked {
+		c.Checked, c.Shown = true, slices.Concat(writers, listed.Away, listed.Outdated)
+	}
+	c.Shown = slices.DeleteFunc(slices.Clone(c.Shown), func(identity string) bool { return spared[identity] })
 }

@@ -79,6 +79,17 @@ func (o *Ownership) OwnerName() string {
 	return o.Owner.Identity
 }
 
+// identities returns those of the writers and the owner.
+func (o *Ownership) identities() (all []string) {
+	for _, w := range o.Writers {
+		all = append(all, w.Identity)
+	}
+	if o.Owner != nil {
+		all = append(all, o.Owner.Identity)
+	}
+	return all
+}
+
 func (o *Ownership) ownedBy(w cluster.Writer) bool { return o.Owner != nil && o.Owner.Is(w) }
 
 func (o *Ownership) bars(identity string) bool {
@@ -176,6 +187,9 @@ func (t Change) Leave(q *wire.Leave) error {
 	itself := func(w cluster.Writer) bool { return q.Token != 0 && w.Token == q.Token && w.Identity == q.Identity }
 	same := func(w cluster.Writer) bool { return itself(w) && w.Incarnation == q.Incarnation }
 	t.snapshotReaderLeft(q)
+	if q.Incarnation != 0 { // the log does not know which of a socket's tags this process had
+		t.noteRunning(q.Name, func(e ClientRecord) bool { return e.kind == socketTag && cluster.Principal(e.Identity) == q.Identity })
+	}
 	left := ClientTable.left
 	if t.before(7) {
 		left = ClientTable.left6

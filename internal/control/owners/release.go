@@ -34,14 +34,7 @@ func (t Change) Release(v Volume, c *Release) error {
 		return t.release5(v, c)
 	}
 	o := &v.Ownership
-	from := t.absentSharedWriters(v)
-	for _, w := range o.Writers {
-		from = append(from, w.Identity)
-	}
-	if o.Owner != nil {
-		from = append(from, o.Owner.Identity)
-	}
-	from = distinct(from)
+	from := distinct(append(t.absentSharedWriters(v), o.identities()...))
 	if owner := o.OwnerName(); len(from) > 0 && cmp.Or(c.Owner, owner) != owner {
 		return fmt.Errorf("volume %s changed hands after the release was confirmed, so nothing was done: run the command again", v.Name)
 	}
@@ -78,13 +71,8 @@ const keptReleased = 16
 
 // checkShown refuses a release that would take the volume from somebody whom the operator was not shown.
 func (c *Release) checkShown(v Volume) error {
-	o := &v.Ownership
-	now := slices.Clone(o.Writers)
-	if o.Owner != nil {
-		now = append(now, *o.Owner)
-	}
-	for _, w := range now {
-		if c.Checked && !slices.Contains(c.Shown, w.Identity) {
+	for _, identity := range v.Ownership.identities() {
+		if c.Checked && !slices.Contains(c.Shown, identity) {
 			return fmt.Errorf("volume %s changed hands after the release was confirmed, so nothing was done: run the command again", v.Name)
 		}
 	}

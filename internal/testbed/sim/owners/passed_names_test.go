@@ -99,7 +99,9 @@ func TestAToolFillsANamesakeEvenAfterItWasInterrupted(t *testing.T) {
 		s.Write(interrupted, '2')
 		interrupted.Close()
 		makeAgain(s, false)
-		expectReadOnly(s, s.Untagged(s.Dial("w1", "g1"))) // it may be a mount that has lost its connection
+		returned := s.Untagged(s.Dial("w1", "g1"))
+		expectReadOnly(s, returned) // it may be a mount that has lost its connection
+		returned.Disconnect(s.Context())
 		s.Release(true)
 		for range 2 {
 			makeAgain(s, false)

@@ -90,7 +90,7 @@ func TestAReleaseForgetsNoGuestThatWasSavedDuringItsQuestion(t *testing.T) {
 		shown := s.Volume()
 		savedGuest{}.resume(s, "first", '2')
 		s.Must(releaseAsShown(s, shown))
-		s.TakeTurn('3')
+		writeAndLeave(s, "w2", "v/afresh", '3')
 		expectGuestKeptOut(s, "second")
 	})
 }
