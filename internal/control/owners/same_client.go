@@ -51,7 +51,7 @@ func (t Change) clientOf(v Volume, q *wire.Register) clientNames {
 		return c
 	}
 	c.tag = cluster.TagOf(c.identity)
-	for w := range v.otherSockets(q) {
+	for w := range t.otherSockets(v, q) {
 		c.sockets = append(c.sockets, w)
 	}
 	return c
@@ -66,9 +66,24 @@ func (v *ClientRecord) client() clientNames {
 	return c
 }
 
-// otherSockets yields the other writers that have listed a registration's process, with their records.
+// socketID names an open arrival.
+type socketID struct{ token, incarnation cluster.Nonce }
+
+func (v Volume) openArrivals() map[socketID]*openArrival {
+	all := map[socketID]*openArrival{}
+	for _, a := range v.Arrivals {
+		for i, o := range a.Open {
+			all[socketID{o.Token, o.Incarnation}] = &a.Open[i]
+		}
+	}
+	return all
+}
+
+// otherSockets yields the other writers that may have a registration's process, with their records.
 // A registration that names no one process, as a renewal does, speaks for all those of its socket.
-func (v Volume) otherSockets(q *wire.Register) iter.Seq2[cluster.Writer, *openArrival] {
+//
+// A socket that has listed no process may have any of its host's. It opened before level 8, or its attach is that old.
+func (t Change) otherSockets(v Volume, q *wire.Register) iter.Seq2[cluster.Writer, *openArrival] {
 	processes := []cluster.Nonce{q.Process}
 	if q.Process == 0 {
 		processes = distinct(slices.Clone(q.Processes))
@@ -77,11 +92,18 @@ func (v Volume) otherSockets(q *wire.Register) iter.Seq2[cluster.Writer, *openAr
 		_, found := slices.BinarySearch(processes, process)
 		return found
 	}
+	onHost := map[cluster.Nonce]bool{}
+	for _, e := range t.clients.ClientTables[v.Name] {
+		if e.kind == socketWriter && e.Boot == q.Boot && q.Boot != 0 && !q.Plain && !t.before(9) {
+			onHost[e.Token] = true
+		}
+	}
 	return func(yield func(cluster.Writer, *openArrival) bool) {
 		for _, a := range v.Arrivals {
 			for i, o := range a.Open {
 				w := cluster.Writer{Identity: a.Identity, Token: o.Token, Incarnation: o.Incarnation}
-				if slices.ContainsFunc(o.Processes, isOwn) && !w.Same(q.Writer) && !yield(w, &a.Open[i]) {
+				mayShare := slices.ContainsFunc(o.Processes, isOwn) || onHost[o.Token] && (o.Listing == 0 || q.Listing == 0)
+				if mayShare && !w.Same(q.Writer) && !yield(w, &a.Open[i]) {
 					return
 				}
 			}
@@ -91,11 +113,14 @@ func (v Volume) otherSockets(q *wire.Register) iter.Seq2[cluster.Writer, *openAr
 
 // followProcesses takes a socket's list of processes, and overtakes the fenced sockets that they have used.
 // Those cannot be told that a process now writes here. It adds what the other sockets mean for this one to the answer.
-func (v Volume) followProcesses(q *wire.Register, a *wire.Registered) {
+func (t Change) followProcesses(v Volume, q *wire.Register, a *wire.Registered) {
 	renews := q.Since != 0 && q.Since != a.Generation
-	for w, other := range v.otherSockets(q) {
+	for w, other := range t.otherSockets(v, q) {
 		if v.Ownership.find(w) < 0 {
-			other.Overtaken, a.BesideFenced = v.Ownership.Fence.Horizon, true
+			if a.BesideFenced = true; other.Listing == 0 && !t.before(9) { // it compares itself with this one as it renews
+				continue
+			}
+			other.Overtaken = v.Ownership.Fence.Horizon
 		}
 		// The log may have lacked this socket's list as the other opened, since a restore loses it.
 		a.Overtaken = a.Overtaken || renews && other.Generation > q.Since

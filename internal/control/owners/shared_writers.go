@@ -71,6 +71,9 @@ func (t Change) admitSharedWriter(v Volume, q *wire.Register) (a wire.Registered
 		w.Generation = a.Generation
 		own := ClientRecord{Writer: w, Boot: q.Boot, Guest: q.Guest, kind: kindOf(q, socketWriter), Volume: v.ID, Initiator: t.isInitiator(q)}
 		own.SharedWriter, own.ByTag = true, client.tag != ""
+		if q.Since != 0 && at >= 0 && r[at].ignoresItsTag() && !t.before(9) {
+			t.settleTag(r, v, at)
+		}
 		reincarnated := at >= 0 && !r[at].Same(w)
 		if own.kind == socketWriter || at < 0 {
 			r = append(r.Forget(func(e ClientRecord) bool { return e.Is(w) }), own)
@@ -83,7 +86,7 @@ func (t Change) admitSharedWriter(v Volume, q *wire.Register) (a wire.Registered
 			a.Follows = a.Follows || asks
 		}
 		if own.kind == socketWriter && !t.before(8) {
-			v.followProcesses(q, &a)
+			t.followProcesses(v, q, &a)
 		}
 		watches := false
 		if q.Plain && a.Follows {

@@ -50,6 +50,9 @@ func (t *txn) migrateFrom(was byte) {
 	}
 	if reaches(9) {
 		t.migrateGivenUp()
+		for _, v := range t.p.Volumes {
+			t.owners().Resettle(v.owned())
+		}
 	}
 }
 
