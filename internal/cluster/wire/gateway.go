@@ -115,6 +115,8 @@ type Attached struct {
 	HearsLeader bool `cbor:",omitempty"`
 	// ReadsNameWriters lets an owner's reads name its generation. It is set from level 8.
 	ReadsNameWriters bool `cbor:",omitempty"`
+	// ListsProcesses offers ListProcesses. It is set from level 9.
+	ListsProcesses bool `cbor:",omitempty"`
 	// Slow is set while the gateway has that verdict, and some other is in good standing.
 	Slow bool `cbor:",omitempty"`
 	// Lossy is set while most of its links to the servers lose packets. Sound is set while few do, and it is in good standing.

@@ -12,7 +12,32 @@ const (
 	ListTag
 	// ListSnapshotReader is a connection to a snapshot. Its Leave ends the listing.
 	ListSnapshotReader
+	// ListProcesses, from level 9, is a socket's token file. Register.Process, if set, is refused if another socket has it as outdated.
+	ListProcesses
 )
+
+// TokenFile is what an attach remembers of the processes that have used its socket.
+type TokenFile struct {
+	FileCopy
+	// Processes leaves out those that have exited. Newest is the highest generation in the file, theirs included.
+	Processes []HostProcess
+	Newest    cluster.Generation
+}
+
+// FileCopy names one reading of a token file.
+type FileCopy struct {
+	// Place names the socket, and Attach the process that serves it. Number is higher for each later reading by that process.
+	Place, Attach cluster.Nonce
+	Number        uint64
+}
+
+// HostProcess is a process and its token.
+type HostProcess struct {
+	// Name is the same at every attach of its host.
+	Name, Token cluster.Nonce
+	// Generation is zero if the process has cached another volume.
+	Generation cluster.Generation
+}
 
 // NamedSnapshot is what a snapshot's name meant as a client opened it.
 type NamedSnapshot struct {

@@ -37,6 +37,8 @@ type Register struct {
 	Lists Listing `cbor:",omitempty"`
 	// Reads goes with ListSnapshotReader.
 	Reads NamedSnapshot `cbor:",omitzero"`
+	// File goes with ListProcesses.
+	File TokenFile `cbor:",omitzero" json:",omitzero"`
 	Register5
 }
 

@@ -15,8 +15,9 @@ import (
 
 // Clients is what the log stores under volumes' names. Clients return by name, so it outlasts the volumes.
 type Clients struct {
-	ClientTables clientTables `cbor:"Rosters,omitempty" json:"Rosters"`
-	Hashed       hashedByName `cbor:",omitempty"`
+	ClientTables  clientTables    `cbor:"Rosters,omitempty" json:"Rosters"`
+	Hashed        hashedByName    `cbor:",omitempty"`
+	HostProcesses processesByName `cbor:",omitempty" json:",omitempty"`
 	// SnapshotReaders has the oldest first.
 	SnapshotReaders []SnapshotReader `cbor:",omitempty" json:",omitempty"`
 	// Unlisted is sorted by name.

@@ -18,8 +18,11 @@ const (
 
 // list takes a registration that asks only to be remembered.
 func (t Change) list(v Volume, q *wire.Register) (refusal wire.Refusal) {
-	if q.Lists == wire.ListSnapshotReader {
+	switch q.Lists {
+	case wire.ListSnapshotReader:
 		return t.listSnapshotReader(v, q)
+	case wire.ListProcesses:
+		return t.listProcesses(v, q)
 	}
 	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {
 		if q.Lists == wire.ListViewer {

@@ -56,7 +56,7 @@ func (t Change) Register(q *wire.Register) (a wire.Registered, err error) {
 		}
 		a.Earlier = slices.Concat(a.Earlier, t.toSettle(v, q), t.earlierSessions(v, q))
 	}
-	if refusedReturn := a.Refusal != 0 && q.Since == 0; refusedReturn || q.Lists == wire.ListTag {
+	if refusedReturn := a.Refusal != 0 && q.Since == 0 && q.Lists != wire.ListProcesses; refusedReturn || q.Lists == wire.ListTag {
 		t.noteRunning(v.Name, func(e ClientRecord) bool { return e.Identity == w.Identity && e.ended() })
 	}
 	a.Fence, a.Owner = o.Required, o.OwnerName()

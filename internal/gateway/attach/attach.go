@@ -66,6 +66,7 @@ type Attachment struct {
 	sharedWriters sharedWriters
 	home          home
 	opening       opening
+	listing       listing
 	turn          *semaphore.Weighted // held while a handshake chooses its writer
 	running       context.Context     // ends with stop
 	stop          context.CancelFunc
@@ -261,11 +262,30 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if err != nil {
 		return nil, err
 	}
+	return a.export(ctx, &found, name, client, w)
+}
+
+// export ends a handshake. The writer is nil for a client that may only read.
+func (a *Attachment) export(ctx context.Context, found *wire.Attached, name gateway.ExportName, client frontend.ClientInfo, w *gateway.Writer) (_ frontend.Export, err error) {
 	served := wire.LookedUp{Volume: found.Volume, Snapshot: found.Snapshot, Earlier: found.Earlier}
 	joinable := client.Process != "" && !isPlain(&found.Volume, name, client)
 	e := a.remote.NewExport(name, served, w, client.Session, joinable)
-	if w != nil && found.Volume.Shared && client.Process != "" {
-		return a.share(e, w, client.Process)
+	if w == nil || client.Process == "" {
+		return a.remote.ListReader(ctx, e, &served, name, a)
 	}
-	return a.remote.ListReader(ctx, e, &served, name, a)
+	if found.Volume.Shared {
+		if e, err = a.share(e, w, client.Process); err != nil {
+			return nil, err
+		}
+	}
+	refusal, err := a.vetProcess(ctx, found, client.Process)
+	if err == nil && refusal == 0 {
+		return e, nil
+	}
+	e.Withdraw()
+	if err != nil {
+		return nil, err
+	}
+	w, _ = a.readOnly(client, refusal)
+	return a.export(ctx, found, name, client, w)
 }

@@ -46,6 +46,7 @@ func (a *Attachment) beat(ctx context.Context) {
 				p.noteEnded(found.Volume.ID, found.Ended)
 			}
 			a.keepRecorded(ctx, &recorded, from, found.Caller)
+			a.keepListed(ctx, &found)
 		}
 	}
 }

@@ -154,8 +154,8 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name gat
 
 // noteProcess names a client of a shared volume's socket as any other attach of this host would.
 func (p *program) noteProcess(client frontend.ClientInfo) {
-	if cfg := &p.a.cfg; client.Process != "" {
-		p.NoteProcess(client.Session, client.Process, gateway.NonceFor(cfg.Tokens.Boot+" "+cfg.ProcessKey(client.Process)))
+	if client.Process != "" {
+		p.NoteProcess(client.Session, client.Process, p.a.hostName(client.Process))
 	}
 }
 

@@ -1,0 +1,117 @@
+package owners
+
+import (
+	"maps"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// An attach knows a process on its socket again by a token in its own file. Another attach of that host has another
+// file, and may run as another user. So from level 9 the log has a copy of each file, by the processes' host-wide names.
+//
+// A process that comes to a socket is judged by its token from the last other socket that it used, as that socket would have
+// judged it. Its entry moves only if it is let in, so an outdated process stays so everywhere until it exits.
+//
+// An attach sends its file with each handshake. It also does so when the level rises, when it starts and after a restore.
+
+// hostProcess is a process's token, and the socket that keeps it.
+type hostProcess struct {
+	wire.HostProcess
+	// Listed is the copy of the file that last had it.
+	Listed wire.FileCopy
+	Volume cluster.VolumeID
+}
+
+// processesByName go by a volume's name, since a process may return to a later volume of that name.
+type processesByName map[string][]hostProcess
+
+// MarshalCBOR sorts the names, so that equal states give equal snapshots.
+func (p processesByName) MarshalCBOR() ([]byte, error) {
+	if len(p) == 0 {
+		p = nil
+	}
+	return sortingEncoder.Marshal(map[string][]hostProcess(p))
+}
+
+// outdatesProcess reports whether other data may have come under the volume's name since a process had its token.
+func (v Volume) outdatesProcess(p hostProcess) bool {
+	o := &v.Ownership
+	switch {
+	case p.Volume != v.ID || p.Generation == 0:
+		return true
+	case v.Shared:
+		return p.Generation <= v.SharedAt
+	}
+	return p.Generation <= o.Fence.Horizon && !o.lastWrittenBy(p.Token)
+}
+
+func (o *Ownership) lastWrittenBy(token cluster.Nonce) bool {
+	return o.Owner != nil && o.Owner.Token == token || o.lastFreedBy(cluster.Writer{Token: token})
+}
+
+// precedes reports whether a copy of the same socket's file is later than the one that listed a process. Calls may overtake each other.
+func (p *hostProcess) precedes(file *wire.TokenFile) bool {
+	if p.Listed.Attach == file.Attach {
+		return p.Listed.Number < file.Number
+	}
+	return p.Generation <= file.Newest
+}
+
+// listProcesses takes a socket's file, and vets the process that is connecting, if there is one.
+func (t Change) listProcesses(v Volume, q *wire.Register) wire.Refusal {
+	if t.before(9) {
+		return 0
+	}
+	file, listed := &q.File, map[cluster.Nonce]wire.HostProcess{}
+	for _, p := range file.Processes {
+		listed[p.Name] = p
+	}
+	var kept []hostProcess
+	for _, p := range t.clients.HostProcesses[v.Name] {
+		here := p.Listed.Place == file.Place
+		arrives := !here && p.Name == q.Process
+		switch {
+		case arrives && v.outdatesProcess(p) && !v.Ownership.lastWrittenBy(listed[p.Name].Token):
+			return wire.Outdated
+		case arrives, here && p.precedes(file):
+		default:
+			kept = append(kept, p)
+			delete(listed, p.Name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(listed)) {
+		kept = append(kept, hostProcess{listed[name], file.FileCopy, v.ID})
+	}
+	if len(kept) > MaxProcesses {
+		return wire.Crowded
+	}
+	t.setProcesses(v.Name, kept)
+	return 0
+}
+
+func (t Change) setProcesses(name string, processes []hostProcess) {
+	all := t.clients.HostProcesses
+	if all[name] == nil && len(all) >= MaxOrphanClientTables { // no socket reports the exits from a deleted volume
+		maps.DeleteFunc(all, func(other string, _ []hostProcess) bool {
+			_, found := t.cluster.VolumeByName(other)
+			return !found
+		})
+	}
+	switch {
+	case len(processes) == 0:
+		delete(all, name)
+	case all == nil:
+		t.clients.HostProcesses = processesByName{name: processes}
+	default:
+		all[name] = processes
+	}
+}
+
+// makeRoomForProcesses is part of an idle volume's release. A socket that is never used again leaves its last processes here.
+func (t Change) makeRoomForProcesses(name string) {
+	if len(t.clients.HostProcesses[name]) > MaxProcesses/2 {
+		t.setProcesses(name, nil)
+	}
+}

@@ -1,0 +1,91 @@
+package attach
+
+import (
+	"context"
+	"sync/atomic"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/frontend"
+	"causeway/internal/gateway"
+	"causeway/internal/transport/timing"
+)
+
+// The log has a copy of the token file, so that a process which is outdated here is so on every socket of this host.
+// owners/host_processes.go has the rule.
+
+// hostName returns the name by which every attach of this host knows a process.
+func (a *Attachment) hostName(process frontend.Process) cluster.Nonce {
+	return gateway.NonceFor(a.cfg.Tokens.Boot + " " + a.cfg.ProcessKey(process))
+}
+
+// listing is what an attach remembers of giving the log its token file.
+type listing struct {
+	// copies counts the readings of the file, and missed the handshakes whose gateway offered no listing.
+	copies, missed atomic.Uint64
+	// done is what the heartbeat has last listed it for, and busy is set while it does.
+	done atomic.Pointer[listedFor]
+	busy atomic.Bool
+}
+
+type listedFor struct {
+	volume   cluster.VolumeID
+	restored cluster.Epoch
+	missed   uint64
+}
+
+// listProcesses gives the log the token file. Unless connecting is empty, the log vets that process.
+func (a *Attachment) listProcesses(ctx context.Context, v *cluster.Volume, connecting frontend.Process) (wire.Refusal, error) {
+	q := wire.Register{Volume: v.ID, Shared: v.Shared, Lists: wire.ListProcesses}
+	q.File.FileCopy = wire.FileCopy{Place: a.cfg.Place, Attach: a.process, Number: a.listing.copies.Add(1)} // before the file is read
+	list, err := a.tokens.of(v.ID)
+	if err != nil || len(list) == 0 {
+		return 0, err
+	}
+	if connecting != "" {
+		q.Process = a.hostName(connecting)
+	}
+	for _, k := range list {
+		q.File.Newest = max(q.File.Newest, k.Generation)
+		if k.Process != "" && (a.tokenOf(connecting)(k) || !a.cfg.Exited(k.Process)) {
+			q.File.Processes = append(q.File.Processes, wire.HostProcess{Name: a.hostName(k.Process), Token: k.Token, Generation: k.Generation})
+		}
+	}
+	answer, err := a.ListCache(ctx, q)
+	return answer.Refusal, err
+}
+
+// vetProcess returns the log's refusal of a process that has just been given a token. Its client has yet to read.
+func (a *Attachment) vetProcess(ctx context.Context, found *wire.Attached, process frontend.Process) (wire.Refusal, error) {
+	if !found.ListsProcesses {
+		a.listing.missed.Add(1)
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, gateway.OpenWait)
+	defer cancel()
+	refusal, err := a.listProcesses(ctx, &found.Volume, process)
+	switch {
+	case err != nil:
+		return 0, gateway.Unsettled(a.cfg.Volume)
+	case refusal == wire.Crowded:
+		return 0, refusal
+	}
+	return refusal, nil
+}
+
+// keepListed takes a heartbeat's answer. It covers the processes that connected before the log could list them, or that a restore has lost.
+func (a *Attachment) keepListed(ctx context.Context, found *wire.Attached) {
+	l := &a.listing
+	now, done := listedFor{found.Volume.ID, found.Restored, l.missed.Load()}, l.done.Load()
+	if !found.ListsProcesses || !found.HearsLeader || done != nil && *done == now || l.busy.Swap(true) {
+		return
+	}
+	a.remote.Go(func() {
+		defer l.busy.Store(false)
+		ctx, cancel := context.WithTimeout(ctx, timing.Retry)
+		defer cancel()
+		if _, err := a.listProcesses(ctx, &found.Volume, ""); err == nil {
+			l.done.Store(&now)
+		}
+	})
+}

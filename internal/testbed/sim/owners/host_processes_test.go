@@ -1,0 +1,138 @@
+package owners
+
+import (
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/load"
+	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/sim"
+)
+
+// In these stories one process goes from one socket of its host to another. See same_client_test.go for the attaches' names.
+
+func twoSockets(s *sim.Story, other string) (first, second load.Dialer, detach func()) {
+	first, detachFirst := s.Socket(firstAttach)
+	second, detachSecond := s.Socket(other)
+	return first, second, func() {
+		detachFirst()
+		detachSecond()
+	}
+}
+
+func readAndLeave(s *sim.Story, dial load.Dialer) {
+	s.Helper()
+	c := s.Untagged(dial)
+	s.Expect(c, 0)
+	c.Disconnect(s.Context())
+	time.Sleep(time.Second)
+}
+
+func TestAnOutdatedProcessIsSoOnEverySocket(t *testing.T) {
+	t.Parallel()
+	ends := map[string]func(*sim.Story, *nbdclient.Client){
+		"a clean disconnect": func(s *sim.Story, c *nbdclient.Client) { c.Disconnect(s.Context()) },
+		"a lost connection":  func(_ *sim.Story, c *nbdclient.Client) { c.Close() },
+	}
+	for _, other := range otherAttaches {
+		for name, end := range ends {
+			t.Run(other+" after "+name, func(t *testing.T) {
+				sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+					first, second, detach := twoSockets(s, other)
+					defer detach()
+					end(s, s.Untagged(first))
+					time.Sleep(time.Second)
+					c := s.Tagged(s.Dial("w7", "g2"), "colleague")
+					s.Write(c, '1')
+					c.Disconnect(s.Context())
+					for range 2 { // the first refusal must not make it current
+						c = s.Untagged(second)
+						expectReadOnly(s, c)
+						c.Disconnect(s.Context())
+					}
+					fresh, detachFresh := s.Socket("w3+c@q")
+					defer detachFresh()
+					s.Write(s.Untagged(fresh), '2')
+				})
+			})
+		}
+	}
+}
+
+func TestAProcessThatWroteLastMovesToAnotherSocket(t *testing.T) {
+	t.Parallel()
+	for _, other := range otherAttaches {
+		t.Run(other, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+				first, second, detach := twoSockets(s, other)
+				defer detach()
+				for _, dial := range []load.Dialer{first, second, second} {
+					c := s.Untagged(dial)
+					s.Write(c, '1')
+					c.Disconnect(s.Context())
+					time.Sleep(time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOwnerThatLookedThroughAnotherSocketReturnsToItsOwn(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		first, second, detach := twoSockets(s, "w2+b@p")
+		defer detach()
+		c := s.Untagged(first)
+		readAndLeave(s, second)
+		s.Write(c, '1')
+		c.Close()
+		time.Sleep(time.Second)
+		s.Write(s.Untagged(first), '2')
+	})
+}
+
+func TestAProcessThatReadBeforeAnUpgradeIsOutdatedOnEverySocket(t *testing.T) {
+	sim.TellOn(t, sim.Shapes[0].AtLevel(cluster.OldestLevel), admin.NewVolume{}, func(s *sim.Story) {
+		s.Roll()
+		first, second, detach := twoSockets(s, "w3+b@p")
+		defer detach()
+		readAndLeave(s, first)
+		s.TakeTurn('1')
+		finishUpgrade(s)
+		expectReadOnly(s, s.Untagged(second))
+	})
+}
+
+func TestAProcessThatARestoreForgotIsOutdatedOnEverySocket(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		backup := s.BackUpManagers()
+		first, second, detach := twoSockets(s, "w3+b@p")
+		defer detach()
+		readAndLeave(s, first)
+		s.TakeTurn('1')
+		s.CrashAndRestore(backup)
+		time.Sleep(5 * time.Second)
+		expectReadOnly(s, s.Untagged(second))
+	})
+}
+
+func TestAProcessThatReadAVolumeBeforeItWasSharedIsOutdatedOnEverySocket(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		first, detach := s.Socket(firstAttach)
+		readAndLeave(s, first)
+		detach()
+		s.TakeTurn('1')
+		shareIdleVolume(s)
+		second, detach := s.Socket("w3+b@p")
+		defer detach()
+		expectReadOnly(s, s.Untagged(second))
+	})
+}
+
+func finishUpgrade(s *sim.Story) {
+	s.Helper()
+	_, err := s.Admin().FinishUpgrade(s.Context())
+	s.Must(err)
+	time.Sleep(time.Second)
+}
