@@ -10,21 +10,22 @@ import (
 // Why an informed client needs no round for a read, and no ask for a write.
 //
 // An ask fetches a receipt that covers every write which any client has seen. A client is informed about a unit if it has such
-// a receipt already. That rests on the volume's tenure, in which one generation may write, or none:
+// a receipt already. That rests on the volume's tenure, in which one generation may write:
 //
 //   - Earlier tenures. One request has made both rounds in this one, and was answered by the primary once their writers were shut
 //     out. Its receipt covers all their writes, and the gateway shows that or a higher one with each request.
-//   - This tenure. Only the owner has every receipt, so no other client is informed while there is one. Its reads name its
-//     generation, unless they overlap a write that has not succeeded, which a viewer may have seen.
+//   - This tenure. Only the owner has every receipt, so no other client is informed. Nor is a reader of a volume with no owner,
+//     since its gateway may miss the next. The owner's reads name its generation,
+//     unless they overlap a write that has not succeeded, which a viewer may have seen.
 //   - Snapshots never change, so one such read of a snapshot informs every client about it, and about the earlier ones.
 //
 // A tell keeps old disks from taking back what a read has shown. An owner's read needs none if the copy says that the owner
 // wrote last, and if it overlaps no unfinished write as its reply comes: it then shows only writes that have been told.
 // That holds whatever the gateway has heard of tenures. Any other read tells, unless its gateway has told that receipt before.
 //
-// Only reverted memory makes an ask matter, since a copy that restarts consults every manager. So a gateway that misses a new
-// tenure gives no wrong answer unless copies are reverted too. The leader gives it a moment to hear before the first write, and one
-// that has lost the leader informs nobody. docs/guarantees.md has what remains, and journal/design/informed-clients.md the options.
+// Only reverted memory makes an ask matter, since a copy that restarts consults every manager. So a gateway that misses the end of
+// its client's tenure gives no wrong answer unless copies are reverted too. The leader gives it a moment to hear before the next owner
+// writes, and one that has lost the leader informs nobody. docs/guarantees.md has what remains, and journal/design/informed-clients.md the options.
 
 // tenures has each volume's. Each that the managers send is a new one, even if it is equal: they send one with a
 // restore, a gap, a rollback or an accepted loss. A unit's new record also ends what was known of that unit.
@@ -104,7 +105,7 @@ func (n *numbering) accountsIn(s *sequence, read *wire.IO) cluster.Generation {
 // tenureOf returns the volume's, unless a piece's client may miss writes in it.
 func (r *rounds) tenureOf(p *piece) *cluster.Tenure {
 	io := &p.io
-	tenure, reads := r.tenures[io.Unit.Volume()], io.Op == wire.Read
+	tenure := r.tenures[io.Unit.Volume()]
 	switch {
 	case tenure == nil, io.Snapshot == cluster.Bottom, !r.routes.member.HearsLeader():
 		return nil
@@ -112,7 +113,7 @@ func (r *rounds) tenureOf(p *piece) *cluster.Tenure {
 		return tenure
 	case tenure.Shared:
 		return nil
-	case tenure.Owner == 0 && reads, tenure.Owner != 0 && io.Writer.Generation == tenure.Owner:
+	case tenure.Owner != 0 && io.Writer.Generation == tenure.Owner:
 		return tenure
 	}
 	return nil
@@ -128,9 +129,6 @@ func (r *rounds) needsAsk(p *piece) bool {
 	if known := &unit.rounds().coverage; known.tenure == tenure && known.includes(&p.io) && p.learntFrom(unit.rounds().told) {
 		p.insight.informed, p.insight.term, p.round.asked = true, known.term, unit.rounds().told
 		return false
-	}
-	if tenure.Owner == 0 && p.io.Snapshot == 0 { // so that the primary says whether it has shut the last writers out
-		p.io.Writer.Generation = tenure.Fence
 	}
 	return true
 }
@@ -158,7 +156,7 @@ func (*rounds) needsTell(p *piece, receipt wire.Receipt) bool {
 	case p.io.Snapshot != 0:
 		return false
 	}
-	return in.tenure.Owner == 0 || in.note&wire.WroteLast == 0 || p.overtaken()
+	return in.note&wire.WroteLast == 0 || p.overtaken()
 }
 
 // inform takes the receipt of a good reply as it comes, and again if the managers are told of it.
@@ -183,8 +181,7 @@ func (r *rounds) inform(p *piece, receipt wire.Receipt) {
 	if known.tenure != in.tenure || known.term != receipt.Since {
 		*known = coverage{tenure: in.tenure, term: receipt.Since}
 	}
-	settled := p.io.Fence >= in.tenure.Fence || in.tenure.Owner == 0 && in.note&wire.Settled != 0
-	known.present = known.present || p.io.Snapshot == 0 && settled
+	known.present = known.present || p.io.Snapshot == 0 && p.io.Fence >= in.tenure.Fence
 	known.snapshot = max(known.snapshot, p.io.Snapshot)
 }
 

@@ -21,8 +21,7 @@ const (
 	NeverReverted Note = 1 << iota
 	// WroteLast says that the unit's last write is of the generation that a read names.
 	WroteLast
-	// Settled says that the copy refuses the generations up to that one, and that the receipt covers all their writes.
-	Settled
+	// The next bit is taken: dae66154's servers set it for readers of a volume with no owner.
 )
 
 // CutNote decodes a Note from the start of b, and returns the rest.

@@ -9,7 +9,7 @@ import (
 )
 
 // awaitTenuresHeard gives the gateways a moment to hear of new owners, before those write. A gateway that has not heard
-// goes on sparing its readers the guard against reverted servers, and no more than that: see gateway/informed.go.
+// goes on sparing the last owner the guard against reverted servers, and no more than that: see gateway/informed.go.
 func (m *Manager) awaitTenuresHeard(ctx context.Context, e cluster.Epoch) {
 	var gateways []cluster.NodeID
 	m.View(func(s *placement.State) {

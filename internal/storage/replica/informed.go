@@ -11,9 +11,5 @@ func (r *Replica) NoteWriters(q *Request) (note wire.Note) {
 	if table.Written == named {
 		note |= wire.WroteLast
 	}
-	refused := table.Horizon >= named || r.env.fence().Horizon >= named
-	if refused && !q.Hedged && r.clients.writes.Len() == 0 {
-		note |= wire.Settled
-	}
 	return note
 }

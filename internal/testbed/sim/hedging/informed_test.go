@@ -92,7 +92,7 @@ func TestAnOwnersReadsDoNotWaitForTheRoundsOfItsWrites(t *testing.T) {
 	})
 }
 
-func TestReadersAskOnlyWhileAVolumeHasAnOwner(t *testing.T) {
+func TestReadersAskWhetherOrNotAVolumeHasAnOwner(t *testing.T) {
 	for name, end := range map[string]func(*sim.Story, *nbdclient.Client){
 		"it disconnects": func(s *sim.Story, owner *nbdclient.Client) { owner.Disconnect(s.Context()) },
 		"it is released": func(s *sim.Story, _ *nbdclient.Client) { s.Release(false) },
@@ -106,7 +106,8 @@ func TestReadersAskOnlyWhileAVolumeHasAnOwner(t *testing.T) {
 				expectToAsk(s, reader, '1')
 				end(s, owner)
 				time.Sleep(time.Second)
-				expectInformed(s, reader, '1')
+				s.Expect(reader, '1')
+				expectToAsk(s, reader, '1')
 				s.Write(s.Connect("w3", "g3"), '2')
 				s.Expect(reader, '2')
 				expectToAsk(s, reader, '2')
@@ -140,7 +141,9 @@ func TestReadersOfSnapshotsAndClonesAskOnceForEachSnapshot(t *testing.T) {
 			s.Errorf("a read made %d rounds because of a later write", made)
 		}
 		expectToAsk(s, openExport(s, s.Dial("w1", "g1"), "v@second/b"), '2')
-		expectInformed(s, openExport(s, s.Dial("w3", "g3"), "clone/c"), '1')
+		clone := openExport(s, s.Dial("w3", "g3"), "clone/c")
+		s.Must(clone.Write(sim.BlockOf('4'), 768<<10)) // so it is the owner
+		expectInformed(s, clone, '1')
 	})
 }
 
@@ -157,13 +160,15 @@ func forgetOnBoth(s *sim.Story, gateway string, write func()) {
 	s.LinksOf(s.B).Handle(wire.KindHedge, func(r *link.Request) { r.Reply(wire.Busy, nil, buf.Buf{}) })
 }
 
-// informedClients each leave a client at g1 informed, on a volume that has '1' and that another may take.
+// informedClients each leave a client at g1 that has seen every write, on a volume that has '1' and that another may take.
 var informedClients = map[string]func(s *sim.Story, dial load.Dialer) *nbdclient.Client{
 	"a reader": func(s *sim.Story, dial load.Dialer) *nbdclient.Client {
 		s.TakeTurn('1')
 		time.Sleep(time.Second)
 		c := s.Open(dial)
-		expectInformed(s, c, '1')
+		for range 3 {
+			s.Expect(c, '1')
+		}
 		return c
 	},
 	"a released owner": func(s *sim.Story, dial load.Dialer) *nbdclient.Client {
@@ -239,22 +244,42 @@ func TestAFirstWriteWaitsForADistantGatewayToHear(t *testing.T) {
 	})
 }
 
-// The reader's gateway is paused, and wakes to a read before it hears from a manager. The copies forget all the owner's writes.
+// readBehindANewOwner pauses a client's gateway, which wakes to a read before it hears from a manager. The copies forget all the new owner's writes.
+func readBehindANewOwner(s *sim.Story, c *nbdclient.Client, free func()) (gaveEIO bool) {
+	s.Must(s.Pause("g1", true))
+	s.CutBetween(true, []string{"g1"}, s.Named("m"))
+	free()
+	next := s.OpenToOwn(s.Dial("w3", "g3"))
+	forgetOnBoth(s, "g3", func() { s.Write(next, '2') })
+	s.Must(s.Pause("g1", false))
+	return s.GaveEIO(c.Read(make([]byte, 4096), 0))
+}
+
 func TestAPairIsPutBackBehindAGatewayThatHasJustMissedANewOwner(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
-		c := informedClients["a reader"](s, s.Dial("w1", "g1"))
-		s.Must(s.Pause("g1", true))
-		s.CutBetween(true, []string{"g1"}, s.Named("m"))
-		next := s.OpenToOwn(s.Dial("w3", "g3"))
-		forgetOnBoth(s, "g3", func() { s.Write(next, '2') })
-		s.Must(s.Pause("g1", false))
-		known.Bug(s, known.Always, !s.GaveEIO(c.Read(make([]byte, 4096), 0)), "the reader got old data")
+		if !readBehindANewOwner(s, informedClients["a reader"](s, s.Dial("w1", "g1")), func() {}) {
+			s.Error("the reader got old data")
+		}
+	})
+}
+
+func informedOwner(s *sim.Story) *nbdclient.Client {
+	c := s.Connect("w1", "g1")
+	s.Write(c, '1')
+	expectInformed(s, c, '1')
+	return c
+}
+
+func TestAPairIsPutBackBehindAnOwnerThatHasMissedItsRelease(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		gaveEIO := readBehindANewOwner(s, informedOwner(s), func() { s.Command(placement.Command{Release: &owners.Release{Name: "v"}}) })
+		known.Bug(s, known.Always, !gaveEIO, "the former owner got old data")
 	})
 }
 
 func TestAGatewayThatHasLostTheLeaderInformsNobody(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
-		c := informedClients["a reader"](s, s.Dial("w1", "g1"))
+		c := informedOwner(s)
 		s.Isolate(true, "g1")
 		time.Sleep(2300 * time.Millisecond)
 		before := s.Total(serversRounds)
@@ -359,13 +384,12 @@ func TestNoClientStaysInformedAcrossARollbackOrARestore(t *testing.T) {
 				c.Disconnect(s.Context())
 				time.Sleep(time.Second)
 				reader := openExport(s, s.Dial("w1", "g1"), "v/before")
-				expectInformed(s, reader, '2')
+				s.Expect(reader, '2')
 				reader.Disconnect(s.Context())
 				time.Sleep(time.Second)
 				test.event(s)
 				reader = openExport(s, s.Dial("w1", "g1"), "v/after")
 				expectToAsk(s, reader, test.want)
-				expectInformed(s, reader, test.want)
 				s.Release(true)
 				writer := openExport(s, s.Dial("w1", "g1"), "v/writer")
 				s.Write(writer, '3')
@@ -393,7 +417,7 @@ func TestAConnectedOwnerIsInformedOnceAnUpgradeIsFinished(t *testing.T) {
 // Managers that have all restarted cannot rule out that they have forgotten a whole tenure.
 func TestNoClientStaysInformedAcrossAGap(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
-		c := informedClients["a reader"](s, s.Dial("w1", "g1"))
+		c := informedOwner(s)
 		s.CopyDisks(s.Named("m")...)()
 		time.Sleep(15 * time.Second)
 		s.Create(admin.NewVolume{Name: "other", Size: 4 << 20}) // the gap ends with the next epoch
