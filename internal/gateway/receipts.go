@@ -67,6 +67,16 @@ func (g *Gateway) answerSeen(ctx context.Context, from cluster.Identity, q wire.
 	if young := attachReceiptsWait - time.Since(g.started); young > 0 && !wait.Sleep(ctx, young) {
 		return nil, wire.Busy
 	}
+	return g.receiptsFor(from, q), wire.OK
+}
+
+// answerPoll is this gateway's part in member/canvass.go.
+func (g *Gateway) answerPoll(_ context.Context, from cluster.Identity, q wire.Seen) (wire.Polled, wire.Code) {
+	newest := max(g.member.View().NewestGateway(), g.member.Joined().Epoch)
+	return wire.Polled{Receipts: wire.Receipts(g.receiptsFor(from, q)), NewestGateway: newest}, wire.OK
+}
+
+func (g *Gateway) receiptsFor(from cluster.Identity, q wire.Seen) receipts {
 	found := receipts{}
 	g.dispatcher.mu.Lock()
 	defer g.dispatcher.mu.Unlock()
@@ -78,7 +88,7 @@ func (g *Gateway) answerSeen(ctx context.Context, from cluster.Identity, q wire.
 			found.raise(id, r)
 		}
 	}
-	return found, wire.OK
+	return found
 }
 
 // answerStoreReceipts keeps the receipts of a server's only copies. A made-up one would stop its unit, so a server

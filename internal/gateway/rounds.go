@@ -81,7 +81,7 @@ func (r *rounds) asksFirst(p *piece) (waits bool) {
 
 // ask returns false if the managers are late.
 func (r *rounds) ask(p *piece) (waits bool) {
-	waits = r.routes.member.Rounds().Ask(p.io.Unit, r.company(), r.await(p, asking))
+	waits = r.routes.member.Rounds().Ask(p.io.Unit, member.Terms{Company: r.company()}, r.await(p, asking))
 	if !waits {
 		r.waiting--
 	}

@@ -41,6 +41,13 @@ type Seen struct {
 	Units []cluster.UnitID
 }
 
+// Polled answers a Seen that is sent as KindPoll.
+type Polled struct {
+	Receipts Receipts
+	// NewestGateway is the epoch in which a gateway last joined, as far as this one knows.
+	NewestGateway cluster.Epoch
+}
+
 // Attach is a workstation's call to a gateway about a volume. With none of LookUp, Register, Own, Leave and
 // Answer, it is a heartbeat. A gateway refuses one only on the leader's word, and otherwise says Busy.
 type Attach struct {

@@ -152,8 +152,8 @@ func (r *Rounds) giveUp() endings {
 		r.FoundLate.Add(1)
 		go r.redialManagers()
 		if r.member.cfg.Self.Role == cluster.Server && r.member.ctx.Err() == nil {
-			r.outage = &outage{waited: serverPatience}
-			r.postUnanswered()
+			r.outage = newOutage()
+			r.holdUnanswered()
 			r.seekDetours()
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// A server's ask does without late managers at once, since only reverted memory makes it matter. A tell guards against old disks too.
-// So it outwaits a brief outage, unless most managers' kernels have acknowledged its receipt (posts.go).
+// A server's tell outwaits a brief outage, unless most managers' kernels have acknowledged its receipt (posts.go).
+// So does a read's ask, unless every gateway has answered in their place (canvass.go).
 
 const (
 	// briefOutage is as long as a write waits for the managers at level 7: once at its secondary, and once at its primary.
@@ -24,13 +24,22 @@ type outage struct {
 	// waited leaves out the pauses of this process.
 	waited time.Duration
 	// rounds counts those that have ended in it.
-	rounds int
+	rounds  int
+	canvass canvass
+}
+
+func newOutage() *outage {
+	return &outage{waited: serverPatience, canvass: canvass{called: map[string]bool{}, silent: map[string]bool{}}}
 }
 
 // holds reports whether a wait goes on although the managers are late. A gateway has no outage: it has its requests repeated.
 func (o *outage) holds(w waiting) bool {
 	switch {
-	case o == nil || !w.tells || w.post != nil && w.post.arrived:
+	case o == nil:
+		return false
+	case w.poll != nil:
+		return !w.poll.ended || !w.poll.isComplete() && o.waited < briefOutage
+	case !w.tells || w.post != nil && w.post.arrived:
 		return false
 	case w.OnlyCopy:
 		return o.waited < onlyCopysOutage
@@ -68,4 +77,18 @@ func seekDetour(ctx context.Context, manager *link.Peer) {
 	ctx, cancel := context.WithTimeout(ctx, briefOutage)
 	defer cancel()
 	_ = Echo(ctx, manager, buf.Buf{}, false) // any answer will do, or none
+}
+
+// holdUnanswered takes the tells and the reads that wait as an outage begins. Some managers may not have been sent even the present round.
+func (r *Rounds) holdUnanswered() {
+	for _, of := range r.unanswered() {
+		for i := range of.waiting {
+			switch w := &of.waiting[i]; {
+			case w.tells:
+				w.post = r.post(of.entries[w.entry])
+			case w.Read:
+				w.poll = r.poll(of.entries[w.entry].Unit)
+			}
+		}
+	}
 }

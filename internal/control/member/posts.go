@@ -66,17 +66,6 @@ func (r *Rounds) post(told wire.UnitReceipt) *post {
 	return p.next
 }
 
-// postUnanswered takes the tells that wait as an outage begins. Some managers may not have been sent even the present round.
-func (r *Rounds) postUnanswered() {
-	for _, of := range r.unanswered() {
-		for i := range of.waiting {
-			if w := &of.waiting[i]; w.tells {
-				w.post = r.post(of.entries[w.entry])
-			}
-		}
-	}
-}
-
 func (r *Rounds) tendPosts() {
 	r.mu.Lock()
 	p, now := &r.posts, time.Now()

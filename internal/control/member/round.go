@@ -52,6 +52,8 @@ type waiting struct {
 	tells bool
 	// post has its receipt too, if an outage has held it.
 	post *post
+	// poll asks about its unit too, if it is a read's ask and an outage has held it.
+	poll *poll
 	Terms
 }
 
@@ -137,7 +139,7 @@ func (r *round) letGo(o *outage) (over endings) {
 	r.waiting = slices.DeleteFunc(r.waiting, func(w waiting) bool {
 		goes := !o.holds(w)
 		if goes {
-			over, r.unawaited = append(over, ended{w.waiter, Outcome{Verdict: Late}}), true
+			over, r.unawaited = append(over, ended{w.waiter, Outcome{Late, w.poll.receiptsOf(r.entries[w.entry].Unit)}}), true
 		}
 		return goes
 	})

@@ -22,7 +22,7 @@ import (
 //
 // The gateway makes both rounds, since it can share them among the requests to all servers. While the managers are late
 // there, the copy makes them. Clients must go on without the managers, so while they are late there too,
-// requests soon stop waiting: see late.go and outage.go. The managers are still told then, and servers report their floors.
+// requests soon stop waiting: see late.go, outage.go and canvass.go. The managers are still told then, and servers report their floors.
 // Durations choose only between waiting and doing without. See journal/design/gateways-make-the-rounds.md.
 
 // gatherWithin is the longest that a request waits for company. See Terms.
@@ -45,7 +45,7 @@ const (
 // Outcome is a round's result for one unit.
 type Outcome struct {
 	Verdict Verdict
-	// Kept has the different receipts that the majority had before. It is empty if the managers were late.
+	// Kept has the different receipts that the majority had before. If the managers were late, it has any from a poll of the gateways.
 	Kept []wire.Receipt
 }
 
@@ -72,6 +72,8 @@ func (f WaiterFunc) RoundEnded(o Outcome) { f(o) }
 type Terms struct {
 	// Write is set for a write's receipt, which also waits for a log that is behind.
 	Write bool
+	// Read is set for a read's ask, which a server puts to the gateways while the managers are late.
+	Read bool
 	// OnlyCopy is set for the receipt of a copy that has no partner.
 	OnlyCopy bool
 	// Company is how many requests should wait before the round begins. A round costs the same for one as for many.
@@ -126,9 +128,9 @@ func stoppedTimer(f func()) *time.Timer {
 // Rounds returns the node's.
 func (m *Member) Rounds() *Rounds { return m.rounds }
 
-// Ask fetches a unit's receipt, in a round that begins after the call. If the managers are late, it returns false, and w is not called.
-func (r *Rounds) Ask(id cluster.UnitID, company int, w Waiter) (waits bool) {
-	return r.Tell(wire.UnitReceipt{Unit: id}, Terms{Company: company}, w)
+// Ask fetches a unit's receipt, in a round that begins after the call. If it goes on without late managers, it returns false, and w is not called.
+func (r *Rounds) Ask(id cluster.UnitID, terms Terms, w Waiter) (waits bool) {
+	return r.Tell(wire.UnitReceipt{Unit: id}, terms, w)
 }
 
 // Tell is like Ask, and leaves a receipt with the managers even if they are late.
@@ -137,8 +139,11 @@ func (r *Rounds) Tell(told wire.UnitReceipt, terms Terms, w Waiter) (waits bool)
 	defer r.mu.Unlock()
 	wait := waiting{waiter: w, entry: r.next.add(told), tells: told.Receipt != wire.Receipt{}, Terms: terms}
 	r.next.unawaited = r.next.unawaited || r.late
+	if terms.Read {
+		wait.poll = r.poll(told.Unit)
+	}
 	switch {
-	case !r.late:
+	case !r.late, wait.poll != nil:
 		r.next.waiting, waits = append(r.next.waiting, wait), true
 	case r.outage.holds(wait):
 		wait.post = r.post(told)

@@ -15,7 +15,7 @@ type receiptGuard struct{}
 
 func (receiptGuard) admit(u *unit, q *request) {
 	isStale := q.IO.Epoch < u.replica.Record().Epoch // its refusal has the record, whatever this copy lacks
-	if isStale || !u.s.member.Rounds().Ask(u.id, 0, u.afterRound(q, u.begin)) {
+	if isStale || !u.s.member.Rounds().Ask(u.id, member.Terms{Read: !q.IO.Op.Writes()}, u.afterRound(q, u.begin)) {
 		u.begin(q)
 	}
 }
