@@ -135,6 +135,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [The leader places copies, and the log checks them](placing-on-the-leader.md)
 - [Can the tests fail? Seventeen planted bugs](planted-bugs.md)
 - [Players that fill a buffer, and the table of overload](players-that-fill-a-buffer.md)
+- [A read polls the gateways while the managers are late](polling-the-gateways.md)
 - [Prior art](prior-art.md)
 - [One budget for probes](probe-budget.md)
 - [Promises that had been weakened](promises-that-had-been-weakened.md)

@@ -71,3 +71,11 @@ The gateway's coverage, the change of gateway, readers and snapshots are argued 
 - A read that skips its tell has a receipt ahead of the managers'. Passed on to `attach`, that made its next read ask. It is given the receipt that was shown instead.
 - A busy gateway lets a request wait up to 2 ms for others of its kind to share its round. It counted informed reads, which never come. It no longer does.
 - Two stories passed with their rules taken out. One isolated the gateway, whose healed links were then so slow that a failover consulted the managers. The other let the new owner's first write survive, so the reader told of it and was refused. They now pause the gateway, and lose every write.
+
+## Readers ask again
+
+The trade under "What it gives up" was withdrawn for readers: speed may not cost a right answer. A reader of a volume with no owner is no longer informed, and the primary's note for such readers is gone.
+The table of ways to close it still holds, so this is its third row, for readers alone. We looked for a cheaper way, in which a gateway registers its readers and the first write waits only for those gateways. One dead gateway with one reader would again stop that write.
+
+**What remains** is the owner itself, whose reads must need no round. If its gateway misses a release and the copies forget the next owner, it reads what it wrote last (`TestAPairIsPutBackBehindAnOwnerThatHasMissedItsRelease`).
+Every message that it then sees is one that it would see had there been no release, so no rule without a round can tell. That is a limit of this design and not of every design, so it moved from the guarantees to the known issues.

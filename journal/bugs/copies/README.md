@@ -165,6 +165,7 @@
 - [Writes to part of a bad block stopped their unit's other writes](sector-writes-to-a-bad-block-stopped-the-unit.md)
 - [Short terms put a stalled copy's rebuild off](short-terms-put-a-rebuild-off.md)
 - [Slow disks failed requests under a short deadline](slow-disks-short-deadline.md)
+- [Slow managers, or a missed owner, let reverted copies serve](slow-managers-let-reverted-copies-serve.md)
 - [Managers that were slow, but never late, were awaited at every write](slow-managers-were-awaited-at-every-write.md)
 - [Small units in the trash filled the line for the copy budget](small-trash-filled-the-budgets-line.md)
 - [A spare was deleted while it had the last good block](spare-deleted-with-the-last-good-block.md)

@@ -11,6 +11,7 @@
 - [A higher count replaced the proof that a process was put back](a-higher-count-hid-a-snapshot.md)
 - [A lossy rack passed for one behind a queue](a-lossy-rack-passed-for-a-queue.md)
 - [A paused server was not given up in a sparse network](a-paused-server-in-a-sparse-network.md)
+- [A replayed processor repeated keys](a-replayed-processor-repeated-keys.md)
 - [Under heavy loss, each repeat of a read waited for a new quorum](a-resent-read-waited-for-a-new-quorum.md)
 - [A roll of the managers stalled writes for 200 ms](a-roll-of-the-managers-stalled-writes.md)
 - [A sample within one rack hid a bad row](a-sample-within-one-rack.md)

@@ -35,6 +35,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [Releasing a colleague forgot a sleeping workstation's tag](a-release-forgot-a-sleeping-workstations-tag.md)
 - [`release --no-bar` forgot caches that were connected](a-release-forgot-connected-caches.md)
 - [A release forgot more than it showed](a-release-forgot-more-than-it-showed.md)
+- [A release forgot tags that had caches](a-release-forgot-tags-that-had-caches.md)
 - [`release --no-bar` forgot the tags of a host that was connected](a-release-forgot-the-tags-of-a-connected-host.md)
 - [`release --no-bar` kept a dead process, which then shut its socket out](a-release-kept-a-dead-process.md)
 - [A restore spared every tag of the last writer's host](a-restore-spared-the-last-writers-other-tags.md)
@@ -50,6 +51,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [An unforced `volume access` cut off an owner whose credential was renewed](access-cut-off-an-owner-after-a-renewal.md)
 - [After a restore, `volume show` advised a command that was refused](advice-to-readmit-an-address-was-refused.md)
 - [A sharer's open connection dropped the writes before a goodbye](an-open-sibling-fenced-the-writes-before-a-goodbye.md)
+- [An outdated process wrote through a second socket](an-outdated-process-wrote-through-a-second-socket.md)
 - [An outdated tag wrote under another host's certificate](an-outdated-tag-wrote-from-another-host.md)
 - [`attach` could not write after an undelete](attach-after-undelete.md)
 - [attach could crash after a failed registration](attach-crash-after-a-failed-registration.md)
@@ -149,6 +151,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A slow reader's first write got EIO](slow-readers-first-write.md)
 - [A saved guest on `attach`'s socket wrote into a shared namesake](socket-guest-on-a-shared-namesake.md)
 - [A guest on `attach`'s socket was outdated by its own write](socket-guest-outdated-itself.md)
+- [Sockets from before an upgrade were never settled](sockets-from-before-an-upgrade-were-never-settled.md)
 - [A restarted store stopped again on the old error](stale-write-error.md)
 - [An outdated client with no tag wrote into a shared namesake](stale-writes-into-a-shared-namesake.md)
 - [A guest with a start did not outdate a client that had only its tag](start-does-not-outdate-a-client-without.md)
