@@ -63,3 +63,7 @@ A lab on 32 EPYC cores with Linux 6.18 had 2,100 requests a second, and each fau
 | | 1 | 8 | 11 | 35, 35, 35 | 16, 14, 16 | 218 |
 
 The longest write is 1 or 2 ms longer. Other requests that tell in those 200 ms now take up to 16 ms.
+
+## A reset threw the kernel's word away
+
+A later reading of this rule asked whether a manager really reads what its kernel has kept. It did not, if the server's machine had reset the connection during the pause: [the manager's first failed write closed the socket](../bugs/links/a-reset-threw-kept-receipts-away.md).

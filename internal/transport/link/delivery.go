@@ -1,6 +1,8 @@
 package link
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"causeway/internal/cluster"
@@ -70,6 +72,14 @@ func (n *hub) acknowledgePromptly(s *socket) {
 	if n.self.Role == cluster.Manager {
 		s.inspect(func(fd int) { _ = setTCPOption(fd, tcpDelayedAckMax, int(promptAck.Microseconds())) }) // or they only wait longer
 	}
+}
+
+// keepsCallsAfter reports whether a write's failure leaves the end of the connection to its reader. To close it would throw away
+// the calls that the kernel has acknowledged, as those of a server that died while this manager was paused.
+// After a reset Linux still gives the reader those, and then ends its read.
+func (c *conn) keepsCallsAfter(failure error) bool {
+	wasReset := errors.Is(failure, syscall.ECONNRESET) || errors.Is(failure, syscall.EPIPE)
+	return wasReset && c.accepted && c.node.self.Role == cluster.Manager
 }
 
 // sendQueue returns how many bytes the other kernel has acknowledged, and how many more this one had been given just before.

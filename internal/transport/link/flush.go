@@ -163,7 +163,7 @@ func (c *conn) flush() (frames int) {
 
 func (c *conn) keepFlushing(err error) {
 	for {
-		if err != nil {
+		if err != nil && !c.keepsCallsAfter(err) {
 			c.close()
 		}
 		if c.state.CompareAndSwap(flushRunning, flushIdle) {
