@@ -24,6 +24,8 @@ import (
 const (
 	// stuckFor is how long a session's requests must have stood still before a gateway that is cut off sends it away.
 	stuckFor = time.Second
+	// lateWrite is how long a shared writer's write may have waited, if a drain is to move its session.
+	lateWrite = 200 * time.Millisecond
 	// detourWait is how long a check looks for a detour. It is well below a checker's time-out of a second.
 	detourWait = 500 * time.Millisecond
 	// sessionsReviewedEvery paces the look at the sessions.
@@ -133,6 +135,49 @@ func (g *Gateway) Serves() error {
 	return errors.New("this gateway reaches neither a server nor a leader")
 }
 
+// lostLeaderFirst reports whether most of the servers that are cut off answered after the leader had fallen silent.
+// The leader is then gone for everybody, and no login would succeed elsewhere.
+func (g *Gateway) lostLeaderFirst() bool {
+	_, cut := g.serverLinks()
+	later := 0
+	for _, server := range cut {
+		if g.member.LostLeaderBefore(server.Answered()) {
+			later++
+		}
+	}
+	return 2*later > len(cut)
+}
+
+// mayMove reports whether a session's initiator would keep its rights after a lost connection. One with no tag
+// could then only read. One that has a write-protected disk only until its logout would stay outdated.
+func (e *guarded) mayMove() bool {
+	_, movable := e.session.(frontend.Movable)
+	tagged := e.who.tag != ""
+	switch {
+	case !movable:
+		return false
+	case e.writer != nil:
+		return tagged
+	}
+	return !e.write || !tagged || e.snapshot != 0
+}
+
+// hasLateSharedWrite reports whether a write to a shared volume has long been waiting, perhaps for a unit that is not served.
+// If that write were given up, no login would succeed until its unit had the fence.
+func (e *guarded) hasLateSharedWrite() bool {
+	if !e.volume.Shared || !e.hasWrites() {
+		return false
+	}
+	e.dispatcher.mu.Lock()
+	defer e.dispatcher.mu.Unlock()
+	for p := range e.dispatcher.pieces.all() {
+		if p.givenUp == &e.ended && p.io.Op.Writes() && time.Since(p.began) >= lateWrite {
+			return true
+		}
+	}
+	return false
+}
+
 // standstill is when a session was first seen waiting, and how many pieces it had been served by then.
 type standstill struct {
 	since  time.Time
@@ -148,7 +193,7 @@ func (g *Gateway) sendSessionsAway() {
 		waiting = map[*guarded]standstill{}
 		draining := g.self().Draining && g.member.HearsLeader()
 		for _, e := range g.connections.all() {
-			if _, movable := e.session.(frontend.Movable); !movable || !draining && e.Unfinished() == 0 {
+			if !e.mayMove() || !draining && e.Unfinished() == 0 || draining && e.hasLateSharedWrite() {
 				continue
 			}
 			still, known := before[e]
@@ -159,7 +204,7 @@ func (g *Gateway) sendSessionsAway() {
 				stuck = append(stuck, e)
 			}
 		}
-		if len(stuck) == 0 || len(g.elsewhere()) == 0 {
+		if len(stuck) == 0 || len(g.elsewhere()) == 0 || !draining && g.lostLeaderFirst() {
 			return
 		}
 		g.pipeline.log.Info("sending iSCSI sessions to other gateways", "sessions", len(stuck), "draining", draining)

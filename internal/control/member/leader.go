@@ -120,8 +120,11 @@ func (m *Member) heardLeader(name string) {
 }
 
 // HearsLeader reports whether a leader has answered lately. An election, or one lost report, is over too soon to count.
-func (m *Member) HearsLeader() bool {
-	return time.Since(*m.ledAt.Load()) < 2*wire.ReportEvery+wire.ReportEvery/4
+func (m *Member) HearsLeader() bool { return !m.LostLeaderBefore(0) }
+
+// LostLeaderBefore reports whether HearsLeader was already false so long ago, and has been since.
+func (m *Member) LostLeaderBefore(ago time.Duration) bool {
+	return time.Since(*m.ledAt.Load())-ago >= 2*wire.ReportEvery+wire.ReportEvery/4
 }
 
 // meetManagers adds managers that the node's settings lack. Only Join calls it,

@@ -145,3 +145,48 @@ func TestAnOwnerThatHasChangedGatewaysFreesItsVolumeWithoutWriting(t *testing.T)
 		})
 	}
 }
+
+func TestADrainLeavesASessionThatWouldLoseItsRights(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		withPortals(s, s.Named("g")...)
+		untagged := logInAsGuest(s, "g1", qemu)
+		s.Must(write(untagged, '1'))
+		waiting := logIn(s, "w2", "g1")
+		drain(s, "g1")
+		time.Sleep(3 * time.Second)
+		s.Must(write(untagged, '2'))
+		expect(s, waiting, '2')
+	})
+}
+
+func TestADrainLeavesASharedWriterWhoseWriteWaits(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		withPortals(s, s.Named("g")...)
+		c := logIn(s, "w1", "g1")
+		s.Must(write(c, '1'))
+		s.Isolate(true, s.A, s.B)
+		held := c.Write(0, sim.BlockOf('2')).Start()
+		time.Sleep(time.Second)
+		drain(s, "g1")
+		time.Sleep(2 * time.Second)
+		s.Isolate(false, s.A, s.B)
+		s.Must(held.Wait())
+		s.Within(time.Second, "the move after that write", func() { <-c.Closed() })
+	})
+}
+
+func TestASessionOutlastsABriefCutWhileThereIsNoLeader(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		withPortals(s, s.Named("g")...)
+		c := logIn(s, "w1", "g1")
+		s.Must(write(c, '1'))
+		s.EachManager(s.Kill)
+		time.Sleep(10 * time.Second)
+		s.Must(write(c, '2'))
+		s.Isolate(true, "g1")
+		held := c.Write(0, sim.BlockOf('3')).Start()
+		time.Sleep(3 * time.Second)
+		s.Isolate(false, "g1")
+		s.Must(held.Wait())
+	})
+}
