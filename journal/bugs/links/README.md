@@ -13,6 +13,7 @@
 - [A paused server was not given up in a sparse network](a-paused-server-in-a-sparse-network.md)
 - [A replayed processor repeated keys](a-replayed-processor-repeated-keys.md)
 - [Under heavy loss, each repeat of a read waited for a new quorum](a-resent-read-waited-for-a-new-quorum.md)
+- [A reset threw kept receipts away](a-reset-threw-kept-receipts-away.md)
 - [A roll of the managers stalled writes for 200 ms](a-roll-of-the-managers-stalled-writes.md)
 - [A sample within one rack hid a bad row](a-sample-within-one-rack.md)
 - [A table of descriptors grew, and whole processes stood still](a-table-of-descriptors-grew.md)

@@ -98,6 +98,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [Writes to one block got their EIO late](merged-writes-failed-late.md)
 - [A migrated guest was refused for good](migrated-guest-refused.md)
 - [On a shared volume, an outdated client with no tag could write from a new address](moved-client-on-a-shared-volume.md)
+- [Moving a session cost it its rights](moving-a-session-cost-it-its-rights.md)
 - [A narrower reader cut off an owner from before the upgrade](narrower-reader-cut-off-an-old-owner.md)
 - [Networks in access lists matched no `attach`, and no link-local client](networks-never-matched-attach.md)
 - [A new client of a shared volume's socket got EIO after a release](new-client-of-a-fenced-shared-socket.md)
