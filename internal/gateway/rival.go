@@ -149,6 +149,9 @@ func (r *rivalry) enter(p *piece) {
 			if code != wire.OK { // the piece's own gateway has the last word
 				r.d.mu.Lock()
 				defer r.d.mu.Unlock()
+				if p.twin == t && retriable(code) { // as if it had given the piece itself back, or one that drains would be raced for ever
+					r.spare.failed = r.spare.failed || r.spare != r.gateways.current()
+				}
 				t.end(p)
 				return
 			}
