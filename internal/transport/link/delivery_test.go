@@ -77,7 +77,7 @@ func TestAManagerReadsTheCallsOfAServerThatDiedDuringItsPause(t *testing.T) {
 	server.Close()
 	other, _ := onLoopback(t, ca, "s2", cluster.Server, link.TCP{})
 	other.Learn(address)
-	call(other.Peer("m1", link.Main), wire.KindRound, nil, buf.Buf{}) // whose reader sends all the answers that wait
+	_ = call(other.Peer("m1", link.Main), wire.KindRound, nil, buf.Buf{}) // whose reader sends all the answers that wait
 	time.Sleep(50 * ms)
 	close(paused)
 	for i := range posts {
