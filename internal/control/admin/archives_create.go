@@ -85,7 +85,7 @@ func (s *Service) snapshotToArchive(ctx context.Context, n NewArchive) (_ cluste
 
 // checkNotLost asks the units. The plan refuses a volume some of whose units do not answer.
 func (s *Service) checkNotLost(ctx context.Context, v cluster.Volume, p cluster.Snapshot) error {
-	if spaces, silent := s.manager.SnapshotUnits(ctx, v.ID); spaces[p.ID].Units+silent < v.Layout().Units(p.Size) {
+	if s.manager.SnapshotIsLost(ctx, v.ID, p.ID, v.Layout().Units(p.Size)) {
 		return errorf(Refused, "part of snapshot %s@%s is lost, and an archive must have all of it: name another, or none", v.Name, p.Name)
 	}
 	return nil

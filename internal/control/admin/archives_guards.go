@@ -99,7 +99,7 @@ func (s *Service) guardDrains(names []string) error {
 		return nil
 	}
 	return fmt.Errorf("the shards of archive %s on %s would have nowhere to go, since it needs %d machines with at most %d counted in a rack: "+
-		"add a server first", at.exports[widest.ID.Archive()], words.And(names), len(widest.Servers), cluster.Parity)
+		"add a server first, or destroy an archive that is not needed, even one in the trash, with `causeway archive delete --now`", at.exports[widest.ID.Archive()], words.And(names), len(widest.Servers), cluster.Parity)
 }
 
 // commitGuarded commits a command that may take servers away from archives.

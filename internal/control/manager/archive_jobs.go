@@ -120,6 +120,9 @@ func (j *job) run() {
 	case wire.Verify:
 		j.verify()
 	}
+	if needsSnapshot := j.Work == wire.Encode || j.Work == wire.Compare; needsSnapshot && err != nil && j.ctx.Err() == nil {
+		err = errors.Join(err, j.failIfSnapshotIsLost())
+	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.ctx.Err() != nil {
@@ -140,6 +143,27 @@ func (j *job) run() {
 	r.until = j.l.now() + r.length
 	j.rests[j.Set.ID] = r
 	time.AfterFunc(r.length, j.reviewSoon)
+}
+
+// failIfSnapshotIsLost gives up an archive that no further try could finish, as after an accepted loss.
+func (j *job) failIfSnapshotIsLost() error {
+	var layout cluster.Layout
+	var exists bool
+	j.l.View(func(s *placement.State) {
+		if v := s.Volume(j.archive.Volume); v != nil {
+			layout, exists = v.Layout(), true
+		}
+	})
+	if !exists || !j.l.SnapshotIsLost(j.ctx, j.archive.Volume, j.archive.Snapshot, layout.Units(j.archive.Size)) {
+		return nil
+	}
+	return j.fail(j.ctx, j.archive.ArchiveOrigin, "part of its snapshot was lost first")
+}
+
+// SnapshotIsLost reports whether some of a snapshot's units, of which it has so many, say that they lack it.
+func (m *Manager) SnapshotIsLost(ctx context.Context, id cluster.VolumeID, snapshot cluster.SnapshotID, units int) bool {
+	spaces, silent := m.SnapshotUnits(ctx, id)
+	return spaces[snapshot].Units+silent < units
 }
 
 // pass returns the job's, which an earlier job may have begun.

@@ -10,6 +10,6 @@
 
 **On the way.** A call that is repeated after its leader's death would have taken a second snapshot. So the log records that snapshot under an ID that follows from the call's.
 
-**Beside it.** A snapshot that `accept-loss` had lost was accepted, and its archive never ended. The command now asks the units whether they have it. The tester's guess, to test `LostSnapshot`, does not work: the accepted copy never had the snapshot, and its unit is not incomplete.
+**Beside it.** A snapshot that `accept-loss` had lost was accepted, and its archive never ended. The command now asks the units whether they have it, and so does the leader when an encoding fails, which then gives the archive up. The tester's guess, to test `LostSnapshot`, does not work: the accepted copy never had the snapshot, and its unit is not incomplete.
 
-**Tests.** `TestWithNoSnapshotNamedAnArchiveHasTheVolumesData`, `TestARepeatedCallArchivesTheSnapshotThatItTook`, `TestASnapshotThatIsLostIsNotArchived`.
+**Tests.** `TestWithNoSnapshotNamedAnArchiveHasTheVolumesData`, `TestARepeatedCallArchivesTheSnapshotThatItTook`, `TestASnapshotThatIsLostIsNotArchived`, `TestAnArchiveFailsIfItsSnapshotIsLostMeanwhile`.

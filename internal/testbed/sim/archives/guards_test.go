@@ -73,23 +73,44 @@ func TestARepeatedCallArchivesTheSnapshotThatItTook(t *testing.T) {
 	})
 }
 
+// loseSnapshot takes the snapshot monday while one copy is away, and accepts that copy once meanwhile has run.
+func (f *film) loseSnapshot(meanwhile func()) {
+	f.Set("deputy-log", "off") // or no loss could be accepted
+	f.kill(f.B)
+	c := f.Connect("w1", "g1")
+	f.Must(c.Write(f.image[:block], 0))
+	c.Disconnect(f.Context())
+	_, err := f.Admin().CreateSnapshot(f.Context(), admin.NewSnapshot{Volume: "v", Name: "monday"})
+	f.Must(err)
+	meanwhile()
+	f.kill(f.A)
+	f.start(f.B)
+	time.Sleep(5 * time.Second)
+	f.AcceptLoss(f.B)
+	f.ChangeDisk(f.A, nil)
+	time.Sleep(15 * time.Second)
+}
+
+var monday = admin.NewArchive{Volume: "v", Snapshot: "monday", KeepCopies: true}
+
 func TestASnapshotThatIsLostIsNotArchived(t *testing.T) {
 	tell(t, tight, small, func(f *film) {
-		f.Set("deputy-log", "off") // or no loss could be accepted
-		f.kill(f.B)
-		c := f.Connect("w1", "g1")
-		f.Must(c.Write(f.image[:block], 0))
-		c.Disconnect(f.Context())
-		_, err := f.Admin().CreateSnapshot(f.Context(), admin.NewSnapshot{Volume: "v", Name: "monday"})
-		f.Must(err)
-		f.kill(f.A)
-		f.start(f.B)
-		time.Sleep(5 * time.Second)
-		f.AcceptLoss(f.B)
-		f.ChangeDisk(f.A, nil)
-		time.Sleep(15 * time.Second)
-		_, err = f.Admin().CreateArchive(f.Context(), admin.NewArchive{Volume: "v", Snapshot: "monday", KeepCopies: true})
+		f.loseSnapshot(func() {})
+		_, err := f.Admin().CreateArchive(f.Context(), monday)
 		f.ExpectRefusal(err, "v@monday is lost")
+	})
+}
+
+func TestAnArchiveFailsIfItsSnapshotIsLostMeanwhile(t *testing.T) {
+	tell(t, sim.Shape{Managers: 3, Racks: 4, Servers: 12, Gateways: 2}, small, func(f *film) {
+		f.loseSnapshot(func() {
+			time.Sleep(5 * time.Second) // so that no shard is planned for the absent server
+			f.PauseMoves(true)
+			_, err := f.Admin().CreateArchive(f.Context(), monday)
+			f.Must(err)
+		})
+		f.PauseMoves(false)
+		f.Await("the archive to fail", func() bool { return f.listed().State == admin.ArchiveFailed })
 	})
 }
 
