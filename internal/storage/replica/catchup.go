@@ -68,11 +68,9 @@ func (p *primary) mayCatchUp(id cluster.NodeID) bool {
 
 // openToCatchUp starts a learner's session, in which it keeps its head. The answer goes to beginCatchUp.
 func (l *Learner) openToCatchUp() {
-	l.replays, l.keepsHead = true, l.p.awaitsEntry()
+	l.replays = true
 	open := l.p.open(l.f)
-	if open.Msg.CatchUp = true; !l.keepsHead {
-		open.Msg.Inherited = new(l.p.inheritedMark)
-	}
+	open.Msg.CatchUp = true
 	l.p.out.push(open)
 }
 
@@ -81,10 +79,7 @@ func (l *Learner) beginCatchUp(code wire.Code, reply *wire.Opened, newer bool) {
 	p, f := l.p, l.f
 	missed, found := p.local.missedBy(wire.Receipt{Head: reply.Head, Since: reply.Since, Tag: reply.Salt})
 	if code != wire.OK || !reply.Trusted || !found {
-		if mayMendLater := l.keepsHead && code == wire.OK && reply.Trusted; mayMendLater {
-			p.fillAt = p.now.Add(reopenSoon)
-			p.wantTick()
-		} else if !newer && code != wire.Fenced {
+		if !newer && code != wire.Fenced {
 			p.local.tail.giveUp(f.id)
 		}
 		p.drop(f)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -28,8 +27,6 @@ type deputyState struct {
 	// enteredAt is an op by which the head had reached that epoch. levelAt is the last that the first
 	// session's replay covered, and until then is never reached: a write that is repeated has no op of its own.
 	enteredAt, levelAt opNumber
-	// refillAt is the last op that had been ordered when the dropped copy's refill became due, or zero.
-	refillAt opNumber
 	// mayBeRelieved is set while the dropped copy is not known to have stayed stale in a lost end of the log.
 	mayBeRelieved bool
 	// unfit is set once the deputy can take no more changes.
@@ -139,12 +136,6 @@ func (p *primary) bringLevel(f *follower, end wire.Receipt) bool {
 		f.acked = p.local.submitted
 	}
 	f.sendTerm(p.since, p.local.submitted)
-	if mayHaveGivenRelief := p.alone && f.openedIn > f.deputy.named; mayHaveGivenRelief { // see surplus.go
-		if !p.enterEpoch() {
-			return false
-		}
-		f.deputy.enteredAt = p.lastOrdered
-	}
 	if f.confirmed < p.lastRead {
 		f.confirm(p.lastRead)
 	}
@@ -163,25 +154,10 @@ func (p *primary) awaitsEntry() bool {
 	return f != nil && f.acked < max(f.deputy.enteredAt, f.deputy.levelAt)
 }
 
-// mayRefill reports whether a copy may be made to give up its head. The one that may relieve gets a head back only from
-// the deputy's log. So it waits until the log has all that was ordered when it became due, which shows that this primary can write.
-func (p *primary) mayRefill(id cluster.NodeID) bool {
-	f := p.deputy()
-	if f == nil || !p.rec.MayRelieve(id) || p.isUnfit(f) {
-		return true
-	}
-	d := f.deputy
-	if d.refillAt = cmp.Or(d.refillAt, p.lastOrdered); p.awaitsEntry() || f.acked < d.refillAt {
-		return false
-	}
-	d.refillAt = 0
-	return true
-}
-
 // isUnfit reports whether the deputy will take no more changes, or they would be of no use.
 func (p *primary) isUnfit(deputy *follower) bool {
 	node := p.Host.Node(deputy.id)
-	dropped := p.Host.Node(p.rec.Secondary)
+	dropped := p.Host.Node(p.rec.lastDropped())
 	isUseless := dropped.Diskless && !dropped.Failed // it was declared lost, so no copy could take the log
 	return deputy.deputy.unfit || node.Joined > p.rec.Deputy.Joined || node.Removed || p.rec.Deputy.GivenUp || isUseless
 }

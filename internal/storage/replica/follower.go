@@ -88,9 +88,6 @@ func (f *follower) send(msg *wire.Apply, data buf.Buf, op opNumber, waiter any) 
 	change := unacked{index: f.sent, size: len(data.B), op: op, waiter: waiter}
 	if f.learner != nil {
 		change.sentAt = f.learner.clock
-		if !f.required && f.learner.mayMend {
-			msg.SetReached(f.learner.p.local.head.Seq)
-		}
 	}
 	f.unacked.Push(change)
 	f.backlog += len(data.B)

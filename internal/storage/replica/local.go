@@ -26,8 +26,6 @@ type local struct {
 	agreed             agreement
 	salts              salts
 	hedges             hedges
-	// origin is nil unless the copy may mend itself. See mend.go.
-	origin *origin
 	// previous is the copy's mark before the last change.
 	previous wire.Receipt
 	// logsChanges is whether the store has a ChangeLog, once it has finished those ops.
@@ -75,7 +73,8 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 	advances := setsHead && !replacesTerms && op.Head.Compare(l.head) > 0
 	if advances {
 		// A term is stored with its first write, so no write is without its term.
-		term := cluster.Term{Since: l.writingTerm, Inherited: l.head, Wrote: changesData(op), Unbroken: l.tookLast}
+		wrote := op.Length > 0 || len(op.Data.B) > 0 || op.Layers != nil || op.Kind == store.Relink
+		term := cluster.Term{Since: l.writingTerm, Inherited: l.head, Wrote: wrote, Unbroken: l.tookLast}
 		if terms := l.terms.With(term); terms != nil {
 			op.Terms = new(terms)
 		}
@@ -124,10 +123,6 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 	}
 	l.writers = table
 	return wire.OK
-}
-
-func changesData(op *store.Op) bool {
-	return op.Length > 0 || len(op.Data.B) > 0 || op.Layers != nil || op.Kind == store.Relink
 }
 
 // barrier has something done once all ops so far are durable.

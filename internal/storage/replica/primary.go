@@ -22,8 +22,6 @@ type term struct {
 	latest cluster.Epoch
 	// inherited is the head when the term began, and acknowledged that of the last write, cut or rollback that was committed.
 	inherited, acknowledged cluster.Head
-	// inheritedMark is the copy's mark at inherited.
-	inheritedMark wire.Receipt
 	// offered is the highest head whose receipt has gone to a quorum, which comes before its write is acknowledged.
 	offered cluster.Head
 }
@@ -84,7 +82,7 @@ type primary struct {
 func (p *primary) begin() {
 	p.leading, p.ready = true, p.local.submitted
 	p.since, p.inherited = max(p.Joined, p.rec.Epoch), p.local.head
-	p.latest, p.naming, p.inheritedMark = p.since, naming{}, p.local.mark()
+	p.latest, p.naming = p.since, naming{}
 	p.local.writingTerm, p.lastShown = p.since, p.local.head
 }
 

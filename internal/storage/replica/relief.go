@@ -15,7 +15,7 @@ import (
 // # Why a copy that relieves has every acknowledged write
 //
 // It applies a change only if its own mark is the one that the change follows: head, term and salt. So it stays a prefix of the
-// primary's history, as in a catch-up (catchup.go), and any other copy must first mend itself (mend.go). Once the deputy has shut the primary
+// primary's history, as in a catch-up (catchup.go). The gate (gate.go) and the way of its return (return.go) keep it one. Once the deputy has shut the primary
 // out, the log's end is final in this epoch. The copy is whole if it has reached that end. It is also whole if it is
 // trusted and the log has no change from the epoch that named the deputy, since the primary has then answered nothing.
 //
@@ -60,8 +60,6 @@ type relief struct {
 	receiver *receiver
 
 	state taking
-	// mending is nil unless one is under way.
-	mending *mending
 	// asking is set while the answer to the last attempt is awaited.
 	asking  bool
 	attempt int
@@ -75,7 +73,7 @@ type relief struct {
 
 // forget runs when the copy takes a newer record, or a session.
 func (t *relief) forget() {
-	t.state, t.mending, t.asking, t.notBefore = behindLog, nil, false, time.Time{}
+	t.state, t.asking, t.notBefore = behindLog, false, time.Time{}
 	if !t.rec.MayRelieve(t.Self) {
 		t.pause = 0
 	} else if t.shut {
@@ -86,14 +84,9 @@ func (t *relief) forget() {
 }
 
 // takeToRelieve runs at each step while there is cause to relieve the primary. It reports whether the log may be asked.
-// mayBeHiccup says that the primary may well be back in a moment.
-func (t *relief) takeToRelieve(mayBeHiccup bool) bool {
-	mayBeHalfFilled := t.mayBeHalfFilled()
-	if o := t.local.origin; mayBeHalfFilled && t.mending == nil && o != nil && (!mayBeHiccup || o.refillIsBrief()) {
-		t.beginMending()
-	}
+func (t *relief) takeToRelieve() bool {
 	switch {
-	case mayBeHalfFilled && t.mending == nil:
+	case t.mayBeHalfFilled():
 	case t.state == behindLog:
 		t.ask(false)
 	case t.state == levelWithLog && t.restarted && !t.rec.Deputy.PrimaryGivenUp:
@@ -102,7 +95,7 @@ func (t *relief) takeToRelieve(mayBeHiccup bool) bool {
 	case t.state == levelWithLog:
 		t.ask(true)
 	case t.state == whole:
-		return t.stored() && !t.surplusIsFenced()
+		return t.stored()
 	}
 	return false
 }
@@ -125,18 +118,10 @@ func (r *Replica) TakesLog() bool {
 	case !t.rec.MayRelieve(t.Self) || t.Store.Usage().Failed:
 		return false
 	case t.state == behindLog:
-		return !t.mayBeHalfFilled() || t.mending != nil || t.local.newMending() != nil
+		return !t.mayBeHalfFilled()
 	}
 	mayGrow := t.state == levelWithLog && !t.restarted // until the primary is shut out
 	return mayGrow || t.local.durable < t.local.submitted
-}
-
-// beginMending may find that the copy cannot. An answer that is on its way is from another place in the log.
-func (t *relief) beginMending() {
-	if t.mending = t.local.newMending(); t.mending != nil {
-		t.receiver.close()
-		t.asking = false
-	}
 }
 
 // takeToLead runs at each step of a primary that has yet to lead, and reports whether it may.
@@ -167,13 +152,9 @@ func (t *relief) ask(shut bool) {
 		return
 	}
 	t.receiver.close()
-	after := t.local.head
-	if t.mending != nil {
-		after = t.mending.at.Head
-	}
 	t.asking, t.attempt, t.shut = true, t.attempt+1, t.shut || shut
 	t.out.push(TakeLog{deputy.ID, wire.TakeLog{Unit: t.rec.ID, Epoch: t.rec.Epoch, Record: t.rec.Signed, Joined: t.Joined,
-		After: after, Shut: shut}, t.attempt})
+		After: t.local.head, Shut: shut}, t.attempt})
 }
 
 // LogTaken ends a TakeLog.
@@ -207,13 +188,10 @@ func (t *relief) applyAll(changes []byte) (applied int, code wire.Code) {
 		if rest, code = c.Cut(rest); code != wire.OK || !isOrdered(c.Op) {
 			return applied, wire.Corrupt
 		}
-		if t.mending != nil {
-			code = t.mend(&c)
-		} else if sameMark(c.Before, t.local.mark()) {
-			code = t.apply(&c)
-		} else {
+		if !sameMark(c.Before, t.local.mark()) {
 			break
 		}
+		code = t.apply(&c)
 	}
 	if applied > 0 {
 		_ = t.local.barrier(then{out: WantStep{}}) // if refused, a tick does as well
@@ -221,36 +199,11 @@ func (t *relief) applyAll(changes []byte) (applied int, code wire.Code) {
 	return applied, code
 }
 
-// changeOf copies the data, so that the tail does not keep a whole page for one change.
-func (t *relief) changeOf(logged *wire.LoggedChange) Change {
+// apply copies the data, so that the tail does not keep a whole page for one change.
+func (t *relief) apply(logged *wire.LoggedChange) wire.Code {
 	c := Change{Apply: logged.Apply, Data: buf.Get(len(logged.Data))}
 	copy(c.Data.B, logged.Data)
 	t.out.release(c.Data)
-	return c
-}
-
-// mend gives the mending a change.
-func (t *relief) mend(logged *wire.LoggedChange) wire.Code {
-	m := t.mending
-	if !m.begun {
-		if code := m.seek(logged); !m.begun {
-			return code
-		}
-		t.trust.trusted = false
-	}
-	var op store.Op
-	code := t.receiver.toOp(new(t.changeOf(logged)), &op)
-	if code == wire.OK {
-		code = m.redo(logged, &op)
-	}
-	if code == wire.OK && m.isCovered() {
-		code, t.mending = m.end(), nil
-	}
-	return code
-}
-
-func (t *relief) apply(logged *wire.LoggedChange) wire.Code {
-	c := t.changeOf(logged)
 	var op store.Op
 	before := t.local.head
 	t.local.writingTerm, t.local.tookLast = logged.Term, false // writes were acknowledged without this copy
@@ -268,19 +221,9 @@ func (t *relief) apply(logged *wire.LoggedChange) wire.Code {
 // weigh takes what the deputy has said of its log, once the page's changes have been applied.
 func (t *relief) weigh(page wire.LogPage, shut, advanced bool) {
 	t.restarted = page.Joined != t.rec.Deputy.Joined
-	mayRepeat := t.lacksOnlyRepeats(page)
-	if mayRepeat && shut {
-		t.repeatSurplus()
-	}
 	answered := page.End.Head.Epoch >= t.rec.Deputy.Named // the primary may have
 	hasAll := answered && t.local.includes(page.End) || !answered && t.trust.trusted && !t.restarted
-	level := hasAll && !page.InDoubt && t.mending == nil || mayRepeat && !shut
-	mayHaveForked := !hasAll && !advanced && answered && !t.isPrimary() && t.mending == nil && t.local.tail.changes.Len() > 0
-	if mayHaveForked && t.receiver.caughtUpIn != t.rec.Epoch {
-		t.local.noteOrigin()
-		t.beginMending()
-		advanced = t.mending != nil
-	}
+	level := hasAll && !page.InDoubt
 	switch {
 	case level && shut:
 		t.becomeWhole()
@@ -324,11 +267,7 @@ func (t *trust) awaitsDeputy() bool {
 func (v *failover) watchToRelieve() {
 	id := v.rec.Primary
 	quick, slow := v.causesToRelieve(id)
-	if quick == 0 && slow == 0 || v.ails() {
-		return
-	}
-	mayBeHiccup := (slow == 0 || slow == wire.Unreachable) && !v.Host.Node(id).Down && !v.Host.Peer(id).Gone()
-	if !v.relief.takeToRelieve(mayBeHiccup) {
+	if quick == 0 && slow == 0 || v.ails() || !v.relief.takeToRelieve() {
 		return
 	}
 	for _, cause := range []wire.Cause{quick, slow} {

@@ -76,7 +76,6 @@ func (r *Replica) Adopt(now time.Time, rec *Record) {
 		old := r.env.rec
 		r.env.rec, r.env.now = rec, now
 		r.local.awaitDropped(old)
-		r.local.reviewOrigin()
 		r.trust.behind = nil
 		r.failover.forget(old)
 		r.relief.forget()

@@ -66,8 +66,6 @@ type tailChange struct {
 	term   cluster.Epoch
 	msg    wire.Apply
 	data   buf.Buf
-	// repeated is set if this copy made the change for itself. See surplus.go.
-	repeated bool
 }
 
 func (c *tailChange) weight() int { return cap(c.data.B) + tailOverhead }
@@ -79,13 +77,9 @@ func (l *local) remember(before cluster.Head, msg *wire.Apply, data buf.Buf) {
 		t.keep(0)
 		return
 	}
+	c := tailChange{l.previous, l.writingTerm, *msg, data.Retain()}
+	c.msg.Detail = slices.Clone(msg.Detail)
 	t.mustEndAt(before)
-	t.add(tailChange{before: l.previous, term: l.writingTerm, msg: *msg, data: data})
-}
-
-func (t *tail) add(c tailChange) {
-	msg := &c.msg
-	c.data, msg.Detail = c.data.Retain(), slices.Clone(msg.Detail)
 	t.changes.Push(c)
 	t.bytes, t.idle = t.bytes+c.weight(), false
 	t.trim(msg)
@@ -216,7 +210,7 @@ func (r *Replica) Sweep() {
 	var settled bool
 	switch {
 	case len(t.awaited) > 0:
-	case t.rec.MayRelieve(t.Self) && following == nil: // it may have forked: see mend.go
+	case t.rec.MayRelieve(t.Self) && following == nil: // the next deputy's log would begin with it
 	case !t.rec.Current(t.Self) && following == nil || !t.rec.MayDropQuickly():
 		settled = true
 	case p.leading:
