@@ -1,5 +1,7 @@
 # A wrong drop onto a primary that cannot write
 
+This was built, and then [replaced](never-fork.md) before any release had it. Commit e2fa41f6 has the code.
+
 **The problem.** In about one run of ten, `mend-flapping-copies-obey-p5` left a unit unserved for 60 s. The secondary s2 had just begun to lose all packets over 1,400 bytes.
 It had the healthy primary s1 dropped for a missed ping, and was then marked down itself. s1 never relieved it.
 

@@ -1,5 +1,7 @@
 # A copy that has forked mends itself from the log
 
+This was built, and then [replaced](never-fork.md) before any release had it. Commit e2fa41f6 has the code.
+
 **The problem.** A dropped copy could take [its deputy's log](the-deputy.md) only if it was a prefix of it. Two common cases were not:
 
 - A primary that freezes may have ordered writes that it never sent, or order more as it wakes. In the simulator that was one pause in six. If its successor then paused, the unit waited for the whole of that pause. `TestAPauseDuringAHiccupOfTwoCopiesIsBrief` had been narrowed to avoid this.

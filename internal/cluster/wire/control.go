@@ -183,6 +183,8 @@ type CopyProgress struct {
 	PerChunk int64 `cbor:",omitempty"`
 	// Compared is set once every difference has been found, so that Left is all there is.
 	Compared bool `cbor:",omitempty"`
+	// FromLog, from level 9, means that the copy takes its deputy's log. Each change then counts as a chunk.
+	FromLog bool `cbor:",omitempty"`
 	// Stopped means that the last attempt has failed, and that this is what it left.
 	Stopped bool `cbor:",omitempty"`
 }

@@ -61,6 +61,15 @@ func (a *agreement) startAt(head cluster.Head) {
 	}
 }
 
+// backTo forgets the changes after a head. None of those is agreed.
+func (a *agreement) backTo(head cluster.Head) {
+	for range a.unagreed.Len() {
+		if c := a.unagreed.Pop(); c.head.Compare(head) <= 0 {
+			a.unagreed.Push(c)
+		}
+	}
+}
+
 // reach takes a head that is agreed. One that is not of this copy's history says nothing.
 func (a *agreement) reach(head cluster.Head) {
 	at := slices.IndexFunc(a.unagreed.All(), func(c unagreedChange) bool { return c.head == head })

@@ -23,13 +23,10 @@ import (
 //   - A term gives each head to one change, and follows one history. So equal heads that were reached in one term mean equal
 //     copies. That is stricter than Terms.MayLack, which excuses changes that nobody was told of. Those must not stay either.
 //   - Only a process that is reverted with its memory gives out a head twice in a term. The salts then differ.
-//   - The copy must be trusted. One that has restarted may be on an old disk, or ahead (returned.go), or half filled.
-//   - An accepted loss or a rollback replaces the history, so no catch-up crosses one.
+//   - The copy must be trusted, unless it may relieve (return.go). One with no head may otherwise be half filled.
+//   - An accepted loss replaces the history, so no catch-up crosses one.
 //
 // Which copies are awaited, and for how long, only decides who is refilled. journal/design/catch-up-from-the-tail.md has the choices.
-
-// catchUpLevel is the first at which a stale copy may be asked to keep its head.
-const catchUpLevel cluster.Level = 8
 
 // mark returns what tells the copy's history, up to its head, from any other.
 func (l *local) mark() wire.Receipt {
@@ -41,9 +38,10 @@ func sameMark(a, b wire.Receipt) bool {
 	return a.Head == b.Head && a.Since == b.Since && (a.Tag == b.Tag || a.Tag == 0 || b.Tag == 0)
 }
 
-// missedBy returns the changes that make a trusted copy with some mark equal to this one, if the tail has them all.
+// missedBy returns the changes that make a copy with some mark equal to this one, if the tail has them all.
 func (l *local) missedBy(mark wire.Receipt) (missed []tailChange, found bool) {
-	if mark.Head.Epoch < max(l.rec.Accepted, l.rec.Rollback.Epoch) {
+	refillIsCheaper := mark.Head.Epoch < l.rec.Rollback.Epoch && !l.rec.HasDeputy()
+	if mark.Head.Epoch < l.rec.Accepted || refillIsCheaper {
 		return nil, false
 	}
 	return l.changesAfter(mark)
@@ -59,8 +57,11 @@ func (l *local) changesAfter(mark wire.Receipt) (missed []tailChange, found bool
 	return missed, missed != nil && sameMark(mark, missed[0].before)
 }
 
-// mayCatchUp reports whether a stale copy is worth asking for its mark. One that has restarted is not trusted.
+// mayCatchUp reports whether a stale copy is worth asking for its mark.
 func (p *primary) mayCatchUp(id cluster.NodeID) bool {
+	if p.returnsThroughLog(id) {
+		return !p.chase.needsRefill
+	}
 	t := &p.local.tail
 	i := slices.IndexFunc(t.awaited, func(a awaitedCopy) bool { return a.id == id })
 	return i >= 0 && p.Host.Node(id).Joined < t.awaited[i].dropped
@@ -70,7 +71,10 @@ func (p *primary) mayCatchUp(id cluster.NodeID) bool {
 func (l *Learner) openToCatchUp() {
 	l.replays = true
 	open := l.p.open(l.f)
-	open.Msg.CatchUp = true
+	if open.Msg.CatchUp = true; l.p.returnsThroughLog(l.f.id) {
+		l.tailFrom = new(l.p.local.tailStart().Head)
+		open.Msg.TailFrom = l.tailFrom
+	}
 	l.p.out.push(open)
 }
 
@@ -79,19 +83,26 @@ func (l *Learner) beginCatchUp(code wire.Code, reply *wire.Opened, newer bool) {
 	p, f := l.p, l.f
 	missed, found := p.local.missedBy(wire.Receipt{Head: reply.Head, Since: reply.Since, Tag: reply.Salt})
 	if code != wire.OK || !reply.Trusted || !found {
-		if !newer && code != wire.Fenced {
+		switch {
+		case newer:
+		case code == wire.Fenced: // it has asked to relieve this copy
+			p.fillAt = p.now.Add(reopenSoon)
+		case l.tailFrom != nil:
+			p.followReturn(f.id, *l.tailFrom, code, reply)
+		default:
 			p.local.tail.giveUp(f.id)
 		}
 		p.drop(f)
 		return
 	}
+	p.chase = chase{}
 	f.state, f.joined, f.lacks = streaming, reply.Joined, reply.Lacks
 	l.endComparison()
 	var bytes int
 	for _, c := range missed {
 		bytes += len(c.data.B)
 	}
-	l.sent += int64(bytes)
+	l.sent += reply.Taken + int64(bytes)
 	p.Host.NoteReplay(bytes)
 	f.replay(missed)
 	f.sendTerm(p.since, 0)
@@ -122,9 +133,5 @@ func (f *follower) replay(changes []tailChange) {
 
 // sendTerm names the term of the changes that follow. Its answer shows that the follower has the primary's ops up to op.
 func (f *follower) sendTerm(since cluster.Epoch, op opNumber) {
-	msg := wire.Apply{Op: wire.ApplyTerm, Head: cluster.Head{Epoch: since}}
-	if f.Host.Level() >= catchUpLevel {
-		msg.Version = uint64(f.joined)
-	}
-	f.send(&msg, buf.Buf{}, op, nil)
+	f.send(&wire.Apply{Op: wire.ApplyTerm, Head: cluster.Head{Epoch: since}, Version: uint64(f.joined)}, buf.Buf{}, op, nil)
 }

@@ -42,12 +42,12 @@ func (s *script) writeAfterWakes(wakes uint32) *request {
 func TestAPrimaryThatWakesOrdersNoWriteOnceItIsDeposed(t *testing.T) {
 	for wakes, wantReplay := range []bool{false, true} {
 		s := &script{t: t}
-		s.play("create 2", "write A 0 1", "cut A B log gateway", "hint B", "wait 400ms", "write B 0 2", "write B 1 3")
+		s.play("create 3", "write A 0 1", "cut A B C log gateway", "hint B", "wait 400ms", "write B 0 2", "write B 1 3")
 		q := s.writeAfterWakes(uint32(wakes))
 		s.verbose = true
 		s.play("heal", "wait 200ms")
 		replayed := strings.Contains(s.out.String(), "B replays 2 blocks")
-		if replayed != wantReplay || s.log.record.Alone() || q.Code == wire.OK {
+		if replayed != wantReplay || len(s.log.record.Stale) > 0 || q.Code == wire.OK {
 			t.Errorf("after %d wakes, replayed is %t, and the write gave %v\n%s", wakes, replayed, q.Code, &s.out)
 		}
 	}
@@ -115,7 +115,7 @@ func TestAReplayLandsOnlyOnTheHeadThatWasShown(t *testing.T) {
 
 func TestAPrimaryThatWakesGoesOnIfItIsNotDeposed(t *testing.T) {
 	s := &script{t: t}
-	s.play("create 2", "write A 0 1")
+	s.play("create 3", "write A 0 1")
 	q := s.writeAfterWakes(1)
 	if s.settle(); q.answers != 1 || q.Code != wire.OK {
 		t.Errorf("with no time passing, the write had %d answers, and gave %v", q.answers, q.Code)

@@ -35,6 +35,6 @@ func (c *comparison) compare(with cluster.NodeID, head cluster.Head, trusted boo
 
 // levelsPartner reports whether this is a primary that replays to one of two copies, if that has not restarted.
 // Such a copy may have left its session to take a deputy's log, just as the managers counted it again.
-func (e *env) levelsPartner() bool { return e.isPrimary() && e.Host.Level() >= cluster.DeputyLevel }
+func (e *env) levelsPartner() bool { return e.isPrimary() }
 
 func (c *comparison) forget() { c.mustLead, c.mustResign = false, false }

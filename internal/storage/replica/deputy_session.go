@@ -79,7 +79,7 @@ func (p *primary) keepLogOpen(f *follower) {
 		return
 	}
 	// Until the log has begun, nothing but this disk has what the term inherited.
-	if p.wantTick(); p.local.durable < p.ready {
+	if p.wantTick(); p.local.durable < p.ready && !p.local.gate.holds(p.local.durable+1) {
 		return
 	}
 	open := p.open(f)
@@ -180,7 +180,7 @@ func (l *local) claimToDrop(id cluster.NodeID, cause wire.Cause) wire.Claim {
 
 // deputyFor returns the server that could be named if a copy were dropped now, or zero.
 func (e *env) deputyFor(id cluster.NodeID) cluster.NodeID {
-	if e.rec.hasSpare() || e.Host.Level() < cluster.DeputyLevel || e.Host.Settings().DeputyLogSize() == 0 {
+	if e.rec.hasSpare() || e.Host.Settings().DeputyLogSize() == 0 {
 		return 0
 	}
 	return e.Host.Peer(id).Deputy()

@@ -197,6 +197,9 @@ func (p *process) takeLog(out replica.TakeLog) {
 			if leads && len(changes) > 0 {
 				p.w.printf("%s takes the log to lead", names[p.id])
 			}
+			if p.w.servers[out.To].refusesLogs {
+				code = wire.TimedOut
+			}
 			r.LogTaken(p.w.now, out, code, page, changes)
 		})
 }

@@ -60,9 +60,18 @@ type disk struct {
 	unmerged bool
 }
 
-func (d *disk) Submit(op store.Op) wire.Code {
+func (d *disk) Reserve(op store.Op) (store.Reservation, wire.Code) {
 	if d.usage.Spent && len(op.Data.B) > 0 {
-		return wire.NoSpace
+		return store.Reservation{}, wire.NoSpace
+	}
+	return store.Reservation{}, wire.OK
+}
+
+func (d *disk) Release(store.Reservation) {}
+
+func (d *disk) Submit(op store.Op) wire.Code {
+	if _, code := d.Reserve(op); code != wire.OK {
+		return code
 	}
 	op.Data.Retain()
 	d.pending = append(d.pending, op)

@@ -54,7 +54,9 @@
 //
 // While one of two copies is away, a deputy logs the changes, and is required in its
 // place. That copy may then take the log, and relieve the primary. It is the one stale copy
-// that the log makes a primary. See deputy.go and relief.go.
+// that the log makes a primary. See deputy.go and relief.go. It can do so at any moment,
+// since no primary stores a change before its heir has it (gate.go), and since that copy
+// returns by way of the log, and not by a refill (return.go).
 //
 // # Why a copy is never counted too early
 //

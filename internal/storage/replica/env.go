@@ -134,6 +134,9 @@ type Store interface {
 	// Output because the answer decides whether a write gets a place in the order.
 	// The caller reports each queued op to Replica.Durable, in the same order.
 	Submit(store.Op) wire.Code
+	// Reserve gives that answer for an op that is submitted later, unless its Reservation is released.
+	Reserve(store.Op) (store.Reservation, wire.Code)
+	Release(store.Reservation)
 
 	Usage() store.Usage
 	Backed(id cluster.UnitID, chunk int64) store.Mask

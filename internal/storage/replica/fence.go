@@ -93,7 +93,7 @@ func (p *primary) fateOfFenced(io *wire.IO) writers.Fate {
 func (p *primary) orderState(op store.Op, kind wire.ApplyOp, detail any) wire.Code {
 	before := p.local.head
 	op.Kind, op.Head, op.Unagreed = store.SetState, p.nextHead(), p.unagreed()
-	if code := p.local.submit(&op, then{}); code != wire.OK {
+	if code := p.submitOrdered(&op); code != wire.OK {
 		return code
 	}
 	p.lastOrdered = p.local.submitted

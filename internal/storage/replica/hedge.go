@@ -87,9 +87,7 @@ func (c *clients) finishHedge(q *Request) {
 		c.refuse(q)
 		return
 	}
-	if c.Host.Level() >= 8 {
-		q.Receipt = c.local.hedgeReceipt(q)
-	}
+	q.Receipt = c.local.hedgeReceipt(q)
 	c.answer(q, wire.OK)
 }
 

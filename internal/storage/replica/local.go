@@ -8,19 +8,28 @@ import (
 	"causeway/internal/storage/store"
 )
 
-// opNumber counts the ops that a replica has given to the store, from 1.
+// opNumber counts the ops that a replica has submitted, from 1.
 type opNumber uint64
+
+// history is what a copy's ops have set, apart from its blocks and its writers. Its parts are replaced, and never changed.
+type history struct {
+	head            cluster.Head
+	terms           cluster.Terms
+	layers          cluster.LayerTable
+	pendingReplicas cluster.PendingReplicas
+	// logsChanges is whether the store has a ChangeLog, once it has finished those ops.
+	logsChanges bool
+}
 
 // local is the state of this server's copy, and the ops on their way to its disk.
 type local struct {
 	*env
-	// head, writers, terms, layers and pending replicas include every op submitted. durableHead includes those up to durable.
-	head, durableHead  cluster.Head
+	// history and writers include every op submitted. durableHead includes those up to durable.
+	history
 	writers            writers.Table
-	terms              cluster.Terms
-	layers             cluster.LayerTable
-	pendingReplicas    cluster.PendingReplicas
+	durableHead        cluster.Head
 	submitted, durable opNumber
+	gate               gate
 	pending            fifo.Queue[pendingOp]
 	tail               tail
 	agreed             agreement
@@ -28,8 +37,6 @@ type local struct {
 	hedges             hedges
 	// previous is the copy's mark before the last change.
 	previous wire.Receipt
-	// logsChanges is whether the store has a ChangeLog, once it has finished those ops.
-	logsChanges bool
 	// writingTerm is the term whose writes the copy takes, as primary or follower.
 	writingTerm cluster.Epoch
 	// tookLast is set if this process took the write at head, and did not find it on the disk or get it in a catch-up point.
@@ -57,7 +64,10 @@ type then struct {
 }
 
 // submit gives an op to the store. If the disk fails, the op never becomes durable, and the unit stalls.
-func (l *local) submit(op *store.Op, after then) wire.Code {
+func (l *local) submit(op *store.Op, after then) wire.Code { return l.submitOrGate(op, after, false) }
+
+// submitOrGate is submit for an op that may first have to reach the primary's heirs. See gate.go.
+func (l *local) submitOrGate(op *store.Op, after then, awaitsHeirs bool) wire.Code {
 	if l.rec.Incomplete {
 		if code := l.makePresent(op); code != wire.OK {
 			return code
@@ -80,7 +90,7 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 		}
 		l.recordLoss(op)
 	}
-	if code := l.Store.Submit(*op); code != wire.OK {
+	if code := l.toStore(op, awaitsHeirs); code != wire.OK {
 		return code
 	}
 	l.submitted++
@@ -95,6 +105,7 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 	}
 	if replacesTerms {
 		l.tail.keep(0)
+		l.gate.takenBack = nil
 	}
 	l.tookLast = advances || l.tookLast && !replacesTerms
 	if setsHead {

@@ -12,7 +12,7 @@ func TestMarksTellHistoriesApart(t *testing.T) {
 	// markAfter gives the mark of a copy that took changes with some versions. Zero is a fence.
 	markAfter := func(term cluster.Epoch, versions ...store.Version) wire.Receipt {
 		head := cluster.Head{Epoch: 2, Seq: 9}
-		l := local{head: head, terms: cluster.Terms{{Since: term}}, salts: saltsOf(head, versions)}
+		l := local{history: history{head: head, terms: cluster.Terms{{Since: term}}}, salts: saltsOf(head, versions)}
 		return l.mark()
 	}
 	for name, c := range map[string]struct {

@@ -60,15 +60,17 @@ type primary struct {
 	// lag is that of its own disk.
 	lag lag
 
-	ready       opNumber // nothing is served until this op is durable
-	lastOrdered opNumber // the newest write or fence
-	lastRead    ReadNumber
+	ready        opNumber // nothing is served until this op is durable
+	lastOrdered  opNumber // the newest write or fence
+	lastRead     ReadNumber
+	gateQuestion gateQuestion
 	// lastShown is the head after the last op that may change a read.
 	lastShown cluster.Head
 	// fenced is the writer table's horizon as every required copy has it on disk.
 	fenced cluster.Generation
 
 	fillAt time.Time // no learner starts before this
+	chase  chase
 	// refillPause is the last such pause since every copy was current.
 	refillPause time.Duration
 	// outran is the move's target, once writers have outrun it.
@@ -87,6 +89,8 @@ func (p *primary) begin() {
 }
 
 func (p *primary) end() {
+	p.emptyGate()
+	p.chase = chase{}
 	p.leading, p.complete, p.alone, p.stalled, p.lag = false, false, false, false, lag{}
 	for len(p.followers) > 0 {
 		p.drop(p.followers[0])
@@ -182,7 +186,7 @@ func (p *primary) enterEpoch() bool {
 
 // retryNow ends the pauses that follow failures.
 func (p *primary) retryNow() {
-	p.fillAt = time.Time{}
+	p.fillAt, p.chase = time.Time{}, chase{}
 	for _, f := range p.followers {
 		if f.learner == nil {
 			f.openAt = time.Time{}
@@ -235,7 +239,7 @@ func (p *primary) nextHead() cluster.Head {
 func (p *primary) order(op *store.Op) wire.Code {
 	before := p.local.head
 	op.Head, op.Version, op.Unagreed = p.nextHead(), p.Host.NewVersion(), p.unagreed()
-	if code := p.local.submit(op, then{}); code != wire.OK {
+	if code := p.submitOrdered(op); code != wire.OK {
 		return code
 	}
 	p.lastOrdered, p.lastShown = p.local.submitted, op.Head

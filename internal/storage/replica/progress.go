@@ -23,12 +23,17 @@ func (l *Learner) leaveWord() {
 	if !l.compared || l.f.required {
 		return
 	}
-	if l.p.lastWords == nil {
-		l.p.lastWords = map[cluster.NodeID]wire.CopyProgress{}
-	}
 	word := l.progress()
 	word.Stopped = true
-	l.p.lastWords[l.f.id] = word
+	l.p.leaveWord(word)
+}
+
+// leaveWord reports a copy's progress until a session has compared it.
+func (p *primary) leaveWord(word wire.CopyProgress) {
+	if p.lastWords == nil {
+		p.lastWords = map[cluster.NodeID]wire.CopyProgress{}
+	}
+	p.lastWords[word.To] = word
 }
 
 // reportCopies lists each learner once, and says whether there was any.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -30,6 +32,10 @@ import (
 type TakeLog struct {
 	To  cluster.NodeID
 	Msg wire.TakeLog
+	// Returning is set if the primary works, so that no client waits for the page.
+	Returning bool
+	// Unpaid is then the size of the last page, which counts as a resync's bytes do. The caller may wait for that, and ask AwaitsPage.
+	Unpaid int
 	// attempt tells the answer to this request from those to earlier ones.
 	attempt int
 }
@@ -69,11 +75,30 @@ type relief struct {
 	shut      bool
 	pause     time.Duration
 	notBefore time.Time
+	// returning is set once the copy has put off a session. See return.go.
+	returning bool
+	// askedToReturn is the purpose of the last attempt. Those have brought so many bytes, of which the last page's are unpaid.
+	askedToReturn bool
+	taken         int64
+	unpaid        int
+	// Every attempt from failingSince until failedAt has failed.
+	failingSince, failedAt time.Time
 }
+
+// purpose is why the log is asked for.
+type purpose uint8
+
+const (
+	toLead purpose = iota
+	// toShut also has the deputy shut the primary out.
+	toShut
+	toReturn
+)
 
 // forget runs when the copy takes a newer record, or a session.
 func (t *relief) forget() {
 	t.state, t.asking, t.notBefore = behindLog, false, time.Time{}
+	t.returning, t.failingSince, t.taken, t.unpaid = false, time.Time{}, 0, 0
 	if !t.rec.MayRelieve(t.Self) {
 		t.pause = 0
 	} else if t.shut {
@@ -88,12 +113,12 @@ func (t *relief) takeToRelieve() bool {
 	switch {
 	case t.mayBeHalfFilled():
 	case t.state == behindLog:
-		t.ask(false)
+		t.ask(toLead)
 	case t.state == levelWithLog && t.restarted && !t.rec.Deputy.PrimaryGivenUp:
 	case t.state == levelWithLog && !t.Host.HearsLeader(): // with none, a primary that is shut out could not go on either
 		t.wantTick()
 	case t.state == levelWithLog:
-		t.ask(true)
+		t.ask(toShut)
 	case t.state == whole:
 		return t.stored()
 	}
@@ -130,7 +155,7 @@ func (t *relief) takeToLead() bool {
 		return true
 	}
 	if t.state == behindLog {
-		t.ask(false)
+		t.ask(toLead)
 	} else if t.stored() {
 		t.trust.metDeputy = true
 		t.trust.judge()
@@ -146,37 +171,48 @@ func (t *relief) stored() bool {
 	return t.local.durable == t.local.submitted
 }
 
-func (t *relief) ask(shut bool) {
-	deputy := t.Host.Node(t.rec.Deputy.Server)
+func (t *relief) ask(why purpose) {
+	deputy, shut := t.Host.Node(t.rec.Deputy.Server), why == toShut
+	if t.askedToReturn && why != toReturn { // that page may be waiting behind all background work
+		t.asking = false
+	}
 	if t.asking || deputy == nil || deputy.Removed || !t.due(t.notBefore) || !shut && !t.stored() {
 		return
 	}
 	t.receiver.close()
 	t.asking, t.attempt, t.shut = true, t.attempt+1, t.shut || shut
+	t.askedToReturn = why == toReturn
 	t.out.push(TakeLog{deputy.ID, wire.TakeLog{Unit: t.rec.ID, Epoch: t.rec.Epoch, Record: t.rec.Signed, Joined: t.Joined,
-		After: t.local.head, Shut: shut}, t.attempt})
+		After: t.local.head, Shut: shut}, why == toReturn, t.unpaid, t.attempt})
+}
+
+// AwaitsPage reports whether the answer to a TakeLog is still of use.
+func (r *Replica) AwaitsPage(asked TakeLog) bool {
+	t := &r.relief
+	return t.asking && asked.attempt == t.attempt && !t.dropped
 }
 
 // LogTaken ends a TakeLog.
 func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wire.LogPage, changes []byte) {
 	t := &r.relief
-	if !t.asking || asked.attempt != t.attempt || t.dropped {
+	if !r.AwaitsPage(asked) {
 		return
 	}
-	t.asking = false
+	t.asking, t.taken, t.unpaid = false, t.taken+int64(len(changes)), len(changes)
 	var applied int
 	if code == wire.OK {
 		applied, code = t.applyAll(changes)
 	}
 	switch code {
 	case wire.OK:
+		t.failingSince = time.Time{}
 		t.weigh(page, asked.Msg.Shut, applied > 0)
 	case wire.Corrupt:
 		t.state = apartFromLog
 	case wire.Busy:
 		t.notBefore = now.Add(reopenSoon)
 	default:
-		t.notBefore = now.Add(reopenLater)
+		t.notBefore, t.failingSince, t.failedAt = now.Add(reopenLater), cmp.Or(t.failingSince, now), now
 	}
 	r.Step(now)
 }
@@ -191,7 +227,7 @@ func (t *relief) applyAll(changes []byte) (applied int, code wire.Code) {
 		if !sameMark(c.Before, t.local.mark()) {
 			break
 		}
-		code = t.apply(&c)
+		code = t.apply(&c, false)
 	}
 	if applied > 0 {
 		_ = t.local.barrier(then{out: WantStep{}}) // if refused, a tick does as well
@@ -200,7 +236,7 @@ func (t *relief) applyAll(changes []byte) (applied int, code wire.Code) {
 }
 
 // apply copies the data, so that the tail does not keep a whole page for one change.
-func (t *relief) apply(logged *wire.LoggedChange) wire.Code {
+func (t *relief) apply(logged *wire.LoggedChange, awaitsHeirs bool) wire.Code {
 	c := Change{Apply: logged.Apply, Data: buf.Get(len(logged.Data))}
 	copy(c.Data.B, logged.Data)
 	t.out.release(c.Data)
@@ -209,7 +245,7 @@ func (t *relief) apply(logged *wire.LoggedChange) wire.Code {
 	t.local.writingTerm, t.local.tookLast = logged.Term, false // writes were acknowledged without this copy
 	code := t.receiver.toOp(&c, &op)
 	if code == wire.OK {
-		code = t.local.submit(&op, then{})
+		code = t.local.submitOrGate(&op, then{}, awaitsHeirs)
 	}
 	if code == wire.OK {
 		t.local.remember(before, &c.Apply, c.Data)
@@ -248,9 +284,15 @@ func (t *relief) becomeWhole() {
 }
 
 // includes reports whether the copy's history has passed through a mark. One term follows one history.
+// A catch-up can carry a copy beyond the log's end, and into a later epoch or term of the same primary.
 func (l *local) includes(mark wire.Receipt) bool {
-	own := l.mark()
-	return sameMark(own, mark) || own.Since == mark.Since && own.Head.Compare(mark.Head) > 0 && !l.salts.contradict(mark)
+	own, reached := l.mark(), l.head
+	if later := l.terms.After(mark.Since); len(later) > 0 {
+		reached = later[0].Inherited
+	}
+	isOwnTerm := func(t cluster.Term) bool { return t.Since == mark.Since }
+	hadTerm := own.Since == mark.Since || own.Since > mark.Since && (mark.Since == mark.Head.Epoch || slices.ContainsFunc(l.terms, isOwnTerm))
+	return sameMark(own, mark) || hadTerm && own.Head.Compare(mark.Head) > 0 && reached.Compare(mark.Head) >= 0 && !l.salts.contradict(mark)
 }
 
 // awaitsDeputy reports whether a primary that has restarted has yet to hear from its deputy.
@@ -267,7 +309,11 @@ func (t *trust) awaitsDeputy() bool {
 func (v *failover) watchToRelieve() {
 	id := v.rec.Primary
 	quick, slow := v.causesToRelieve(id)
-	if quick == 0 && slow == 0 || v.ails() || !v.relief.takeToRelieve() {
+	if quick == 0 && slow == 0 {
+		v.relief.takeToReturn()
+		return
+	}
+	if v.ails() || !v.relief.takeToRelieve() {
 		return
 	}
 	for _, cause := range []wire.Cause{quick, slow} {

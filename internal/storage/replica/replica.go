@@ -75,6 +75,9 @@ func (r *Replica) Adopt(now time.Time, rec *Record) {
 		// The suspicions and pauses were all about the old record.
 		old := r.env.rec
 		r.env.rec, r.env.now = rec, now
+		if rec.stale(r.env.Self) && r.primary.leading { // before any rule sees a head that the gate will take back
+			r.clients.stopLeading()
+		}
 		r.local.awaitDropped(old)
 		r.trust.behind = nil
 		r.failover.forget(old)
@@ -117,6 +120,7 @@ func (r *Replica) lead() {
 			return
 		}
 		r.receiver.close() // from here the old primary can get no consent
+		r.relief.resume()
 		r.primary.begin()
 		r.handoverBy = time.Time{}
 		r.weighReturned() // a trusted copy weighs only while it leads
@@ -139,6 +143,7 @@ func (r *Replica) lead() {
 
 // advance answers the requests that have every required copy's consent, and starts those that were parked.
 func (r *Replica) advance() {
+	r.primary.passGate()
 	if !r.primary.leading {
 		return
 	}

@@ -41,6 +41,13 @@ func (s *salts) add(op *store.Op) {
 	s.list, s.last = append(s.list, uint32(op.Version)), op.Head.Seq
 }
 
+// backTo forgets those after a head.
+func (s *salts) backTo(head cluster.Head) {
+	if s.last > head.Seq {
+		s.list, s.last = s.list[:len(s.list)-min(int(s.last-head.Seq), len(s.list))], head.Seq
+	}
+}
+
 // at returns zero if the salt is not known.
 func (s *salts) at(head cluster.Head) uint64 {
 	if head.Seq > s.last || s.last-head.Seq >= uint64(len(s.list)) {

@@ -234,8 +234,10 @@ func (r *run) step() {
 	}
 }
 
-func (r *run) fault() {
-	s, rec := r.anyServer(), r.log.record
+func (r *run) fault() { r.faultOf(r.anyServer(), true) }
+
+func (r *run) faultOf(s *server, mayCrash bool) {
+	rec := r.log.record
 	switch n := r.rand.IntN(20); {
 	case s.process == nil:
 		if saved := r.saved[s.id]; saved != nil && r.old == 0 && rec.Current(s.id) && !rec.Alone() {
@@ -243,7 +245,7 @@ func (r *run) fault() {
 			s.disk.content, r.old = saved.clone(), s.id
 		}
 		s.start()
-	case n < 2:
+	case n < 2 && mayCrash:
 		for range r.rand.IntN(len(s.disk.pending) + 1) {
 			s.disk.sync() // the op is durable, but nobody hears of it
 		}

@@ -11,9 +11,6 @@ import (
 // This file gathers what has been seen of another copy, and package standing judges it.
 // The server is asked only for what can matter, since some answers take its locks.
 
-// pingRaceLevel is the first at which the leader knows wire.MissedPing.
-const pingRaceLevel cluster.Level = 8
-
 // standingOf judges a current copy that this one watches.
 func (v *failover) standingOf(id cluster.NodeID) (standing.State, wire.Cause) {
 	if v.Host.Node(id) == nil || slices.Contains(v.trust.behind, id) { // causeToDrop sees to those
@@ -27,7 +24,6 @@ func (v *failover) standingOf(id cluster.NodeID) (standing.State, wire.Cause) {
 	awaited = awaited || v.expectsWrites()
 	c := standing.Counted{Spare: v.rec.hasSpare(), Behind: v.foundLate(id) || f != nil && f.lag.late && v.rec.hasSpare()}
 	if c.Silent = awaited && peer.Overdue(); c.Silent || c.Behind {
-		c.Suspect, c.LeaderRaces = peer.Suspect(), v.Host.Level() >= pingRaceLevel
 		c.DeputyAnswers = v.deputyFor(id) != 0
 	}
 	return c.Judge()
@@ -35,7 +31,7 @@ func (v *failover) standingOf(id cluster.NodeID) (standing.State, wire.Cause) {
 
 // expectsWrites reports whether a client is likely to wait soon. All such units of a pair ask together, at the first sign of
 // silence. If each waited for its own next write, each would cost the managers an entry, and its client all the steps of a drop.
-func (e *env) expectsWrites() bool { return e.Host.WrittenLately() && e.Host.Level() >= pingRaceLevel }
+func (e *env) expectsWrites() bool { return e.Host.WrittenLately() }
 
 func (e *env) patience() standing.Patience {
 	return standing.Patience{StallAfter: e.Host.Settings().StallAfter, Lag: e.Host.LagPatience()}

@@ -102,10 +102,9 @@ func (t *tail) mostAwaited() int {
 	return maxAwaitedBytes
 }
 
-// wanted reports whether another copy may come to need this one's changes. A primary that is relieved may lack the last of its deputy's.
+// wanted reports whether another copy may come to need this one's changes. One that is not current may be counted, or relieve, at any moment.
 func (t *tail) wanted() bool {
-	mayDropPartner := t.rec.Current(t.Self) && t.rec.MayDropQuickly() && t.Host.Level() >= catchUpLevel
-	return t.rec.levelsCopies() || mayDropPartner || t.rec.MayRelieve(t.Self) || len(t.awaited) > 0
+	return t.rec.levelsCopies() || t.rec.MayDropQuickly() || !t.rec.Current(t.Self) || len(t.awaited) > 0
 }
 
 // trim forgets the changes that every current or awaited copy has. It takes the newest.
@@ -147,7 +146,7 @@ func (p *primary) allAgreed() {
 // awaitDropped takes the record that a new one has just replaced.
 func (l *local) awaitDropped(old *Record) {
 	t, rec := &l.tail, l.rec
-	if !rec.Current(l.Self) || l.Host.Level() < catchUpLevel {
+	if !rec.Current(l.Self) {
 		t.awaited = nil
 		return
 	}

@@ -197,6 +197,10 @@ func (p *primary) outrunsLearners() (outruns bool) {
 	if !p.urgent() || !p.isPrimary() {
 		return false
 	}
+	if p.chase.holdsWriters(p.now, p.local.head) {
+		p.wantTick()
+		return true
+	}
 	for _, f := range p.followers {
 		switch {
 		case f.state != streaming || f.learner == nil || f.learner.falters() || f.learner.isOnTrial():

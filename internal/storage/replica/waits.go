@@ -3,7 +3,7 @@ package replica
 // Wait is what holds a request up. It is only for measuring.
 type Wait uint8
 
-// A request that needs both this disk and another copy waits for the disk first.
+// A request that could use this disk and another copy at once counts as waiting for the disk first.
 const (
 	// ForTurn is the wait of one that is parked or throttled, or behind another to the same bytes.
 	ForTurn Wait = iota
@@ -17,6 +17,8 @@ func (r *Replica) Waits(q *Request) (_ Wait, waits bool) {
 	switch {
 	case q.answered:
 		return 0, false
+	case r.local.gate.holds(q.op):
+		return ForCopies, true
 	case q.op > r.local.durable, q.unread && q.hold.blockers == 0:
 		return ForDisk, true
 	case q.op != 0, q.number != 0 && !q.unread, q.Hedged:

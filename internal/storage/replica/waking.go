@@ -2,7 +2,7 @@ package replica
 
 // A primary that was paused may have been dropped meanwhile. If it ordered the writes that it finds waiting, it would leave its
 // successor's history, and need a refill. So it first has its followers confirm their sessions, which a successor refuses.
-// Safety does not rest on this: those writes could never be acknowledged.
+// Safety does not rest on this: those writes could never be acknowledged. With two copies, the gate takes them back (gate.go).
 
 // waking is what clients keeps for that.
 type waking struct {
@@ -18,7 +18,7 @@ func (c *clients) noteWakes(q *Request) {
 		return
 	}
 	c.wakes = q.Wakes
-	if c.primary.serving() && c.Host.Level() >= catchUpLevel {
+	if c.primary.serving() && c.rec.hasSpare() {
 		c.wakeQuestion = c.primary.confirmRead()
 	}
 }

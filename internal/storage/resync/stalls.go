@@ -33,6 +33,8 @@ type copyWait struct {
 	// least is the fewest bytes that the copy has had left at the process joined, which is zero until it has been compared.
 	least  int64
 	joined cluster.Epoch
+	// fromLog is as in the report of least. A refill that follows is measured afresh.
+	fromLog bool
 }
 
 // Note takes, for each report, the copies that are behind and what they have left. It returns the longest stalls.
@@ -73,10 +75,10 @@ func (s *Stalls) measure(copies []wire.CopyProgress) map[cluster.NodeID]bool {
 	for _, c := range copies {
 		id := copyID{c.Unit, c.To}
 		w, listed := s.waits[id]
-		first := w.joined != c.Joined
+		first := w.joined != c.Joined || w.fromLog && !c.FromLog
 		if listed && c.Compared && (first || c.Left < w.least) {
 			advanced[c.To] = advanced[c.To] || !first
-			s.waits[id] = copyWait{w.idle, c.Left, c.Joined}
+			s.waits[id] = copyWait{w.idle, c.Left, c.Joined, c.FromLog}
 		}
 	}
 	return advanced

@@ -9,6 +9,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/control/member"
+	"causeway/internal/storage/replica"
 	"causeway/internal/transport/timing"
 )
 
@@ -43,6 +44,25 @@ func (s *Server) awaitTurnToAsk(spread time.Duration) {
 	ctx, cancel := context.WithTimeout(s.ctx, rand.N(spread+1))
 	defer cancel()
 	wait.Happens(ctx, s.gatewaysNeeded.done)
+}
+
+// takeLogWithinBudget has a returning copy keep to the rate that an operator has set for resyncs. A relief never waits. The unit is locked.
+func (u *unit) takeLogWithinBudget(q replica.TakeLog) {
+	s := u.s
+	if !q.Returning || q.Unpaid == 0 {
+		u.takeLog(q)
+		return
+	}
+	s.spawn(func() {
+		if _ = s.pacer.Spend(s.ctx, min(q.Unpaid, cluster.ChunkSize)); s.ctx.Err() != nil { // nothing else ends it
+			return
+		}
+		u.do(func(r *replica.Replica) {
+			if r.AwaitsPage(q) {
+				u.takeLog(q)
+			}
+		})
+	})
 }
 
 // latch is an event that happens once.

@@ -103,7 +103,7 @@ func (u *unit) perform(out replica.Output) {
 	case replica.OpenLog:
 		u.openLog(out)
 	case replica.TakeLog:
-		u.takeLog(out)
+		u.takeLogWithinBudget(out)
 	case replica.Fill:
 		u.fill(out)
 	case *replica.Send:
@@ -234,9 +234,9 @@ type unitStore struct {
 	done          func(error)
 }
 
-func (st *unitStore) Submit(op store.Op) wire.Code {
-	op.Done = st.done
-	switch err := st.Store.Submit(op); {
+// codeOfRefusal takes the store's answer to an op.
+func codeOfRefusal(err error) wire.Code {
+	switch {
 	case errors.Is(err, store.ErrNoSpace):
 		return wire.NoSpace
 	case errors.Is(err, store.ErrInvalid):
@@ -244,7 +244,19 @@ func (st *unitStore) Submit(op store.Op) wire.Code {
 	case err != nil:
 		return wire.Busy
 	}
-	st.s.watchdog.beginWrite()
+	return wire.OK
+}
+
+func (st *unitStore) Reserve(op store.Op) (store.Reservation, wire.Code) {
+	reservation, err := st.Store.Reserve(op)
+	if err == nil {
+		st.noteChange(&op)
+	}
+	return reservation, codeOfRefusal(err)
+}
+
+// noteChange takes an op as soon as the store is sure to take it.
+func (st *unitStore) noteChange(op *store.Op) {
 	if op.Head != (cluster.Head{}) && !st.s.neverPutBack {
 		*st.changedBefore = st.s.countRounds.NextRound()
 	}
@@ -253,6 +265,17 @@ func (st *unitStore) Submit(op store.Op) wire.Code {
 	}
 	if op.PendingReplicas != nil {
 		st.entry.outdated = true
+	}
+}
+
+func (st *unitStore) Submit(op store.Op) wire.Code {
+	op.Done = st.done
+	if err := st.Store.Submit(op); err != nil {
+		return codeOfRefusal(err)
+	}
+	st.s.watchdog.beginWrite()
+	if op.Reservation == (store.Reservation{}) {
+		st.noteChange(&op)
 	}
 	if op.Kind == store.Repair {
 		st.s.counts.repaired.Add(uint64(len(op.Data.B) / cluster.BlockSize))

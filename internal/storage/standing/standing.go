@@ -35,10 +35,8 @@ type Counted struct {
 	Spare, DeputyAnswers bool
 	// Behind means that it has long lacked what both other copies have, or has lost a race.
 	Behind bool
-	// Silent means that clients wait for it, and it has missed a ping. Suspect is its link's later word.
-	Silent, Suspect bool
-	// LeaderRaces means that the leader checks for itself that a copy is silent.
-	LeaderRaces bool
+	// Silent means that clients wait for it, and it has missed a ping.
+	Silent bool
 }
 
 // Judge returns the state, and for a copy that is Lagging the cause with which it may be dropped without probers.
@@ -46,10 +44,8 @@ func (c Counted) Judge() (State, wire.Cause) {
 	switch {
 	case c.Behind && (c.Spare || c.DeputyAnswers):
 		return Lagging, wire.Overdue
-	case c.Silent && c.LeaderRaces && (c.Spare || c.DeputyAnswers):
+	case c.Silent && (c.Spare || c.DeputyAnswers):
 		return Lagging, wire.MissedPing
-	case c.Silent && c.Suspect && c.Spare:
-		return Lagging, wire.Overdue
 	}
 	return Current, 0
 }

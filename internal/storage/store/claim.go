@@ -52,7 +52,21 @@ func (s *Store) Claim(id cluster.UnitID, number int64, blocks Mask) error {
 	return nil
 }
 
-// useClaim takes some blocks out of the claim of chunk c, and returns how many bytes of holes that covered. The caller holds the queue's lock.
+// claimed returns how many bytes of some holes of chunk c its claim covers.
+func (q *queue) claimed(key chunkKey, c chunk, blocks Mask) int64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.claims[key].covers(c, blocks)
+}
+
+func (had claim) covers(c chunk, blocks Mask) int64 {
+	if had.place != c.place {
+		return 0
+	}
+	return int64(had.blocks.And(blocks).Without(c.backed()).Count()) * blockSize
+}
+
+// useClaim is claimed, and takes those blocks out of the claim. The caller holds the queue's lock.
 func (q *queue) useClaim(key chunkKey, c chunk, blocks Mask) int64 {
 	had, found := q.claims[key]
 	if !found || had.place != c.place {
@@ -63,7 +77,7 @@ func (q *queue) useClaim(key chunkKey, c chunk, blocks Mask) int64 {
 	} else {
 		q.claims[key] = claim{c.place, rest}
 	}
-	return int64(had.blocks.And(blocks).Without(c.backed()).Count()) * blockSize
+	return had.covers(c, blocks)
 }
 
 func (b *blockFiles) allocate(s slot, blocks Mask) error {

@@ -183,6 +183,8 @@ type Op struct {
 	Unagreed uint32
 	// Log is for a SetState.
 	Log LogOp
+	// Reservation, unless zero, is what Reserve returned for this op.
+	Reservation Reservation
 
 	// Done, if not nil, runs once the op is durable and visible, or with
 	// ErrFailed. A unit's run in submission order. It must not block.

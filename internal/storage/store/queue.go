@@ -80,16 +80,21 @@ func (t *task) recycle() {
 }
 
 func (s *Store) enqueue(t *task) error {
-	t.slotless = t.needsNoSlot() && s.hasRuns()
 	if t.Writers != nil && s.format.Load() < fencedFormat {
 		t.Writers.Fenced = nil // so after a restart their writes' fates are unknown
 	}
-	if t.Blocks.Empty() { // before the lock, since a long range takes a while
-		t.cost = s.costOf(&t.record)
-	}
+	s.weigh(t)
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
 	return s.enqueueLocked(t)
+}
+
+// weigh finds what a task adds to the index. It runs without the queue's lock, since a long range takes a while.
+func (s *Store) weigh(t *task) {
+	t.slotless = t.needsNoSlot() && s.hasRuns()
+	if t.Blocks.Empty() {
+		t.cost = s.costOf(&t.record)
+	}
 }
 
 // touching yields, in order, the tasks that may change a chunk and are not done.
@@ -153,33 +158,17 @@ func (s *Store) admit(t *task) error {
 	}
 	var placed bool
 	var c chunk
-	// A record that outgrows the journal's own space needs more. If it waited for that, so would every op behind it.
-	if t.tableSize > maxBatch {
-		t.borrowed = int64(framedSize(t.size())) + journalSlack
-		if t.borrowed > s.space.available() {
-			return ErrNoSpace
-		}
-	}
-	if t.cost.takes > t.cost.frees {
-		copied := t.Kind == SetChunk && t.Bad.Empty() // one with Bad may precede a write that a primary has ordered
-		if !s.space.admitsEntries(t.cost, copied) {
-			return ErrNoSpace
-		}
-		t.promised, t.borrowed = t.cost.charge, t.cost.takes-t.cost.charge
-	}
+	var claimed int64
 	if !t.Blocks.Empty() {
 		c = s.index.lookup(t.Unit, t.chunk())
-		growth := int64(t.Blocks.Without(c.backed()).Count()) * blockSize
-		charge := growth
-		if c.version == 0 && t.chunk() >= layerChunks {
-			charge += blockSize
-		}
-		claimed := s.queue.useClaim(t.key(), c, t.Blocks)
-		if !s.space.admits(s.index.used(), charge, claimed, t.Kind == Write && t.Head != cluster.Head{}) {
-			return ErrNoSpace
-		}
+		claimed = s.queue.useClaim(t.key(), c, t.Blocks)
+	}
+	if !s.findSpace(t, c, claimed) && !t.Reservation.given {
+		return ErrNoSpace
+	}
+	if !t.Blocks.Empty() {
+		growth := t.growthOf(c)
 		t.staging = t.whole() && t.creates() && (growth == chunkSize || s.space.lends(chunkSize))
-		t.promised = charge
 		if t.staging {
 			t.borrowed = chunkSize - growth
 		}
@@ -201,9 +190,37 @@ func (s *Store) admit(t *task) error {
 	if t.likelySlot = t.place.slot; c.hasSlot() && !t.staging {
 		t.likelySlot = c.slot
 	}
-	s.space.promised.Add(t.promised)
+	s.space.promised.Add(t.promised - t.Reservation.bytes)
 	s.space.borrowed.Add(t.borrowed)
 	return nil
+}
+
+// findSpace sets what a task is promised and borrows, and reports whether the store has that.
+// If the task has data, c is its chunk, and claimed is the part of its growth that has its space already.
+func (s *Store) findSpace(t *task, c chunk, claimed int64) (found bool) {
+	found = true
+	// A record that outgrows the journal's own space needs more. If it waited for that, so would every op behind it.
+	if t.tableSize > maxBatch {
+		t.borrowed = int64(framedSize(t.size())) + journalSlack
+		found = t.borrowed <= s.space.available()
+	}
+	if t.cost.takes > t.cost.frees {
+		copied := t.Kind == SetChunk && t.Bad.Empty() // one with Bad may precede a write that a primary has ordered
+		found = found && s.space.admitsEntries(t.cost, copied)
+		t.promised, t.borrowed = t.cost.charge, t.cost.takes-t.cost.charge
+	}
+	if !t.Blocks.Empty() {
+		if t.promised = t.growthOf(c); c.version == 0 && t.chunk() >= layerChunks {
+			t.promised += blockSize
+		}
+		found = found && s.space.admits(s.index.used(), t.promised, claimed, t.Kind == Write && t.Head != cluster.Head{})
+	}
+	return found
+}
+
+// growthOf returns the bytes of the task's blocks that have no space in its chunk yet.
+func (t *task) growthOf(c chunk) int64 {
+	return int64(t.Blocks.Without(c.backed()).Count()) * blockSize
 }
 
 // stage writes tasks to their places, until none is waiting.

@@ -21,12 +21,26 @@ import (
 
 // TellOfASlowRejoin starts a story with the secondary stopped, and so far behind that it will need 8 s to catch up.
 func TellOfASlowRejoin(t *testing.T, script func(s *Story, c *nbdclient.Client)) {
+	tellOfASlowResync(t, false, script)
+}
+
+// TellOfASlowRefill is the same with a disk that is too old for the deputy's log.
+func TellOfASlowRefill(t *testing.T, script func(s *Story, c *nbdclient.Client)) {
+	tellOfASlowResync(t, true, script)
+}
+
+func tellOfASlowResync(t *testing.T, refill bool, script func(s *Story, c *nbdclient.Client)) {
 	Tell(t, admin.NewVolume{Size: 8 << 20, UnitSize: 8 << 20}, func(s *Story) {
 		_, err := s.Admin().Set(s.Context(), map[string]string{"copy-rate-server": "1MiB"})
 		s.Must(err)
 		c := s.Connect("w1", "g1")
+		outdate := func() {}
+		if refill {
+			outdate = s.OutdateLater(s.B, func() { s.Write(c, '0') })
+		}
 		s.Must(s.Stop(s.B, false))
 		s.Must(c.Write(make([]byte, 8<<20), 0))
+		outdate()
 		script(s, c)
 	})
 }
@@ -39,7 +53,7 @@ func (s *Story) HangLog(on bool) {
 func (s *Story) LeaveARejoinInAHungLog() {
 	s.Must(s.Start(s.B))
 	// A primary asks only a log that has just committed something, so the log works until the last chunk has been sent.
-	for i := 0; s.Copied(s.A) < 8<<20; i++ {
+	for i := 0; s.CopiedByAll() < 8<<20; i++ {
 		if i%50 == 0 {
 			s.Set("copy-rate-server", "1MiB")
 		}

@@ -27,6 +27,16 @@ func (s *Story) Deputy() string {
 	return u.Deputy
 }
 
+// OutdateLater makes a write, and returns a function that puts a stopped server's disk back to before that.
+// A later deputy's log begins too late for such a disk, so that its copy needs a refill.
+func (s *Story) OutdateLater(server string, write func()) (putBack func()) {
+	restore, err := s.CopyDisk(server)
+	s.Must(err)
+	write()
+	time.Sleep(3 * time.Second) // so that no tail has the write
+	return func() { s.Must(restore()) }
+}
+
 // AwaitRelief waits until a server has taken the first unit over, and checks that no operator had to accept a loss.
 func (s *Story) AwaitRelief(by string) {
 	s.Helper()
@@ -47,6 +57,9 @@ func (s *Story) ExpectNoWriteOnOneDisk() {
 		s.Errorf("%d writes were acknowledged on one disk", n)
 	}
 }
+
+// CopiedByAll is Copied for the servers that run. A refill counts at its sender, and a return through the log at its receiver.
+func (s *Story) CopiedByAll() int64 { return s.Total("causeway_server_copied_bytes_total") }
 
 // DeputyFiles lists the files of a server's logs.
 func (s *Story) DeputyFiles(server string) (files []string) {

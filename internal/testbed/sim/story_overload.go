@@ -69,7 +69,7 @@ func (s *Story) SlowDisks(sync time.Duration) {
 	}
 }
 
-// Copied returns what a server has sent to learners.
+// Copied returns what a server has sent to learners, and taken from deputies' logs.
 func (s *Story) Copied(server string) int64 { return s.Counted(server, "copied_bytes") }
 
 // Counted returns one of a server's counters.

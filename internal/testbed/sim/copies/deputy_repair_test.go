@@ -79,7 +79,7 @@ func TestADeputysLogRepairsBlocksWhileTheirChunkIsWritten(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		const block, cold = 4096, 16
 		c, want := s.Connect("w1", "g1"), map[int64]byte{}
-		s.Write(c, '1')
+		outdate := s.OutdateLater(s.B, func() { s.Write(c, '1') })
 		s.Must(s.Stop(s.B, true))
 		for _, b := range []byte("abc") {
 			for at := int64(0); at < cold*block; at += block {
@@ -93,6 +93,7 @@ func TestADeputysLogRepairsBlocksWhileTheirChunkIsWritten(t *testing.T) {
 		s.Rot(s.A, sim.BlockOf('c'))
 		s.Disk(s.A).DropCache()
 
+		outdate()
 		s.Must(s.Start(s.B))
 		for i := 0; i < 200 || s.Unit().Degraded; i++ {
 			at, b := int64(cold/2+i%cold)*block, byte('d'+i%20)

@@ -2,6 +2,7 @@ package copies
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"causeway/internal/base/disk"
+	"causeway/internal/control/admin"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
@@ -17,14 +19,20 @@ import (
 )
 
 // writeOnlyOn leaves a write to the first chunk's last block on one of the copies, and cuts the power of both servers and the gateway.
-func writeOnlyOn(s *sim.Story, c *nbdclient.Client, other string) {
-	s.Disk(other).HangSyncs(true)
+// A primary stores a write only after its secondary, so a secondary lacks it only if its disk then forgets it.
+func writeOnlyOn(s *sim.Story, c *nbdclient.Client, has string) {
+	forget, err := s.CopyDisk(s.B)
+	s.Must(err)
+	s.Disk(s.A).HangSyncs(has == s.B)
 	s.Must(c.Start(&nbdclient.Request{Command: load.Write, Offset: lastBlock, Data: sim.BlockOf('x'), Done: func(error) {}}))
 	time.Sleep(20 * time.Millisecond)
 	for _, name := range []string{"g1", s.A, s.B} {
 		s.Must(s.Stop(name, true))
 	}
-	s.Disk(other).HangSyncs(false)
+	s.Disk(s.A).HangSyncs(false)
+	if has == s.A {
+		s.Must(forget())
+	}
 }
 
 func TestAPowerCutWithAWriteInFlightCostsNoBlockWithABadChecksum(t *testing.T) {
@@ -32,11 +40,11 @@ func TestAPowerCutWithAWriteInFlightCostsNoBlockWithABadChecksum(t *testing.T) {
 	for _, ahead := range []string{"primary", "secondary"} {
 		t.Run("the "+ahead+" has the write", func(t *testing.T) {
 			sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
-				has, lacks := s.A, s.B
+				has := s.A
 				if ahead == "secondary" {
-					has, lacks = s.B, s.A
+					has = s.B
 				}
-				writeOnlyOn(s, c, lacks)
+				writeOnlyOn(s, c, has)
 				s.SpoilChecksumsOn(has)
 				for _, name := range []string{"g1", s.A, s.B} {
 					s.Must(s.Start(name))
@@ -52,32 +60,42 @@ func TestAPowerCutWithAWriteInFlightCostsNoBlockWithABadChecksum(t *testing.T) {
 	}
 }
 
-// The former primary has stored writes that its successor never had. They must not come back, and its other blocks must.
+// The former primary has ordered a write that its successor never had. That must not come back, and its other blocks must.
+// One of three copies has stored it, and so has lost the block. One of two has not.
 func TestAFormerPrimaryGivesOnlyTheBlocksThatItDidNotWriteAlone(t *testing.T) {
-	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
-		s.WithoutManagers(func() {
-			s.Must(s.Stop(s.B, false))
-			s.SpoilChecksumsOn(s.B)
-			s.Must(s.Start(s.B))
+	t.Parallel()
+	for copies, overwritten := range map[int]byte{2: 'a', 3: sim.Failing} {
+		t.Run(fmt.Sprint(copies, " copies"), func(t *testing.T) {
+			const size = 8 * sim.MiB
+			sim.Tell(t, admin.NewVolume{Size: size, UnitSize: size, Copies: copies}, func(s *sim.Story) {
+				c, secondaries := s.Connect("w1", "g1"), s.Unit().Copies[1:]
+				s.Must(c.Write(sim.ChunkOf(0), 0))
+				time.Sleep(35 * time.Second)
+				s.WithoutManagers(func() {
+					for _, name := range secondaries {
+						s.Must(s.Stop(name, false))
+						s.SpoilChecksumsOn(name)
+						s.Must(s.Start(name))
+					}
+				})
+				time.Sleep(5 * time.Second)
+				s.Must(c.Write(sim.BlockOf('w'), 7*sim.MiB))
+				for _, other := range s.Besides("", s.A) {
+					s.Net.Cut(s.A, other)
+				}
+				s.Must(c.Start(&nbdclient.Request{Command: load.Write, Offset: 4096, Data: sim.BlockOf('x'), Done: func(error) {}}))
+				time.Sleep(8 * time.Millisecond)
+				s.Must(s.Kill("g1")) // so that the write is not sent again
+				s.Must(s.Kill(s.A))
+				s.Await("the takeover", func() bool { return s.Unit().Current < copies })
+				s.Net.HealAll() // only now, since the write is still on its way
+				s.Must(s.Start("g1"))
+				s.Must(s.Start(s.A))
+				s.Await("the resync", func() bool { return s.Unit().Current == copies })
+				s.ExpectAt(s.Connect("w1", "g1"), map[int64]byte{0: 'a', 4096: overwritten, 2 * 4096: 'a', 127 * 4096: 'a'})
+			})
 		})
-		time.Sleep(5 * time.Second)
-		s.Must(c.Write(sim.BlockOf('w'), 7*sim.MiB))
-		for _, other := range s.Besides("", s.A) {
-			s.Net.Cut(s.A, other)
-		}
-		s.Must(c.Start(&nbdclient.Request{Command: load.Write, Offset: 4096, Data: sim.BlockOf('x'), Done: func(error) {}}))
-		time.Sleep(8 * time.Millisecond)
-		s.Must(s.Kill("g1")) // so that the write is not sent again
-		s.Must(s.Kill(s.A))
-		s.Await("the takeover", func() bool { return s.Unit().Degraded })
-		s.Net.HealAll() // only now, since the write is still on its way
-		s.Must(s.Start("g1"))
-		s.Must(s.Start(s.A))
-		s.Await("the resync", func() bool { return !s.Unit().Degraded })
-		c = s.Connect("w1", "g1")
-		s.ExpectAt(c, map[int64]byte{0: 'a', 2 * 4096: 'a', 127 * 4096: 'a'})
-		s.ExpectError("a read of the block that the former primary overwrote", c.Read(sim.BlockOf(0), 4096), nbd.EIO)
-	})
+	}
 }
 
 func TestAResyncKeepsTheBlocksThatItCannotReplace(t *testing.T) {

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -140,31 +141,45 @@ func TestASnapshotWithAnUnansweredWriteStopsNothing(t *testing.T) {
 	}
 }
 
-// Its partner has restarted since the last write, so the unit's terms cannot tell this write from one that was acknowledged and then reverted.
+// Its partners have restarted since the last write, so the unit's terms cannot tell this write from one that was acknowledged
+// and then reverted. The primary of two copies has not stored it, since its partner never got it.
 func TestASnapshotWithAnUnansweredWriteStopsNothingThoughItsPartnerRestarted(t *testing.T) {
-	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		c := s.Connect("w1", "g1")
-		s.Write(c, '1')
-		s.Must(s.Stop(s.B, true))
-		s.Must(s.Start(s.B))
-		time.Sleep(time.Second)
-		s.Whole()
-		s.Isolate(true, s.A, "g1")
-		s.BeginWrite(c, 0, 4096, 'x')
-		time.Sleep(sim.WithoutRounds + 20*time.Millisecond)
-		s.Must(s.Stop(s.A, true))
-		s.Must(s.Stop("g1", true))
-		snapshot := s.Disk(s.A).Crash()
-		s.Isolate(false, s.A, "g1")
-		s.Must(s.Start("g1"))
-		time.Sleep(5 * time.Second)
-		s.ExpectIn("v", map[int64]byte{0: '1'})
-		s.Write(s.Connect("w1", "g1"), '2')
-		s.Must(s.Start(s.A))
-		s.Whole()
+	t.Parallel()
+	for copies := 2; copies <= 3; copies++ {
+		t.Run(fmt.Sprint(copies, " copies"), func(t *testing.T) {
+			volume := sim.OneUnit
+			volume.Copies = copies
+			sim.Tell(t, volume, func(s *sim.Story) {
+				c := s.Connect("w1", "g1")
+				s.Write(c, '1')
+				for _, partner := range s.Unit().Copies[1:] {
+					s.Must(s.Stop(partner, true))
+					s.Must(s.Start(partner))
+					s.Whole()
+				}
+				s.Isolate(true, s.A, "g1")
+				s.BeginWrite(c, 0, 4096, 'x')
+				time.Sleep(sim.WithoutRounds + 20*time.Millisecond)
+				s.Must(s.Stop(s.A, true))
+				s.Must(s.Stop("g1", true))
+				snapshot := s.Disk(s.A).Crash()
+				s.Isolate(false, s.A, "g1")
+				s.Must(s.Start("g1"))
+				time.Sleep(5 * time.Second)
+				s.ExpectIn("v", map[int64]byte{0: '1'})
+				s.Write(s.Connect("w1", "g1"), '2')
+				s.Must(s.Start(s.A))
+				s.Whole()
 
-		s.ChangeDisk(s.A, snapshot)
-		time.Sleep(30 * time.Second)
-		known.Bug(t, known.Always, s.Status().Units.Unavailable > 0, "the unit stopped for a write that was never acknowledged")
-	})
+				s.ChangeDisk(s.A, snapshot)
+				time.Sleep(30 * time.Second)
+				const stopped = "the unit stopped for a write that was never acknowledged"
+				if isStopped := s.Status().Units.Unavailable > 0; copies == 3 {
+					known.Bug(t, known.Always, isStopped, stopped)
+				} else if isStopped {
+					s.Error(stopped)
+				}
+			})
+		})
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/nbdclient"
@@ -177,12 +178,26 @@ func TestStoreThatABadSectorKeepsShutIsRefilled(t *testing.T) {
 	}
 }
 
+// breakBlockOf breaks a sector of a chunk. Its slot depends on the pieces in which it was written.
+func breakBlockOf(s *sim.Story, server string, chunk []byte, offset int64) {
+	for stripe := range 8 {
+		name := fmt.Sprint("data-", stripe)
+		data, err := disk.ReadFile(s.Disk(server), name)
+		s.Must(err)
+		if at := bytes.Index(data, chunk); at >= 0 {
+			s.Disk(server).BreakSector(name, int64(at)+offset, 0)
+			return
+		}
+	}
+	s.Fatalf("%s has no such chunk", server)
+}
+
 // Each run of the servers has time for three chunks of eight. The odds that 60 runs all miss the last are below one in a billion.
 func TestTheScrubReachesAUnitsEndThroughRestarts(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
 		s.Set("scrub-every", "64s")
-		s.Disk(s.A).BreakSector("data-7", 0, 0)
-		s.Disk(s.B).BreakSector("data-7", cluster.BlockSize, 0)
+		breakBlockOf(s, s.A, sim.ChunkOf(7), 0)
+		breakBlockOf(s, s.B, sim.ChunkOf(7), cluster.BlockSize)
 		broken := func() int { return s.Disk(s.A).BrokenSectors() + s.Disk(s.B).BrokenSectors() }
 		for runs := 0; broken() > 0; runs++ {
 			if runs == 60 {

@@ -51,7 +51,7 @@ func TestALoneWritersPortNarrowsAsItsPartnerReturnsAndFailsNoWrite(t *testing.T)
 
 // A gateway has one window for all writes with one Route.
 func TestWritesThatWaitForNoLearnerHaveARouteOfTheirOwn(t *testing.T) {
-	sim.TellOfASlowRejoin(t, func(s *sim.Story, _ *nbdclient.Client) {
+	sim.TellOfASlowRefill(t, func(s *sim.Story, _ *nbdclient.Client) {
 		g := s.Impersonate("g2")
 		g.IO.Scheduled, g.IO.Writer.Generation = true, g.Generation
 		route := func() fair.Route {

@@ -57,10 +57,12 @@ func awaitCopying(s *sim.Story) {
 	s.Await("the copy to begin", func() bool { return s.Copied(s.A) > before })
 }
 
-// fallBehind rewrites the volume while its secondary is away, and lets that return over a narrow link.
+// fallBehind rewrites the volume while its secondary is away, and has that refilled over a narrow link.
 func fallBehind(s *sim.Story, c *nbdclient.Client, size int) {
+	outdate := s.OutdateLater(s.B, func() { s.Write(c, '0') })
 	s.Must(s.Stop(s.B, false))
 	s.Must(c.Write(bytes.Repeat([]byte{1}, size), 0))
+	outdate()
 	s.Net.Throttle(s.B, narrowLink)
 	s.Must(s.Start(s.B))
 	awaitCopying(s)
@@ -80,6 +82,29 @@ func TestResyncEndsThoughWritersOutrunTheLink(t *testing.T) {
 		if slowest := time.Duration(writers.slowest.Load()); slowest > time.Second {
 			s.Errorf("a write waited for %v", slowest)
 		}
+		s.Whole()
+	})
+}
+
+func TestAReturnThroughTheLogEndsThoughWritersOutrunTheLink(t *testing.T) {
+	const size = 24 << 20
+	sim.Tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Must(s.Stop(s.B, false))
+		s.Must(c.Write(bytes.Repeat([]byte{1}, size), 0))
+		s.Net.Throttle(s.B, narrowLink)
+		s.Must(s.Start(s.B))
+		s.Await("the return to begin", func() bool { return s.CopiedByAll() > 0 })
+		writers := startHeavyLoad(s, size, c.Write)
+		time.Sleep(size * time.Second / (narrowLink / 6))
+		degraded := s.Unit().Degraded
+		if writers.stop(); degraded {
+			s.Fatal("the return did not get even a sixth of the link")
+		}
+		if slowest := time.Duration(writers.slowest.Load()); slowest > 1500*time.Millisecond { // 2 MiB in flight at half the link, and a page
+			s.Errorf("a write waited for %v", slowest)
+		}
+		s.ExpectNoWriteOnOneDisk()
 		s.Whole()
 	})
 }

@@ -174,12 +174,31 @@ func TestAFamilyReadsRightlyThroughBriefAbsences(t *testing.T) {
 	}
 }
 
-func TestNoCatchUpCrossesARollback(t *testing.T) {
-	tellOfAbsences(t, sim.FourRacks, func(a *absence, snapshot string) {
+// withAndWithoutDeputies runs a story in which only the copy that a deputy stands in for keeps its head.
+func withAndWithoutDeputies(t *testing.T, script func(a *absence, snapshot string)) {
+	t.Parallel()
+	for name, deputies := range map[string]bool{"with deputies": true, "without deputies": false} {
+		t.Run(name, func(t *testing.T) {
+			tellOfAbsences(t, sim.FourRacks, func(a *absence, snapshot string) {
+				if !deputies {
+					a.WithoutDeputies()
+				}
+				script(a, snapshot)
+				if deputies && len(a.Unit().Copies) == 2 {
+					a.expectCatchUp()
+				} else {
+					a.expectRefill()
+				}
+			})
+		})
+	}
+}
+
+func TestACatchUpCrossesARollbackOnlyBesideADeputy(t *testing.T) {
+	withAndWithoutDeputies(t, func(a *absence, snapshot string) {
 		a.leave("v")
 		a.rollBackInLog(snapshot)
 		a.edit("v", change{0, 4096, 'd'})
-		a.expectRefill()
 	})
 }
 
@@ -218,10 +237,22 @@ func TestACatchUpGoesOnBesideAMove(t *testing.T) {
 	})
 }
 
+func TestARestartedCopyIsCaughtUpOnlyBesideADeputy(t *testing.T) {
+	withAndWithoutDeputies(t, func(a *absence, _ string) {
+		copies := a.Unit().Copies
+		revert := a.Snapshot(copies[len(copies)-1])
+		a.leave("v")
+		revert()
+	})
+}
+
+// Neither the tail nor the deputy's log reaches back to its head.
 func TestACopyOnAnOldDiskIsNotCaughtUp(t *testing.T) {
 	tellOfAbsences(t, sim.FourRacks, func(a *absence, _ string) {
 		copies := a.Unit().Copies
 		revert := a.Snapshot(copies[len(copies)-1])
+		a.edit("v", change{20480, 4096, 'd'}, change{sim.MiB, 4096, 'd'})
+		time.Sleep(3 * time.Second)
 		a.leave("v")
 		revert()
 		a.expectRefill()

@@ -10,7 +10,7 @@ import (
 func TestADeputysLogRepairsEachLayerWithItsOwnWrite(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		o, c := &operator{Story: s}, s.Connect("w1", "g1")
-		s.Write(c, '1')
+		outdate := s.OutdateLater(s.B, func() { s.Write(c, '1') })
 		s.Must(s.Stop(s.B, true))
 		s.Write(c, '2')
 		snapshot := o.snapshot()
@@ -21,6 +21,7 @@ func TestADeputysLogRepairsEachLayerWithItsOwnWrite(t *testing.T) {
 		s.Rot(s.A, sim.BlockOf('2'))
 		s.Rot(s.A, sim.BlockOf('3'))
 		s.Restart(s.A)
+		outdate()
 		s.Must(s.Start(s.B))
 		s.Whole()
 		s.Expect(c, '3')

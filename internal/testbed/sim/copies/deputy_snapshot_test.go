@@ -4,11 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
-// A copy that relieves its primary did not take the last write itself, so its term is not Unbroken.
+// A copy that relieves its primary did not take the last write itself, so its term is not Unbroken. But that primary has stored no write which the log lacks.
 func TestASnapshotWithAnUnansweredWriteStopsNothingAfterARelief(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		c := s.Connect("w1", "g1")
@@ -32,6 +31,10 @@ func TestASnapshotWithAnUnansweredWriteStopsNothingAfterARelief(t *testing.T) {
 
 		s.ChangeDisk(s.A, snapshot)
 		time.Sleep(30 * time.Second)
-		known.Bug(t, known.Always, s.Status().Units.Unavailable > 0, "the unit stopped for a write that was never acknowledged")
+		if s.Status().Units.Unavailable > 0 {
+			s.Fatal("the unit stopped for a write that was never acknowledged")
+		}
+		s.Whole()
+		s.Expect(s.Connect("w1", "g1"), '3')
 	})
 }

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Why a copy can relieve its primary at every moment of its return.
+//
+// A refill has a copy forget its head, and the deputy's log is then of no use to it. So the copy that a deputy was named for is
+// asked to catch up (catchup.go), however long it was away, and is told where the primary's tail begins. A copy that is further
+// behind puts the session off, and takes the log as for a relief (relief.go). The primary asks again until its tail is enough.
+// The copy is a prefix of the primary's history all the while. It is refilled only once it has shown that neither way helps it.
+//
+// Such a copy may have restarted. The primary holds its mark against its own, as each logged change does. So an old disk is a true
+// prefix, which lacks only what it is then sent, or else it is refilled. journal/design/returning-through-the-log.md has the choices.
+
+const (
+	// returnLevel is the first at which a copy may put off a catch-up.
+	returnLevel cluster.Level = 9
+	// giveUpLogAfter is how long the log may fail a returning copy. A deputy that only the primary can reach must not keep it stale.
+	giveUpLogAfter = 5 * time.Second
+	// longestReturnPause bounds the primary's pause while the copy gains nothing. Thousands may be waiting their turn at one deputy.
+	longestReturnPause = 16 * TickEvery
+	// chaseSilence is how long writers wait for a copy that has stopped gaining.
+	chaseSilence = 2 * throttleSilence
+)
+
+// putsOff reports whether the copy refuses a session, so as to take the log first.
+func (t *relief) putsOff(open *wire.Open) bool {
+	if open.TailFrom == nil || t.local.head.Seq >= open.TailFrom.Seq || !t.rec.MayRelieve(t.Self) {
+		return false
+	}
+	failsTooLong := !t.failingSince.IsZero() && t.failedAt.Sub(t.failingSince) >= giveUpLogAfter
+	if t.state == apartFromLog || failsTooLong || t.mayBeHalfFilled() {
+		return false
+	}
+	if t.state == levelWithLog {
+		t.state = behindLog
+	}
+	t.returning = true
+	t.out.push(WantStep{})
+	return true
+}
+
+// takeToReturn runs at each step while there is no cause to relieve the primary.
+func (t *relief) takeToReturn() {
+	if t.returning && t.state == behindLog {
+		t.ask(toReturn)
+	}
+}
+
+// chase is what a primary knows of the copy that takes the log.
+type chase struct {
+	// needsRefill is set from an answer which shows that, until the refill begins.
+	needsRefill bool
+	// seq is that of the copy's head, which began at firstSeq, and was last seen to move at movedAt. pause came after its last answer.
+	seq, firstSeq uint64
+	movedAt       time.Time
+	pause         time.Duration
+	// allowed is the Seq up to which writers may go, or zero for any. They may add as much as the
+	// copy lacked at first, and half of what it gains. So it arrives, and the log need not fill up.
+	allowed uint64
+}
+
+// returnsThroughLog reports whether a stale copy does so if it can.
+func (p *primary) returnsThroughLog(id cluster.NodeID) bool {
+	return p.rec.MayRelieve(id) && p.Host.Level() >= returnLevel
+}
+
+// followReturn takes an answer that has begun no catch-up, to an Open in which the tail began at tailFrom.
+func (p *primary) followReturn(id cluster.NodeID, tailFrom cluster.Head, code wire.Code, reply *wire.Opened) {
+	tailHasMoved := tailFrom.Seq <= reply.Head.Seq && reply.Head.Seq < p.local.tailStart().Head.Seq
+	switch {
+	case code == wire.OK && (!reply.Trusted || !tailHasMoved):
+		p.chase = chase{needsRefill: true}
+		return
+	case code == wire.OK || reply.TakesLog:
+		p.chase.note(p.now, reply.Head, p.local.head)
+		p.local.awaitAnew(id)
+		p.noteChaseProgress(id, reply)
+		p.fillAt = p.now.Add(p.chase.pause)
+	default:
+		p.fillAt = p.now.Add(p.nextRefillPause())
+	}
+	p.wantTick()
+}
+
+// note takes the copy's head, and the primary's.
+func (c *chase) note(now time.Time, its, own cluster.Head) {
+	switch {
+	case c.allowed == 0 || its.Seq < c.seq:
+		*c = chase{seq: its.Seq, firstSeq: its.Seq, allowed: 2*own.Seq - min(its.Seq, own.Seq), pause: time.Millisecond}
+	case its.Seq > c.seq:
+		c.allowed = max(c.allowed, own.Seq) + its.Seq/2 - c.seq/2
+		c.seq, c.movedAt, c.pause = its.Seq, now, time.Millisecond
+	case now.Sub(c.movedAt) >= chaseSilence:
+		c.pause = min(max(2*c.pause, TickEvery), longestReturnPause)
+	}
+}
+
+// holdsWriters reports whether writers have used up their share, and the copy is gaining.
+func (c *chase) holdsWriters(now time.Time, own cluster.Head) bool {
+	return c.allowed != 0 && own.Seq >= c.allowed && now.Sub(c.movedAt) < chaseSilence
+}
+
+// noteChaseProgress tells the managers how the copy gains.
+func (p *primary) noteChaseProgress(id cluster.NodeID, reply *wire.Opened) {
+	missing, gained := p.local.head.Seq-min(reply.Head.Seq, p.local.head.Seq), reply.Head.Seq-p.chase.firstSeq
+	p.leaveWord(wire.CopyProgress{Unit: p.rec.ID, To: id, Joined: reply.Joined, Compared: true, FromLog: true,
+		Sent: reply.Taken, Left: int64(missing) * cluster.ChunkSize, PerChunk: min(reply.Taken/int64(max(gained, 1)), cluster.ChunkSize)})
+}
+
+// awaitAnew keeps the changes from now on for a copy that is about to take all earlier ones from the log.
+func (l *local) awaitAnew(id cluster.NodeID) {
+	t := &l.tail
+	t.giveUp(id)
+	t.awaited = append(t.awaited, awaitedCopy{id: id, since: l.now, from: l.head.Seq - min(l.head.Seq, uint64(l.agreed.unagreed.Len()))})
+}
