@@ -13,14 +13,17 @@
  *   OPERATOR  With GAP, an operator gives up the disk of a primary that has a deputy. That primary does nothing more. A restarted
  *             deputy then gives relief, and the log grants it though the primary is unheard. What keeps that safe is a floor,
  *             or a gateway's receipt, which has every acknowledged change.
- *   MEND      A change may repeat one that a forked copy has, and a refill sends its primary's history at any moment.
- *             The dropped copy may mend itself from the deputy's log. internal/storage/replica/mend.go has those rules.
+ *   GATE      A primary of two stores a change only once its heirs have it, and a copy that the log can serve takes that and no
+ *             refill. internal/storage/replica/gate.go and return.go have those rules. The other scenes have the last release's.
  *
  * Checked:
  *   - Every copy that the log counts has every acknowledged change, and is a history that some primary made. After a gap
  *     that holds instead for each primary that may answer.
  *   - A primary that may answer a read, or a write that is repeated, has every acknowledged change.
  *   - A change is on two disks when it is first acknowledged, unless the record approves one.
+ *
+ *   - With GATE, the dropped copy and the log can serve every acknowledged change at every instant, unless the deputy
+ *     has restarted, or crashedAhead is set. That is a known issue, which SEE_CRASH_FORK shows.
  *
  * Left out: time, moves, fences, snapshots, copies on old disks, clones of machines, and an operator's other words.
  */
@@ -76,11 +79,13 @@ byte unrelieved;           /* the primaries that the deputy has told, since the 
 byte givenUp;              /* the epoch in which the disk of the record's primary was, or zero */
 bit checks[COPIES];        /* a copy that relieves must first reach the floors and receipts */
 byte silent;               /* the servers that were given up, and then relieved */
-byte base[COPIES];         /* in a mixture's memory: its last history, or MIXTURE if it knows none */
-byte sent[COPIES];         /* and the changes that may have reached its blocks since */
-byte repeats[CHANGES];     /* the earlier changes that are the same client's write */
+byte gated[COPIES];        /* in a primary's memory: the changes that wait for its heirs */
+byte takenBack[COPIES];    /* and those that it has forgotten, as it was deposed */
+byte uncompared;           /* the copies that have restarted, and met no other since */
+bit crashedAhead;          /* a primary has restarted without a change that only its dropped copy had */
 byte s, t, i, x, y;        /* scratch, zero between steps */
 
+#define ALL(p) (has[p] | gated[p])
 #define LEADS(p) (rec[p].primary == p)
 #define NEEDED(p) ((rec[p].current | required[p]) & ~BIT(p) | (rec[p].named -> BIT(DEPUTY) : 0))
 #define IN_STEP(p) (LEADS(p) && WITHIN(NEEDED(p), open[p]))
@@ -101,9 +106,21 @@ inline takeNews(p) {
 	:: news.epoch > rec[p].epoch && MAY_TAKE(p, news) ->
 		SET(rec[p], news);
 		x = (LEADS(p) -> rec[p].current : 0); keepSessions(p, x);
-#ifdef MEND
+#ifdef GATE
 		if
-		:: rec[p].absent != p || rec[p].named == rec[p].epoch -> base[p] = (has[p] == MIXTURE -> MIXTURE : 0); sent[p] = 0
+		:: !LEADS(p) && gated[p] ->
+#ifdef STORES_WHEN_DEPOSED
+			has[p] = ALL(p); gated[p] = 0
+#else
+			takenBack[p] = gated[p]; gated[p] = 0
+#endif
+		:: LEADS(p) && takenBack[p] ->  /* they go to the gate again if they still follow its history */
+#ifndef NO_RESUME
+			for (i : 0 .. CHANGES - 1) {
+				gated[p] = (rec[p].named && IN(i, takenBack[p]) && made[i] == (ALL(p) | BIT(i)) && !IN(i, has[p]) -> gated[p] | BIT(i) : gated[p])
+			}
+#endif
+			takenBack[p] = 0
 		:: else
 		fi;
 #endif
@@ -115,7 +132,7 @@ inline takeNews(p) {
 	fi
 }
 
-inline begin(p, f) { follows[f] = p; open[p] = open[p] | BIT(f); got[4 * p + f] = has[f] & has[p] }
+inline begin(p, f) { follows[f] = p; open[p] = open[p] | BIT(f); got[4 * p + f] = has[f] & ALL(p) }
 
 inline check() {
 	for (i : 0 .. COPIES - 1) {
@@ -128,8 +145,25 @@ inline check() {
 		:: else
 		fi
 	}
+#ifdef GATE
+#ifdef SEE_CRASH_FORK
+	crashedAhead = 0;
+#endif
+	if
+	:: log.named > dJoined && !crashedAhead ->
+		x = has[log.absent]; y = (dNamed == log.named -> dLog : 0);
+		assert(x != MIXTURE && (WITHIN(x, y) || WITHIN(y, x) || WITHIN(acked, x)) && WITHIN(acked, x | y))
+	:: else
+	fi;
+#endif
 	s = 0; t = 0; i = 0; x = 0; y = 0
 }
+
+#if defined(GATE) && !defined(REFILLS)
+#define MAY_REFILL(t) (!rec[s].named || rec[s].absent != t || !WITHIN(has[t], ALL(s)))
+#else
+#define MAY_REFILL(t) true
+#endif
 
 /* A step of the primary s towards the copy t. */
 inline pair() {
@@ -143,13 +177,13 @@ inline pair() {
 #endif
 		:: else ->
 			if
-			:: IN(t, rec[s].current) && WITHIN(has[t], has[s]) -> has[t] = has[s]; begin(s, t)
+			:: IN(t, rec[s].current) && WITHIN(has[t], ALL(s)) -> has[t] = ALL(s); takenBack[t] = 0; uncompared = 0; begin(s, t)
 			:: !IN(t, rec[s].current) && IN_STEP(s) ->
 				if
 #ifdef ANY_HEAD
 				:: has[t] != MIXTURE ->
 #else
-				:: WITHIN(has[t], has[s]) ->                     /* the catch-up */
+				:: WITHIN(has[t], ALL(s)) ->                     /* the catch-up */
 #endif
 #ifdef SEE_CATCH_UP
 					assert(WITHIN(acked, has[t]));
@@ -158,24 +192,21 @@ inline pair() {
 #ifndef NOT_REQUIRED
 					required[s] = required[s] | BIT(t)
 #endif
-				:: !IN(t, required[s]) ->                        /* a refill begins, or sends more */
-#ifdef MEND
-					base[t] = (has[t] == MIXTURE -> base[t] : has[t]); sent[t] = sent[t] | has[s];
-#endif
+				:: !IN(t, required[s]) && MAY_REFILL(t) ->       /* a refill begins, or sends more */
 					has[t] = MIXTURE; follows[t] = s
 				:: has[t] == MIXTURE && follows[t] == s ->       /* and is sealed */
-					base[t] = 0; sent[t] = 0; has[t] = has[s]; begin(s, t); required[s] = required[s] | BIT(t)
+					has[t] = ALL(s); begin(s, t); required[s] = required[s] | BIT(t)
 				:: skip
 				fi
 			:: else
 			fi
 		fi
-	:: IN(t, open[s]) && follows[t] == s && !WITHIN(has[s], has[t]) && has[t] != MIXTURE ->
-		has[t] = has[t] | LOWEST(has[s] & ~has[t]); got[4 * s + t] = has[t] & has[s]
+	:: IN(t, open[s]) && follows[t] == s && !WITHIN(ALL(s), has[t]) && has[t] != MIXTURE ->
+		has[t] = has[t] | LOWEST(ALL(s) & ~has[t]); got[4 * s + t] = has[t] & ALL(s)
 #ifdef EARLY_REJOIN
 	:: IN(t, open[s]) && !IN(t, rec[s].current) -> asked[s] = asked[s] | BIT(t)
 #else
-	:: IN(t, open[s]) && !IN(t, rec[s].current) && got[4 * s + t] == has[s] -> asked[s] = asked[s] | BIT(t)
+	:: IN(t, open[s]) && !IN(t, rec[s].current) && got[4 * s + t] == has[s] && !gated[s] -> asked[s] = asked[s] | BIT(t)
 #endif
 	/* A returning copy that is late again is let go, but not once the log has been asked. */
 #ifdef LETS_GO
@@ -185,7 +216,7 @@ inline pair() {
 #endif
 		required[s] = required[s] & ~BIT(t); keepSessions(s, ~BIT(t))
 	:: MAY_ASK(s) && IN(t, asked[s]) && (lostTo || !saved.epoch) ->
-		log.epoch = NEXT; log.current = log.current | BIT(t); log.named = 0; log.absent = NONE
+		log.epoch = NEXT; log.current = log.current | BIT(t); log.named = 0; log.absent = NONE; uncompared = 0
 #ifdef NO_CAS
 	:: NEXT <= EPOCHS && IN(s, rec[s].current) && IN(t, rec[s].current) ->
 		log.current = rec[s].current;
@@ -194,7 +225,7 @@ inline pair() {
 #endif
 		log.epoch = NEXT; log.primary = s; log.current = log.current & ~BIT(t); log.named = 0; log.absent = NONE;
 		if
-		:: SIZE(log.current) == 1 -> log.named = log.epoch; log.absent = t
+		:: SIZE(log.current) == 1 && !IN(s, uncompared) -> log.named = log.epoch; log.absent = t
 		:: skip  /* two are left, or probers have approved one */
 		fi
 	:: skip
@@ -219,6 +250,20 @@ inline acknowledge() {
 	assert(WITHIN(x & ~acked, y) || rec[s].epoch != log.epoch || lostTo || SIZE(rec[s].current) == 1 && !rec[s].named);
 	assert(WITHIN(x, acked) || WITHIN(acked, has[s]));
 	acked = acked | x
+}
+
+/* The oldest change at the gate passes if every heir has it. The returning copy takes the deputy's place in that. */
+inline pass() {
+	x = LOWEST(gated[s]); y = NEEDED(s);
+#ifdef DEPUTY_STAYS_HEIR
+	y = (rec[s].named -> BIT(DEPUTY) : y);
+#else
+	y = (rec[s].named && IN(rec[s].absent, required[s]) -> y & ~BIT(DEPUTY) : y);
+#endif
+#ifndef STORES_AT_ONCE
+	for (i : 0 .. 3) { x = x & (IN(i, y) && SIZE(rec[s].current) < 3 -> got[4 * s + i] : 255) }
+#endif
+	has[s] = has[s] | x; gated[s] = gated[s] & ~x
 }
 
 inline read() {
@@ -267,32 +312,6 @@ inline read() {
 #define MUST_CHECK(r) (r.named <= dJoined || givenUp && r.epoch >= givenUp)
 #endif
 
-/* The copy's blocks are those of the log x, but for what the log does not cover. */
-inline mend() {
-	if
-	:: has[s] != MIXTURE -> base[s] = has[s]
-	:: else
-	fi;
-	y = 0;
-	for (i : 0 .. CHANGES - 1) { y = y | (IN(i, x) -> repeats[i] : 0) }
-	y = base[s] & ~x & ~y;
-	if
-#if defined(IGNORES_SURPLUS)
-	:: WITHIN(sent[s], x) ->
-#elif defined(IGNORES_REFILL)
-	:: y == 0 ->
-#else
-	:: y == 0 && WITHIN(sent[s], x) ->
-#endif
-#ifdef SEE_MEND
-		assert(WITHIN(base[s], x));
-#endif
-		sent[s] = sent[s] & ~x;  /* a refill sends changes in any order */
-		has[s] = x | y | sent[s] & ~LOWEST(sent[s]); base[s] = 0; sent[s] = 0
-	:: else -> has[s] = MIXTURE; sent[s] = sent[s] | x
-	fi
-}
-
 inline gap() {
 	if
 	:: !saved.epoch -> SET(saved, log)
@@ -317,14 +336,15 @@ inline alone() {
 #ifdef GAP
 	:: gap()
 #endif
-	:: IN_STEP(s) && changes < CHANGES -> has[s] = has[s] | BIT(changes); made[changes] = has[s];
-#ifdef MEND
-		if
-		:: repeats[changes] = (BIT(changes) - 1) & ~has[s]
-		:: skip
-		fi;
+#ifdef GATE
+	:: IN_STEP(s) && changes < CHANGES -> gated[s] = gated[s] | BIT(changes); made[changes] = ALL(s); changes++
+	:: gated[s] -> pass()
+	/* The dropped copy takes some of the log, with the primary left alone. */
+	:: rec[s].named && rec[s].absent == s && dNamed == rec[s].named && WITHIN(has[s], dLog) && has[s] != dLog ->
+		follows[s] = NONE; has[s] = has[s] | LOWEST(dLog & ~has[s])
+#else
+	:: IN_STEP(s) && changes < CHANGES -> has[s] = has[s] | BIT(changes); made[changes] = has[s]; changes++
 #endif
-		changes++
 	:: IN_STEP(s) -> acknowledge()
 	:: IN_STEP(s) -> read()
 	:: LEADS(s) && rec[s].named && !IN(DEPUTY, open[s]) && rec[s].epoch >= dLeast && TAKES(rec[s]) && OPENS(rec[s]) ->
@@ -335,9 +355,9 @@ inline alone() {
 #endif
 		:: else
 		fi;
-		dSession = rec[s].epoch; dLeast = dSession; open[s] = open[s] | BIT(DEPUTY); got[4 * s + DEPUTY] = (dLog | dSkips) & has[s]
-	:: IN(DEPUTY, open[s]) && dSession == rec[s].epoch && !WITHIN(has[s], dLog | dSkips) ->
-		dLog = dLog | LOWEST(has[s] & ~(dLog | dSkips)); got[4 * s + DEPUTY] = (dLog | dSkips) & has[s]
+		dSession = rec[s].epoch; dLeast = dSession; open[s] = open[s] | BIT(DEPUTY); got[4 * s + DEPUTY] = (dLog | dSkips) & ALL(s)
+	:: IN(DEPUTY, open[s]) && dSession == rec[s].epoch && !WITHIN(ALL(s), dLog | dSkips) ->
+		dLog = dLog | LOWEST(ALL(s) & ~(dLog | dSkips)); got[4 * s + DEPUTY] = (dLog | dSkips) & ALL(s)
 	:: IN(DEPUTY, open[s]) && dSession != rec[s].epoch -> keepSessions(s, ~BIT(DEPUTY))
 	/* A new epoch, which may give the deputy up on the probers' word. */
 	:: MAY_ASK(s) && LEADS(s) ->
@@ -366,17 +386,13 @@ inline alone() {
 		if
 #ifndef FORKED_RELIEF
 		:: !WITHIN(has[s], x) && !WITHIN(x, has[s])
+		:: IN(s, uncompared) && !WITHIN(has[rec[s].primary], x)  /* it needs a log in which its primary has answered */
 		:: else ->
 #else
 		:: true ->
 #endif
 			has[s] = has[s] | x; relieves[s] = 1; checks[s] = MUST_CHECK(rec[s])
 		fi
-#ifdef MEND
-	:: rec[s].named && rec[s].absent == s && dNamed == rec[s].named && dLog && base[s] != MIXTURE && !relieves[s] &&
-	   (has[s] == MIXTURE || !WITHIN(has[s], dLog) && !WITHIN(dLog, has[s])) ->
-		x = dLog; follows[s] = NONE; mend()
-#endif
 	:: MAY_ASK(s) && relieves[s] && MAY_RELIEVE && (!checks[s] || WITHIN(acked, has[s])) ->
 		silent = (givenUp -> BIT(log.primary) : 0) | silent; givenUp = 0;
 #ifdef SEE_RELIEF
@@ -389,9 +405,16 @@ inline alone() {
 		fi
 	/* The log takes no request from an earlier process, and the new one begins with the log's record. */
 	:: restarts < RESTARTS && !saved.epoch ->
-		restarts++; adopt(s, log); keepSessions(s, 0); follows[s] = NONE; required[s] = 0; asked[s] = 0; relieves[s] = 0;
-#ifdef MEND
-		base[s] = (has[s] == MIXTURE -> MIXTURE : 0); sent[s] = 0
+		restarts++; gated[s] = 0; takenBack[s] = 0;
+		adopt(s, log); keepSessions(s, 0); follows[s] = NONE; required[s] = 0; asked[s] = 0; relieves[s] = 0;
+#ifdef GATE
+		uncompared = uncompared | BIT(s);
+		if
+		:: LEADS(s) && rec[s].named ->  /* it takes the log before it leads */
+			has[s] = (dNamed == rec[s].named && WITHIN(has[s], dLog) -> dLog : has[s]);
+			crashedAhead = crashedAhead || !WITHIN(has[rec[s].absent] | dLog, has[s])  /* an earlier log may yet give it one */
+		:: else
+		fi
 #endif
 	:: restarts < RESTARTS ->
 		restarts++; dJoined = NEXT - 1; dSession = 0; dLeast = 0;

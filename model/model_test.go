@@ -98,9 +98,11 @@ func TestDeputyOperatorModel(t *testing.T) {
 	search(t, "deputy.pml", "EPOCHS=5", []string{word}, []string{word + ",SKIPS_FLOOR", word + ",TRUSTS_LIVING_DEPUTY"})
 }
 
-// TestMendModel lets a copy that has forked, or is being refilled, take the deputy's log.
-func TestMendModel(t *testing.T) {
-	search(t, "deputy.pml", "EPOCHS=3", []string{"MEND"}, []string{"MEND,IGNORES_SURPLUS", "MEND,CHANGES=3,RESTARTS=0,IGNORES_REFILL", "MEND,SEE_MEND"})
+// TestGateModel checks that the dropped copy can take the deputy's log at every instant.
+func TestGateModel(t *testing.T) {
+	search(t, "deputy.pml", "EPOCHS=4", []string{"GATE"}, []string{
+		"GATE,STORES_AT_ONCE", "GATE,STORES_WHEN_DEPOSED", "GATE,DEPUTY_STAYS_HEIR", "GATE,NO_RESUME", "GATE,REFILLS", "GATE,SEE_CRASH_FORK",
+	})
 }
 
 // TestShedModel checks the proposed rules for dropping a unit's archived blocks. Two blocks take a minute.

@@ -121,6 +121,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Multipath by ALUA: a model and a plan](multipath.md)
 - [Loss is called loss](naming-loss.md)
 - [NBD back-pressure: two pools, and eviction only under need](nbd-back-pressure.md)
+- [A primary stores a change only once its heir has it](never-fork.md)
 - [Block status, one extent at a time](one-extent-at-a-time.md)
 - [A restore follows one history](one-history-for-a-restore.md)
 - [One process for each machine](one-process-for-each-machine.md)
@@ -157,6 +158,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Keeping two copies equal](replication.md)
 - [Report storms](report-storms.md)
 - [Clients that return](returning-clients.md)
+- [A dropped copy returns through its deputy's log](returning-through-the-log.md)
 - [A server's return](returns.md)
 - [Operators' roles](roles.md)
 - [Room for the index](room-for-the-index.md)

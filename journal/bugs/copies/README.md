@@ -24,14 +24,17 @@
 - [A half-filled clone read zeros where a trim had been overwritten](a-half-filled-clone-showed-a-trim-for-a-later-write.md)
 - [An accepted half-filled copy showed a deleted snapshot](a-half-filled-copy-showed-a-deleted-snapshot.md)
 - [A hedge read the disk ahead of a replay](a-hedge-read-the-disk-ahead-of-a-replay.md)
+- [A hiccup and then one death stopped a unit](a-hiccup-and-a-death-stopped-a-unit.md)
 - [A hole passed for a proven block, and zeros replaced sound data](a-hole-passed-for-a-proven-block.md)
 - [A write of a unit's last sector zeroed the rest of a clone's block](a-last-sector-zeroed-a-clones-block.md)
 - [A manager that was behind the log dropped floors](a-manager-that-was-behind-dropped-floors.md)
+- [A copy that had just been counted kept no tail](a-new-secondary-kept-no-tail.md)
 - [A page of a deputy's log did not fit into one answer](a-page-of-a-deputys-log-did-not-fit.md)
 - [A pair that was put back with its memory confirmed its own reads](a-pair-confirmed-its-own-old-reads.md)
 - [A quorum's outage passed for one slow answer](a-quorums-outage-passed-for-a-slow-answer.md)
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
 - [A rebuild waited for a cooldown after its target died](a-rebuild-waited-after-its-target-died.md)
+- [A refill made the deputy's log useless](a-refill-made-the-deputys-log-useless.md)
 - [A replay landed on an older disk than the one that had shown its head](a-replay-landed-on-an-older-disk.md)
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
 - [A second relief failed after a power cut](a-second-relief-failed-after-a-power-cut.md)
