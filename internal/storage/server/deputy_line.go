@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/fifo"
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
@@ -18,6 +19,8 @@ import (
 const (
 	// pagesTogether bounds the calls to one deputy, and unstoredPages the bytes of its pages that wait for this server's disk.
 	pagesTogether, unstoredPages = 16, 16 << 20
+	// idlePagesTogether is the bound for calls that no client waits for. An awaited page queues behind those in the port.
+	idlePagesTogether = 6
 	// takeLogWait is how long a deputy may give no page before its calls are given up.
 	takeLogWait = 5 * time.Second
 )
@@ -28,15 +31,27 @@ type pageCall struct {
 	line   *pageLine
 	deputy *link.Peer
 	q      replica.TakeLog
-	// left is set once it no longer waits for a turn.
-	left bool
+	// goesOn is set if its unit has had a page in this epoch. left is set once it no longer waits for a turn.
+	goesOn, left bool
+}
+
+// unitPages is a unit's part in the line.
+type unitPages struct {
+	// call is nil unless one is on its way. answeredIn is the epoch of the last that got a page.
+	call       *pageCall
+	answeredIn cluster.Epoch
+}
+
+// pageQueue lets the units that have begun finish first. Otherwise none would serve until all had their logs.
+type pageQueue struct {
+	goingOn, beginning fifo.Queue[*pageCall]
 }
 
 // pageLine has this server's calls for one deputy's logs.
 type pageLine struct {
 	mu sync.Mutex // taken after a unit's
 	// awaited has the calls of the units that clients wait for. A call may be in both queues.
-	awaited, others fifo.Queue[*pageCall]
+	awaited, others pageQueue
 	flying          map[*pageCall]link.CallID
 	unstored        int
 	// silence runs while calls are flying, since the last answer.
@@ -45,40 +60,44 @@ type pageLine struct {
 
 // takeLog carries out a replica.TakeLog. The unit is locked.
 func (u *unit) takeLog(q replica.TakeLog) {
-	if earlier := u.pageCall; earlier != nil { // the replica would ignore its answer
+	if earlier := u.pages.call; earlier != nil { // the replica would ignore its answer
 		earlier.line.mu.Lock()
 		earlier.left = true
 		earlier.line.mu.Unlock()
 	}
 	deputy := u.s.partner(q.To)
-	u.pageCall = &pageCall{u: u, line: &deputy.pages, deputy: deputy.main, q: q}
+	u.pages.call = &pageCall{u: u, line: &deputy.pages, deputy: deputy.main, q: q, goesOn: u.pages.answeredIn == q.Msg.Epoch}
 	if u.replica.Awaited() {
-		u.pageCall.enter(&deputy.pages.awaited)
+		u.pages.call.enter(&deputy.pages.awaited)
 	} else {
 		u.inLine = true
-		u.pageCall.enter(&deputy.pages.others)
+		u.pages.call.enter(&deputy.pages.others)
 	}
 }
 
 // hurryPage moves the unit's call, if one waits, ahead of those that no client waits for. The unit is locked.
 func (u *unit) hurryPage() {
-	if c := u.pageCall; c != nil {
+	if c := u.pages.call; c != nil {
 		c.enter(&c.line.awaited)
 	}
 }
 
-func (c *pageCall) enter(queue *fifo.Queue[*pageCall]) {
+func (c *pageCall) enter(queue *pageQueue) {
 	c.line.mu.Lock()
 	defer c.line.mu.Unlock()
-	queue.Push(c)
+	if c.goesOn {
+		queue.goingOn.Push(c)
+	} else {
+		queue.beginning.Push(c)
+	}
 	c.line.advance()
 }
 
-// next takes the call whose turn it is out of the line, or returns nil.
-func (l *pageLine) next() *pageCall {
-	for _, queue := range []*fifo.Queue[*pageCall]{&l.awaited, &l.others} {
-		for queue.Len() > 0 {
-			if c := queue.Pop(); !c.left {
+// next takes the first call that still waits out of the queue, or returns nil.
+func (q *pageQueue) next() *pageCall {
+	for _, calls := range []*fifo.Queue[*pageCall]{&q.goingOn, &q.beginning} {
+		for calls.Len() > 0 {
+			if c := calls.Pop(); !c.left {
 				c.left = true
 				return c
 			}
@@ -90,7 +109,10 @@ func (l *pageLine) next() *pageCall {
 // advance makes the calls that have room. l.mu is held.
 func (l *pageLine) advance() {
 	for len(l.flying) < pagesTogether && l.unstored < unstoredPages {
-		c := l.next()
+		c := l.awaited.next()
+		if c == nil && len(l.flying) < idlePagesTogether {
+			c = l.others.next()
+		}
 		if c == nil {
 			return
 		}
@@ -135,8 +157,11 @@ func (l *pageLine) change(f func()) {
 
 func (c *pageCall) end(code wire.Code, page wire.LogPage, changes []byte) {
 	c.u.do(func(r *replica.Replica) {
-		if c.u.pageCall == c {
-			c.u.pageCall = nil
+		if c.u.pages.call == c {
+			c.u.pages.call = nil
+		}
+		if code == wire.OK {
+			c.u.pages.answeredIn = c.q.Msg.Epoch
 		}
 		r.LogTaken(time.Now(), c.q, code, page, changes)
 	})
@@ -152,8 +177,10 @@ func (l *pageLine) giveUp(deputy *link.Peer) {
 				delete(l.flying, c)
 			}
 		}
-		for c := l.next(); c != nil; c = l.next() {
-			late = append(late, c)
+		for _, queue := range []*pageQueue{&l.awaited, &l.others} {
+			for c := queue.next(); c != nil; c = queue.next() {
+				late = append(late, c)
+			}
 		}
 	})
 	for _, c := range late {

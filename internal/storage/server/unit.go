@@ -36,10 +36,9 @@ type unit struct {
 	tail    unitTail
 	need    fair.Need // of its last writer
 	traced  traced
+	pages   unitPages
 	usedAt  time.Duration // on the adviser's clock: when it last had a part in a client's request, or zero
 
-	// pageCall is its call for a page of a deputy's log, or nil.
-	pageCall *pageCall
 	// told is a receipt that most managers are known to have.
 	told wire.Receipt
 	// changedBefore is the first round with the managers to begin after the head last moved, or zero.
