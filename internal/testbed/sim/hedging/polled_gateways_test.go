@@ -1,11 +1,13 @@
 package hedging
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
@@ -72,21 +74,30 @@ func TestTheWritersGatewayStopsARevertedPairWhileTheManagersStayAway(t *testing.
 	}
 }
 
-// The new process answers the poll, and knows of no write.
+// A reverted server has not heard of a gateway's new process, which answers its poll and knows of no write.
+// The simulation cannot revert a server's view, so g1 here names a start that the server has yet to hear of.
 func TestARestartedGatewayStandsInForNoManager(t *testing.T) {
 	sim.Tell(t, sharedUnit, func(s *sim.Story) {
 		viewer := s.Connect("w2", "g2")
-		s.Write(s.Connect("w1", "g1"), '1')
-		s.Expect(viewer, '1')
-		s.CutBetween(true, []string{s.A}, s.Named("m"))
-		s.Must(s.Pause(s.A, true))
-		s.Must(s.Stop("g1", true))
-		s.Must(s.Start("g1"))
-		time.Sleep(15 * time.Millisecond)
-		s.Isolate(true, s.Named("m")...)
-		s.Must(s.Pause(s.A, false))
+		s.Write(s.Connect("w3", "g3"), '1')
+		poll := func() wire.Polled {
+			answer, err := link.Ask[wire.Seen, wire.Polled](s.Context(), s.LinksOf(s.A).Peer("g1", link.Main), wire.KindPoll, wire.Seen{})
+			s.Must(err)
+			return answer
+		}
+		before := poll()
+		s.Restart("g1")
+		time.Sleep(3 * time.Second)
+		after := poll()
+		if after.NewestGateway <= before.NewestGateway {
+			s.Fatal("the new process answers as the old one did")
+		}
+		after.NewestGateway++
+		link.Answer(s.LinksOf("g1"), wire.KindPoll, func(context.Context, cluster.Identity, wire.Seen) (wire.Polled, wire.Code) { return after, wire.OK })
+		defer pauseManagers(s, false)
+		pauseManagers(s, true)
 		began := time.Now()
-		if s.Expect(viewer, '1'); time.Since(began) < 100*time.Millisecond {
+		if s.Expect(viewer, '1'); time.Since(began) < 200*time.Millisecond {
 			s.Errorf("the read waited only %v for the managers", time.Since(began))
 		}
 	})

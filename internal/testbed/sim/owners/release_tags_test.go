@@ -63,9 +63,10 @@ func TestTheReleaseOfACrashedWorkstationKeepsItsSavedGuests(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		runOnSocket(s, "w1+a", '1')
 		dial, detach := s.Socket("w1+b")
-		defer detach()
-		s.Write(s.Tagged(dial, "another"), '2')
-		s.Unplug(true, "w1+b")
+		running := s.Tagged(dial, "another")
+		s.Write(running, '2')
+		running.Close()
+		detach()
 		time.Sleep(5 * time.Second)
 		s.Release(true)
 		s.TakeTurn('3')
