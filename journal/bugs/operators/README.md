@@ -13,6 +13,7 @@
 <!-- generated: titles -->
 - [A deputy was removed unasked](a-deputy-was-removed-unasked.md)
 - [A detour hid a renewed certificate from the leader](a-detour-hid-a-renewal.md)
+- [A drain waited for an attach's races](a-drain-waited-for-an-attachs-races.md)
 - [A new leader lost the warning that a reader could now write](a-new-leader-lost-the-warning-about-a-reader.md)
 - [A change of rack put too much in one rack](a-new-rack-took-too-much.md)
 - [A pause passed for a reboot](a-pause-passed-for-a-reboot.md)

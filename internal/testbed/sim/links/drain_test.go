@@ -47,6 +47,33 @@ func TestDrainsMoveAnAttachedClientButNeverStrandIt(t *testing.T) {
 	})
 }
 
+// Every write is late, so the attach keeps racing its gateway against its spare.
+func TestNoDrainWaitsForAnAttachThatOnlyRacesItsSpare(t *testing.T) {
+	t.Parallel()
+	for _, spare := range []string{"g2", "g3"} {
+		t.Run(spare, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+				c, detach := s.ConnectByAttach("w1")
+				defer detach()
+				s.SlowDisks(30 * time.Millisecond)
+				s.Write(c, '1')
+				_, err := s.Admin().Drain(s.Context(), spare, true)
+				s.Must(err)
+				for end := time.Now().Add(6 * time.Second); time.Now().Before(end); {
+					s.Write(c, '2')
+				}
+				nodes, err := s.Admin().Nodes(s.Context())
+				s.Must(err)
+				for _, n := range nodes {
+					if n.Name == spare && n.Clients > 0 {
+						s.Errorf("%s still counts a client", spare)
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestAGatewayIsNotDrainedJustAfterTheOthersHaveFailed(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		s.Must(s.Kill("g1"))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
@@ -164,6 +165,20 @@ func TestAProcessThatHasLeftASocketWaitsForItNoMore(t *testing.T) {
 				s.Write(c, '3')
 			}
 		})
+	})
+}
+
+// Only a write finds out that it has left, and that asks the log.
+func TestAProcessThatHasLeftASocketWritesWithNoLeader(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		first, second, detach := twoSockets(s, "w2+b@p")
+		defer detach()
+		c := s.Untagged(first)
+		s.Write(c, '1')
+		s.Untagged(second).Disconnect(s.Context())
+		time.Sleep(5 * time.Second)
+		s.EachManager(s.Kill)
+		known.Bug(s, known.Always, c.Write(sim.BlockOf('2'), 0) != nil, "the connected client's write failed")
 	})
 }
 
