@@ -30,4 +30,6 @@ Writes do not poll. One that reaches reverted copies is [found out](../bugs/copi
 
 Nothing while the managers are prompt. In the simulation, paused managers still cost every request under a frame (`TestPausedManagersCostUnderAFrame`). With a gateway silent as well, the first reads stall for 200 ms, and later ones for under 10 ms.
 
+At first only a read began a poll. The first read after a second without managers then waited 100 ms more for a dead gateway, which `TestAnOnlyCopyServesWithEitherQuorum` caught. An outage that has lasted 100 ms now begins one by itself.
+
 Polls keep the pace of servers' rounds, so all servers together call each gateway under 50,000 times a second. Among 400 servers a read waits up to 8 ms for its poll. Those two figures are calculated, not measured.

@@ -28,6 +28,7 @@ const pollWait = timing.QuorumRead
 // canvass is a server's polls in one outage. One is under way while the next gathers.
 type canvass struct {
 	present, next *poll
+	begun         bool
 	// called has the gateways with a call in flight. Each has one at most.
 	called, silent map[string]bool
 	pace           pace
@@ -55,16 +56,30 @@ func (p *poll) receiptsOf(id cluster.UnitID) []wire.Receipt {
 
 // poll returns the one that will ask about a unit, or nil if the gateways cannot be polled.
 func (r *Rounds) poll(id cluster.UnitID) *poll {
+	p := r.nextPoll()
+	if p != nil {
+		p.kept[id] = nil
+	}
+	return p
+}
+
+func (r *Rounds) nextPoll() *poll {
 	if r.outage == nil || r.member.View().Level < 9 {
 		return nil
 	}
 	c := &r.outage.canvass
 	if c.next == nil {
-		c.next = &poll{kept: map[cluster.UnitID][]wire.Receipt{}, awaited: map[string]bool{}}
+		c.next, c.begun = &poll{kept: map[cluster.UnitID][]wire.Receipt{}, awaited: map[string]bool{}}, true
 		r.planPoll(c)
 	}
-	c.next.kept[id] = nil
 	return c.next
+}
+
+// findSilentGateways polls them while reads would be waiting anyway, so that the first read after a brief outage need not.
+func (r *Rounds) findSilentGateways() {
+	if o := r.outage; !o.canvass.begun && o.waited >= briefOutage-pollWait {
+		r.nextPoll()
+	}
 }
 
 func (r *Rounds) planPoll(c *canvass) {

@@ -114,6 +114,7 @@ func (r *Rounds) review(now time.Time) (over endings) {
 	case r.late:
 		if r.outage != nil {
 			r.outage.waited = max(r.outage.waited+step, p.waited)
+			r.findSilentGateways()
 		}
 		if p.waited >= timing.QuorumRead {
 			over = r.hold.excuse(now)
