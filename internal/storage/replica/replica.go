@@ -30,6 +30,7 @@ type Replica struct {
 	fetching             bool         // from a Fetch until FetchMore says no
 	logged               cluster.Head // the highest floor that a manager has said that the log has
 	stallsEnded          uint32       // see wire.Stall
+	shared               cluster.Head // see noteSharedHead
 }
 
 // New returns the replica of a unit, as the store holds it. It does nothing until its first Step or Adopt.
@@ -74,6 +75,7 @@ func (r *Replica) Adopt(now time.Time, rec *Record) {
 	if rec != nil && rec.Epoch > r.env.rec.Epoch {
 		// The suspicions and pauses were all about the old record.
 		old := r.env.rec
+		r.noteSharedHead(rec)
 		r.env.rec, r.env.now = rec, now
 		if rec.stale(r.env.Self) && r.primary.leading { // before any rule sees a head that the gate will take back
 			r.clients.stopLeading()

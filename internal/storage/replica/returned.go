@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"causeway/internal/cluster"
@@ -47,11 +48,27 @@ func (r *Replica) MayLack(head cluster.Head, since cluster.Epoch) bool {
 	return head != cluster.Head{} && r.env.rec.Counts(head) && l.terms.MayLack(l.head, head, since)
 }
 
+// noteSharedHead runs before the primary takes a record that sets one of its current copies aside. If that copy has confirmed
+// this process's last change, it can show no later head. No receipt covers that head if the change was a fence, or a catch-up's.
+func (r *Replica) noteSharedHead(next *Record) {
+	p := &r.primary
+	wasCurrent := func(a cluster.QuarantinedCopy) bool { return r.env.rec.Current(a.Server) }
+	if !slices.ContainsFunc(next.Quarantined, wasCurrent) || !p.serving() {
+		return
+	}
+	if confirmed, _ := p.consent(); confirmed == p.lastOrdered {
+		r.shared = r.local.head
+	}
+}
+
 // weighReturned weighs the heads that such copies have shown.
 func (r *Replica) weighReturned() {
 	e := &r.env
 	for _, quarantined := range e.rec.Quarantined {
 		if quarantined.Head == (cluster.Head{}) || !e.rec.Counts(quarantined.Head) || !e.rec.Current(e.Self) {
+			continue
+		}
+		if quarantined.Head == r.shared {
 			continue
 		}
 		if r.local.terms.Continued(quarantined.Since) && !r.local.forgot(quarantined) {

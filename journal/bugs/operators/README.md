@@ -58,6 +58,7 @@
 - [Commands succeeded before their effect held](commands-succeeded-before-they-held.md)
 - [Connections outlasted their certificates](connections-outlasted-their-certificates.md)
 - [`volume create` did not wait for a gateway behind a narrow port](creation-did-not-wait-for-a-narrow-gateway.md)
+- [Declaring a running server lost stopped a unit](declaring-a-running-server-stopped-a-unit.md)
 - [A deleted volume gave `EPERM`](deleted-volume-error.md)
 - [An unforced deletion went ahead while a gateway was down](deletion-under-a-silent-gateway.md)
 - [A draining gateway refused an attach that reached no other](drain-refuses-a-cut-off-attach.md)
