@@ -176,6 +176,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Showing 48,000 links so that one cable stands out](showing-the-matrix.md)
 - [Finding out a process that was put back with its memory](signed-counts.md)
 - [Simulating the real nodes](simulation.md)
+- [Simulations that replay](simulations-that-replay.md)
 - [Slow gateways](slow-gateways.md)
 - [Slow is not cut](slow-is-not-cut.md)
 - [Slow servers](slow-servers.md)

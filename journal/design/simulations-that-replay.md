@@ -1,0 +1,38 @@
+# Simulations that replay
+
+## The problem
+
+CI refused three of four submissions, each time for a simulation that had passed for us. A seed fixed the faults and the delays, but not the order of goroutines: 300 runs of one story sent 300 different streams of traffic.
+So CI played runs that nobody had seen, among 2,500 stories, and Go's test cache could repeat an old pass. A story that fails once in 60 runs cannot be found by running the suite three times, and could not be run again once it had failed.
+
+## The options
+
+| option | result |
+| --- | --- |
+| Loop new stories before landing them | We did. `TestAnOverloadOfEveryServerStartsNoHedge` passed 200 ordinary runs, and [still had a bug](../bugs/overload/a-moving-queue-was-hedged.md). |
+| One thread, with `GOMAXPROCS=1` | Not tried alone. It leaves `select`, tied timers, maps, pools and the collector to chance. |
+| Rewrite the nodes as step functions | Only the replica and a few other cores are such. The rest is most of the product. |
+| **An overlay of Go's runtime, for tests only** | Built. It changes no product code. |
+
+The overlay began as a prototype by a model that reviewed dae66154, and the figures of the next two paragraphs are that model's.
+One goroutine of a bubble runs at a time, and one number picks the next. Some turns end just before one of the product's mutexes, which stands in for races between cores. `select`, timers, maps, pools and every source of random numbers draw from seeded streams.
+
+It costs 6% more processor time. 363 simulations gave the same hashes under other loads, orders and settings. A planted lost update showed in 19% of schedules, against 0.3% of ordinary runs.
+With a real fix reverted, 2 of 60 schedules gave CI's failure, and each then did ten times of ten. An earlier version diverged in 2 of 160 runs. Two suspects were removed, a `select` with one channel twice and the collector's interruption of timers, and 580 repeats then agreed. That cause is unproven, so `.ci/replays` plays 27 simulations twice.
+
+## What it found at once
+
+| story | schedules that failed | cause |
+| --- | --- | --- |
+| `TestAGatewayKeepsItsRoundsAmongJitterAndIsQuickAgainAfterIt` | 2 of about 120, with CI's very message | The product's |
+| `TestAnOverloadOfEveryServerStartsNoHedge` | 2 of 150 | The product's |
+| `TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste/servers` | 0 of 60. At dae66154 it was 4 of 39. | |
+
+The second shows why schedules are not only a replay. Go starts goroutines almost in order, so ordinary runs had always spread a flood's first requests evenly.
+
+## What stays exposed
+
+- A fixed schedule alone would make the suite weaker, since CI once drew a fresh one each time. So a new story passes 100, and the suite is swept with fresh ones outside CI. One pass of it takes 88 minutes of processor time (AMD EPYC), so twenty take an hour of 32 cores.
+- Any change to the product may draw another run from the same number. A story that fails 1% of schedules still fails 1% of commits, but its author sees that first.
+- With and without AVX-512, a story had the same hashes. Without AVX2 the nodes choose another cipher, and play another run. So does a processor with no AES instructions, which hashes maps differently.
+- Real clocks still judge the labs, the guests and the check from outside.
