@@ -78,6 +78,9 @@ func (l *Link) lostPackets() { l.unsoundUntil = l.nodeNow + timing.Memory }
 // JustLostPackets reports whether that is so recent that another test would tell nothing.
 func (l *Link) JustLostPackets() bool { return l.nodeNow < l.unsoundUntil-timing.Memory/2 }
 
+// OnlyQueues reports whether the direct link has lately had a queue, and has been Sound through it.
+func (l *Link) OnlyQueues() bool { return l.Queued() && l.Sound(l.nodeNow) }
+
 // Sound reports whether the direct link works, and has not lately held up a packet by losing it.
 func (l *Link) Sound(nodeNow time.Duration) bool {
 	if l.queue.path.QueuedAt(nodeNow) {

@@ -104,3 +104,21 @@ func TestADeafPeerIsNotBehindAQueue(t *testing.T) {
 		}
 	})
 }
+
+// Each burst silences the gateway's links for a moment, and is too short to put deadlines off.
+func TestBurstsAtANarrowPortHaveNoOtherLinksTested(t *testing.T) {
+	simulate(t, 2, 3, func(t *testing.T, f *fleet) {
+		f.monitorAll()
+		f.Choke("g1", 1<<20)
+		steady := drive(t, f.peer("g1", "s2"), 20*ms, 512)
+		time.Sleep(3 * time.Second)
+		before := f.Sent("s2", "s3")
+		bursts := drive(t, f.peer("g1", "s1"), 700*ms, 200<<10)
+		time.Sleep(15 * time.Second)
+		if sent := f.Sent("s2", "s3") - before; sent > 512<<10 {
+			t.Errorf("an idle link between two other nodes carried %d KiB", sent>>10)
+		}
+		bursts.finish(time.Second)
+		steady.finish(time.Second)
+	})
+}

@@ -82,7 +82,7 @@ func (s *steering) seekSound() time.Duration {
 		return never
 	case p.clock < m.tryUntil:
 		return m.tryUntil - p.clock
-	case m.pathSearch == nil && p.health.QueueExplains(): // it would have every node test its links for a loss that is not there
+	case m.pathSearch == nil && (p.health.QueueExplains() || p.health.OnlyQueues()): // it would have every node test its links for a loss that is not there
 		return timing.Retry
 	case m.pathSearch == nil:
 		p.node.routing(func(r *route.Router, now time.Duration) { m.pathSearch = r.SeekSound(now, p.name) })

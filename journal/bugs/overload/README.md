@@ -80,6 +80,7 @@
 - [Returning writers jammed the managers](returning-writers-jammed-the-managers.md)
 - [A write behind a crawling link got EIO as the resync ended](sealed-writes-crowded-out-their-backlog.md)
 - [Many gateways take a server past its memory](server-memory-under-many-gateways.md)
+- [Short queues at one port had every link tested](short-queues-had-every-link-tested.md)
 - [A client that slept with replies unread was dropped](sleeping-with-a-full-window.md)
 - [Slow flushes passed for a stopped disk](slow-flushes-passed-for-a-stopped-disk.md)
 - [A slow server got no verdict, or a wrong one](slow-servers-not-named.md)

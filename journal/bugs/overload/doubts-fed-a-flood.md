@@ -41,6 +41,4 @@ We counted every frame by its kind. Routine probes take 37 points in its 38 s, a
 | **That, and no doubt of a server that is behind a long queue** | 173 | 205 | 1 of 156 |
 
 The worst figures are chance. We chose the last row over the one before it, since a busy machine's round trips earn slack too, and its pauses would be found later.
-The tail is older than the doubts, and is not fixed. Late in the story several nodes test the sound servers with pings of 64 KiB, for 2 to 16 MB.
-That looks like [the search for a sound path](needless-tests-beside-a-narrow-gateway.md), which may begin again once the windows have kept the gateway's queue short for a while.
-A longer memory of the queue would stop that, but would also put off the search on a link that has turned lossy. We did not try it.
+The tail was older than the doubts. It came from [searches for a sound path](short-queues-had-every-link-tested.md).
