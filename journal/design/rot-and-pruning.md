@@ -31,6 +31,19 @@ Marks alone leave a gap: with a monthly verification and `KEEP=7`, the last soun
 `TestNoPruneDeletesTheLastBackupThatRestores` rots objects at random over 100 histories of 12 nights. It fails with marks alone, and passes with the reading. `TestAPruneReadsOneIncremental` counts one pack a night.
 
 **Cost.** Each night reads as much as one night wrote, and the whole volume once after each full backup. A bucket may charge for that, so `prune --listing-only` turns it off. Packs in an archive class cannot be read, and are trusted.
+
+These are milliseconds for whole commands, in a directory, as the range of three runs with the old and new programs in turn. They ran on three cores of a busy AMD EPYC, with 0.65 s stolen in 84 s.
+
+| volume, and its nightly change | command | before | after |
+| --- | --- | --- | --- |
+| 4 MiB, 1 MiB | `create` | 135 to 142 | 126 to 141 |
+| | `prune` | 27 to 32 | 35 to 65 |
+| | `verify` | 17 to 49 | 33 to 47 |
+| 256 MiB, 32 MiB | `create` | 215 to 278 | 224 to 277 |
+| | `prune` | 28 to 33 | 64 to 75 |
+| | `verify` | 100 to 141 | 135 to 148 |
+
+A `verify`, `prune` or `delete` whose `--dir` names a cluster that does not answer waits 5 s for it.
 While a shared pack is bad, the backups that need it stay until `KEEP` sound ones are newer, so the place holds up to twice as many.
 
 ## Telling the cluster

@@ -15,4 +15,4 @@
 
 **Tests.** `TestShuttingAReaderOutIsPendingWhileAShardMayServeIt`, `TestAReaderThatLosesAccessGetsNoBlockStatusThoughItsGatewayIsBehind`.
 
-**Cost.** With a gateway and any server both away, such a command is pending, where it succeeded. In a cluster with archives, one absent server keeps a revocation by serial number pending, since the certificate may be a gateway's. Each piece of a block status costs one read of 4 KiB.
+**Cost.** With a gateway and any server both away, such a command is pending, where it succeeded. In a cluster with archives, one absent server keeps a revocation by serial number pending, since the certificate may be a gateway's. Each piece of a block status costs one read of 4 KiB. `nbdinfo --map` of 256 MiB took 17 to 22 ms, and 14 to 18 ms before, in three runs of each on a busy AMD EPYC with 0.65 s stolen in 84 s.

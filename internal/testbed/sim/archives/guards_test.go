@@ -9,6 +9,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -215,20 +216,25 @@ func TestMaintenanceLeavesEnoughShardsToASetThatIsBeingEncoded(t *testing.T) {
 	})
 }
 
+// planAndArchive writes some chunks at a stride, and returns the bytes that their archive was to take, and takes.
+func planAndArchive(s *sim.Story, chunks, stride int64) (needs, stored int64) {
+	f, c := &film{Story: s}, s.Connect("w1", "g1")
+	for i := range chunks {
+		s.Must(c.Write(sim.ChunkOf(i), i*stride))
+	}
+	time.Sleep(2 * time.Second)
+	planned, err := s.Admin().PlanArchive(s.Context(), admin.NewArchive{Volume: "v", KeepCopies: true})
+	s.Must(err)
+	f.archive()
+	return planned.Needs, f.listed().Stored
+}
+
 func TestThePlanAllowsForScatteredData(t *testing.T) {
 	for name, stride := range map[string]int64{"in one piece": mib, "scattered": 13 * mib} {
 		t.Run(name, func(t *testing.T) {
 			sim.TellOn(t, tight, admin.NewVolume{Size: 256 * mib, UnitSize: 128 * mib}, func(s *sim.Story) {
-				f, c := &film{Story: s}, s.Connect("w1", "g1")
-				for i := range int64(18) {
-					s.Must(c.Write(sim.ChunkOf(i), i*stride))
-				}
-				time.Sleep(2 * time.Second)
-				planned, err := s.Admin().PlanArchive(s.Context(), admin.NewArchive{Volume: "v", KeepCopies: true})
-				s.Must(err)
-				f.archive()
-				if stored := f.listed().Stored; planned.Needs < stored*9/10 || planned.Needs > stored*5/4 {
-					s.Errorf("it was to need %d bytes, and stores %d", planned.Needs, stored)
+				if needs, stored := planAndArchive(s, 18, stride); needs < stored*9/10 || needs > stored*5/4 {
+					s.Errorf("it was to need %d bytes, and stores %d", needs, stored)
 				}
 			})
 		})
@@ -265,5 +271,15 @@ func TestACloneKeepsTheArchiveThatHasABlocksLastCopy(t *testing.T) {
 		f.Must(c.Write(f.image[at:][:block], int64(at)))
 		f.Must(flatten())
 		f.expectAll(c)
+	})
+}
+
+// The data fills one unit of a stripe, and leaves the others empty.
+func TestThePlanAllowsForDataThatIsScatteredInStepWithItsStripe(t *testing.T) {
+	const width = 8
+	v := admin.NewVolume{Size: 128 * mib, UnitSize: 16 * mib, Striping: admin.Striping{Stripe: mib, StripeWidth: width}}
+	sim.TellOn(t, tight, v, func(s *sim.Story) {
+		needs, stored := planAndArchive(s, 16, width*mib)
+		known.Bug(s, known.Always, needs < stored*9/10, "the plan counts the unit's rows, which are full")
 	})
 }
