@@ -30,7 +30,8 @@ type Replica struct {
 	fetching             bool         // from a Fetch until FetchMore says no
 	logged               cluster.Head // the highest floor that a manager has said that the log has
 	stallsEnded          uint32       // see wire.Stall
-	shared               cluster.Head // see noteSharedHead
+	// shared has the heads that noteSharedHead has noted, by the server whose copy was set aside.
+	shared map[cluster.NodeID]cluster.Head
 }
 
 // New returns the replica of a unit, as the store holds it. It does nothing until its first Step or Adopt.

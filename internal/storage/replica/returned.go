@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"causeway/internal/cluster"
@@ -52,12 +51,16 @@ func (r *Replica) MayLack(head cluster.Head, since cluster.Epoch) bool {
 // this process's last change, it can show no later head. No receipt covers that head if the change was a fence, or a catch-up's.
 func (r *Replica) noteSharedHead(next *Record) {
 	p := &r.primary
-	wasCurrent := func(a cluster.QuarantinedCopy) bool { return r.env.rec.Current(a.Server) }
-	if !slices.ContainsFunc(next.Quarantined, wasCurrent) || !p.serving() {
-		return
-	}
-	if confirmed, _ := p.consent(); confirmed == p.lastOrdered {
-		r.shared = r.local.head
+	for _, a := range next.Quarantined {
+		if !r.env.rec.Current(a.Server) || !p.serving() {
+			continue
+		}
+		if confirmed, _ := p.consent(); confirmed == p.lastOrdered {
+			if r.shared == nil {
+				r.shared = map[cluster.NodeID]cluster.Head{}
+			}
+			r.shared[a.Server] = r.local.head
+		}
 	}
 }
 
@@ -68,7 +71,7 @@ func (r *Replica) weighReturned() {
 		if quarantined.Head == (cluster.Head{}) || !e.rec.Counts(quarantined.Head) || !e.rec.Current(e.Self) {
 			continue
 		}
-		if quarantined.Head == r.shared {
+		if quarantined.Head == r.shared[quarantined.Server] {
 			continue
 		}
 		if r.local.terms.Continued(quarantined.Since) && !r.local.forgot(quarantined) {
