@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/chaos"
 	"causeway/internal/testbed/sim"
 )
 
@@ -69,35 +70,35 @@ func TestStatusAsksForTheirRestartInAnUpgrade(t *testing.T) {
 	})
 }
 
-// The power fails with a write on A alone, which no client was told of. A returns after `recover`.
+// The power fails with a write on B alone, which no client was told of. B returns after `recover`.
 func TestAdviceAfterAPlainPowerCutBlamesNoDisk(t *testing.T) {
 	tellAtBothLevels(t, sim.Shapes[0], func(s *sim.Story) {
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		time.Sleep(3 * time.Second)
 		s.EachManager(s.Kill)
-		s.Must(s.Pause(s.B, true))
+		s.Must(s.BreakDisk(s.A, chaos.HangDisk, true))
 		s.BeginWrite(c, sim.MiB, 4096, 'x')
 		time.Sleep(time.Second)
-		cutPower(s, func() {}, s.A)
-		goOnWithout(s, s.A)
+		cutPower(s, func() { s.Must(s.BreakDisk(s.A, chaos.HangDisk, false)) }, s.B)
+		goOnWithout(s, s.B)
 		s.Await("the rebuild", func() bool { return s.Unit().Current == 2 })
-		s.Must(s.Start(s.A))
+		s.Must(s.Start(s.B))
 		time.Sleep(20 * time.Second)
-		s.ExpectStoppedFor(s.A)
+		s.ExpectStoppedFor(s.B)
 
-		aside, err := s.Admin().Aside(s.Context(), s.A)
+		aside, err := s.Admin().Aside(s.Context(), s.B)
 		s.Must(err)
-		_, err = s.Admin().DiscardAside(s.Context(), s.A, aside)
-		s.ExpectRefusal(err, "run `causeway node accept-loss "+s.B+"` first")
-		risks, err := s.Admin().Stuck(s.Context(), s.B)
+		_, err = s.Admin().DiscardAside(s.Context(), s.B, aside)
+		s.ExpectRefusal(err, "run `causeway node accept-loss "+s.A+"` first")
+		risks, err := s.Admin().Stuck(s.Context(), s.A)
 		s.ExpectRisk(risks, err, "No acknowledged write is lost unless a disk was reverted")
 
-		s.AcceptLoss(s.B)
+		s.AcceptLoss(s.A)
 		s.ExpectIn("v", map[int64]byte{0: '1'})
-		aside, err = s.Admin().Aside(s.Context(), s.A)
+		aside, err = s.Admin().Aside(s.Context(), s.B)
 		s.Must(err)
-		_, err = s.Admin().DiscardAside(s.Context(), s.A, aside)
+		_, err = s.Admin().DiscardAside(s.Context(), s.B, aside)
 		s.Must(err)
 	})
 }
