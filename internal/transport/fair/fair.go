@@ -249,7 +249,11 @@ func (s *Scheduler[T]) Learn(piece *Piece[T], a Answer) {
 	if l.client.Writes {
 		met.ports, met.firstHop = there+onward, gauge.base+there
 	}
-	l.client.serve(now, met.bytes, met.queued, met.disks, a.Advice)
+	forDisks := met.disks
+	if l.client.Writes {
+		forDisks = l.path.flush.beyond(met.disks, a.Advice.Use > 0)
+	}
+	l.client.serve(now, met.bytes, met.queued, forDisks, a.Advice)
 	s.took = met.took
 	if piece.class.isLight() && piece.bytes() <= smallRequest {
 		s.jitter.note(now, there+back, a.Advice.Use > 0)

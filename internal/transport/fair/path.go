@@ -48,6 +48,7 @@ type path[T any] struct {
 	smallWait median.Running
 	// diskBase is the time that its disks take however little they are given.
 	diskBase time.Duration
+	flush    flush
 	// lines are those that use it, and waiting those of them that have work left.
 	lines, waiting []*line[T]
 	// listed is set while it is among the scheduler's blocked paths.

@@ -24,6 +24,7 @@ type world struct {
 	servers  []*server
 	gateways []*fair.Scheduler[*request]
 	sync     time.Duration // the longest that one takes
+	flush    time.Duration // what each takes instead, if a disk makes one at a time for all the writes that wait
 	starved  time.Duration // the mean wait for a processor, of each message that arrives
 }
 
@@ -59,6 +60,7 @@ type server struct {
 	id            uint32
 	in, out, disk queue
 	clock         time.Duration // how far ahead of the gateways' it is
+	flushedAt     time.Duration // when its last flush ends
 	board         fair.Board
 }
 
@@ -129,6 +131,12 @@ func (w *world) send(from, to *queue, bytes int64, arrive func()) {
 // store returns how long a write takes at a server.
 func (w *world) store(s *server, bytes int64) time.Duration {
 	wait, takes := w.join(&s.disk, bytes)
+	if w.flush > 0 {
+		if written := w.now + wait + takes; written > s.flushedAt-w.flush {
+			s.flushedAt = max(s.flushedAt, written) + w.flush
+		}
+		return s.flushedAt - w.now
+	}
 	return wait + takes + time.Duration(w.rand.Int64N(int64(w.sync)))
 }
 
