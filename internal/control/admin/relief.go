@@ -43,7 +43,8 @@ func (s *Service) guardLogs(ctx context.Context, c Call, a acceptance) (refusal 
 type relief struct {
 	by           cluster.NodeID
 	copy, deputy string
-	deputyAway   bool
+	// copyIsMute is set if the copy's release is too old to say whether it can take more.
+	deputyAway, copyIsMute bool
 }
 
 // withoutReliefs leaves out the units for which accepting a server's copy may give up writes that a log can still supply.
@@ -65,8 +66,8 @@ func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Ris
 			if primaryServes && u.QuarantinedOn(accepted.ID) != nil {
 				continue // going back sets the primary's copy aside, with every write
 			}
-			deputy := e.State.Node(u.Deputy.Server)
-			reliefs[u.ID] = relief{u.Secondary, e.State.Name(u.Secondary), deputy.Name, e.Planner.Absent(deputy)}
+			dropped, deputy := e.State.Node(u.Secondary), e.State.Node(u.Deputy.Server)
+			reliefs[u.ID] = relief{dropped.ID, dropped.Name, deputy.Name, e.Planner.Absent(deputy), dropped.Release.Newest < 9}
 			units[u.Secondary] = append(units[u.Secondary], u.ID)
 		}
 	})
@@ -77,7 +78,7 @@ func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Ris
 	rest = slices.DeleteFunc(slices.Clone(risks), func(r Risk) bool {
 		of, asked := reliefs[r.Unit]
 		held, answered := copies[of.by][r.Unit]
-		mayGain := held.TakesLog || asked && !answered
+		mayGain := held.TakesLog || asked && (!answered || of.copyIsMute)
 		if mayGain {
 			refusal = of.refusal(r.Unit, answered)
 		}
@@ -88,11 +89,16 @@ func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Ris
 
 func (r relief) refusal(unit cluster.UnitID, copyAnswers bool) error {
 	const orGiveUp = "bring %s back, or if its disk is gone for good, run `causeway node disk-lost %[1]s` first"
-	advice := fmt.Sprintf("see `causeway status`, or give those writes up with `causeway node disk-lost %s`", r.deputy)
-	if !copyAnswers {
+	var advice string
+	switch {
+	case !copyAnswers:
 		advice = fmt.Sprintf(orGiveUp, r.copy)
-	} else if r.deputyAway {
+	case r.deputyAway:
 		advice = fmt.Sprintf(orGiveUp, r.deputy)
+	case r.copyIsMute:
+		advice = fmt.Sprintf("see `causeway status`, and upgrade %s, whose release cannot say when it has taken them all", r.copy)
+	default:
+		advice = fmt.Sprintf("see `causeway status`, or give those writes up with `causeway node disk-lost %s`", r.deputy)
 	}
 	return fmt.Errorf("%s can still take the latest writes of unit %s from the log of %s, its deputy, so nothing was done: %s", r.copy, unit, r.deputy, advice)
 }

@@ -10,4 +10,6 @@
 
 **Tests.** `TestNoLossIsAdvisedOrAcceptedWhileADeputyIsAway`, `TestAnEmptyPrimaryIsNotAcceptedWhileTheDroppedCopyIsAway`, `TestALossIsOfferedOnceTheDeputysLogIsGone` and `TestRecoverGivesUpThePrimaryOfARestartedDeputy`.
 
+**What failed on the way.** A tester (a model) found that a copy on dae66154 never says that it can take more, so the guard let a loss through in the middle of a roll. Its answer now counts as silence (`TestNoLossIsAcceptedOnTheWordOfACopyOfTheLastRelease`).
+
 **Cost.** With a dead deputy, accepting a loss takes two commands. Below level 9 no copy reports that it has taken the log, so `status` names `accept-loss` only in its sentence.

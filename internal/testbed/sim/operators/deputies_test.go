@@ -134,6 +134,19 @@ func TestALossIsOfferedOnceTheDeputysLogIsGone(t *testing.T) {
 	}
 }
 
+// The last release never says that a copy can take more, so its answer shows nothing.
+func TestNoLossIsAcceptedOnTheWordOfACopyOfTheLastRelease(t *testing.T) {
+	sim.TellOn(t, sim.Shapes[0].AtLevel(cluster.OldestLevel), sim.OneUnit, func(s *sim.Story) {
+		deputy := logAWrite(s)
+		s.Must(s.Stop(s.A, true))
+		s.ChangeDisk(deputy, nil)
+		s.Must(s.Start(s.B))
+		time.Sleep(20 * time.Second)
+		_, err := s.Admin().Stuck(s.Context(), s.B)
+		s.ExpectRefusal(err, "upgrade "+s.B)
+	})
+}
+
 func TestRecoverGivesUpThePrimaryOfARestartedDeputy(t *testing.T) {
 	tellAtBothLevels(t, sim.Shapes[0], func(s *sim.Story) {
 		logAWrite(s)

@@ -8,6 +8,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/chaos"
+	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
 
@@ -70,17 +71,27 @@ func TestStatusAsksForTheirRestartInAnUpgrade(t *testing.T) {
 	})
 }
 
+// cutPowerAmidAWrite leaves a write that A has passed on, and has neither stored nor answered.
+func cutPowerAmidAWrite(s *sim.Story, c *nbdclient.Client, absent string) {
+	loseUnsynced, err := s.CopyDisk(s.A) // a power cut may keep what was not synced
+	s.Must(err)
+	s.EachManager(s.Kill)
+	s.Must(s.BreakDisk(s.A, chaos.HangDisk, true))
+	s.BeginWrite(c, 2*sim.MiB, 4096, 'x')
+	time.Sleep(time.Second)
+	cutPower(s, func() {
+		s.Must(s.BreakDisk(s.A, chaos.HangDisk, false))
+		s.Must(loseUnsynced())
+	}, absent)
+}
+
 // The power fails with a write on B alone, which no client was told of. B returns after `recover`.
 func TestAdviceAfterAPlainPowerCutBlamesNoDisk(t *testing.T) {
 	tellAtBothLevels(t, sim.Shapes[0], func(s *sim.Story) {
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		time.Sleep(3 * time.Second)
-		s.EachManager(s.Kill)
-		s.Must(s.BreakDisk(s.A, chaos.HangDisk, true))
-		s.BeginWrite(c, sim.MiB, 4096, 'x')
-		time.Sleep(time.Second)
-		cutPower(s, func() { s.Must(s.BreakDisk(s.A, chaos.HangDisk, false)) }, s.B)
+		cutPowerAmidAWrite(s, c, s.B)
 		goOnWithout(s, s.B)
 		s.Await("the rebuild", func() bool { return s.Unit().Current == 2 })
 		s.Must(s.Start(s.B))
@@ -112,11 +123,7 @@ func TestADeputyThatReturnsAfterAPlainPowerCutBlamesNoDisk(t *testing.T) {
 				deputy, c := logAWrite(s), s.Connect("w1", "g1")
 				s.Write(c, '2')
 				time.Sleep(3 * time.Second)
-				loseUnsynced, err := s.CopyDisk(s.A) // as if the power had failed before A's sync
-				s.Must(err)
-				s.EachManager(s.Kill)
-				s.Must(c.Write(sim.BlockOf('x'), 2*sim.MiB))
-				cutPower(s, func() { s.Must(loseUnsynced()) }, deputy)
+				cutPowerAmidAWrite(s, c, deputy)
 				goOnWithout(s, deputy)
 				s.Await("two copies", func() bool { return s.Unit().Current == 2 })
 				if writes {
