@@ -40,3 +40,18 @@ A hypervisor that replays the instruction, such as QEMU without KVM under `-seed
 `GODEBUG=cpu.rdrand=off` restores the pass. Go's runtime then prints that it does not know the feature, but `x/sys/cpu` obeys.
 
 Arm and the build tag `purego` keep the pass. Arm's `RNDR` would do as well, but we had no such processor to test on.
+
+## Why it was withdrawn
+
+Speed may not cost a secret, and no process can tell whether its hypervisor replays the instruction. So every body has the pass again, and the code for `RDRAND` is gone.
+A checksum that the body has anyway would be free, but whoever writes the data can make two bodies share one.
+
+The pass has become cheaper since, with the [vector instructions](vector-cipher.md): 49 µs a MiB, 5.5 µs at 64 KiB and 3.2 µs at 20 KiB, against 1.1 µs for the processor's bits.
+These are CPU µs for both ends of a call in the link's `BenchmarkRead`, in three alternate runs on three EPYC cores. The machine's load was about 250, and 0.2 s were stolen.
+
+| reply | with `RDRAND` | with the pass |
+| --- | --- | --- |
+| 32 KiB | 21.4, 21.8, 22.7 | 27.3, 29.4, 24.7 |
+| 1 MiB | 503, 546, 456 | 633, 596, 463 |
+
+By the medians a link costs 1.25 and 1.19 times as much. A link is only part of a request, so the first table on this page is the better guide to the whole.
