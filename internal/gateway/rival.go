@@ -32,6 +32,21 @@ type rivalry struct {
 	slow  *link.Peer
 	spare *candidate
 	twins int
+	// prompt is the last piece that was answered in good time.
+	prompt promptPiece
+}
+
+// promptPiece shows that a gateway has no queue which could hold up an earlier piece of that size.
+type promptPiece struct {
+	through *link.Peer
+	began   time.Time
+	cost    int64
+}
+
+// overtook reports whether a late piece must be waiting for something other than its gateway.
+// A race would then gain nothing, and a write's twin costs the owner's gateway its rounds: see contention.go.
+func (q promptPiece) overtook(p *piece) bool {
+	return q.through == p.to.peer && q.cost >= p.cost() && q.began.Sub(p.turn.Of.job.began) >= timing.Stall/2
 }
 
 // twin is a piece's second call, to the spare.
@@ -49,8 +64,12 @@ type twin struct {
 func (p *piece) cost() int64 { return max(p.size(), cluster.BlockSize) }
 
 func (r *rivalry) served(p *piece) {
-	if r != nil {
-		r.policy.Served(p.cost())
+	if r == nil {
+		return
+	}
+	r.policy.Served(p.cost())
+	if j := p.turn.Of.job; j != nil && p.size() > 0 && time.Since(j.began) < timing.Tick {
+		r.prompt = promptPiece{p.to.peer, j.began, p.cost()}
 	}
 }
 
@@ -111,7 +130,7 @@ func (r *rivalry) mayRace(p *piece) bool {
 // firstLate counts the wait for a turn too. The scheduler keeps most of a narrow port's queue here.
 func (r *rivalry) firstLate(now time.Time) *piece {
 	for p := range r.d.pieces.all() {
-		if r.mayRace(p) && now.Sub(p.turn.Of.job.began) >= timing.Stall {
+		if r.mayRace(p) && now.Sub(p.turn.Of.job.began) >= timing.Stall && !r.prompt.overtook(p) {
 			return p
 		}
 	}
