@@ -10,6 +10,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A convoy in one stream](a-convoy-in-one-stream.md)
 - [A fleet against its targets](a-fleet-against-its-targets.md)
 - [A fleet that kept its managers late](a-fleet-that-kept-its-managers-late.md)
+- [A hundred times the seeds](a-hundred-times-the-seeds.md)
 - [A kernel's word for a paused manager](a-kernels-word-for-a-paused-manager.md)
 - [A kill among machines](a-kill-among-machines.md)
 - [A late leader still convicts](a-late-leader-still-convicts.md)

@@ -11,6 +11,7 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/matrix"
 	"causeway/internal/control/verdict"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/pattern"
 )
 
@@ -51,65 +52,82 @@ func settle(f pattern.Fleet, cells []cluster.Cell) map[verdict.Key]bool {
 	return keys
 }
 
+var (
+	fleetsOfServers  = []pattern.Fleet{{Servers: 6, Gateways: 3, Racks: 3}, {Servers: 8, Gateways: 6, Racks: 4}, {Servers: 20, Gateways: 9, Racks: 5}}
+	fleetsOfMachines = []pattern.Fleet{{Servers: 6, Gateways: 3, Racks: 3, Disks: 2}, {Servers: 12, Gateways: 6, Racks: 2, Disks: 3},
+		{Servers: 24, Gateways: 9, Racks: 2, Disks: 2}}
+)
+
 // Blame that is given despite unknown cells must be given for every way of
 // filling them in. The verdicts that blame nobody must hold at both extremes.
 func TestVerdictsHoldHoweverUnknownCellsTurnOut(t *testing.T) {
 	t.Parallel()
-	checkUnknownCells(t, []pattern.Fleet{{Servers: 6, Gateways: 3, Racks: 3}, {Servers: 8, Gateways: 6, Racks: 4}, {Servers: 20, Gateways: 9, Racks: 5}})
+	checkUnknownCells(t, fleetsOfServers)
 }
 
 func TestVerdictsOnMachinesHoldHoweverUnknownCellsTurnOut(t *testing.T) {
 	t.Parallel()
-	checkUnknownCells(t, []pattern.Fleet{{Servers: 6, Gateways: 3, Racks: 3, Disks: 2}, {Servers: 12, Gateways: 6, Racks: 2, Disks: 3},
-		{Servers: 24, Gateways: 9, Racks: 2, Disks: 2}})
+	checkUnknownCells(t, fleetsOfMachines)
+}
+
+// In each, one node misses most of its links, and a node of the other side misses about half of its own.
+func TestANodeIsBlamedThoughAnUnknownCellCouldShiftTheBlame(t *testing.T) {
+	for seed, fleets := range map[uint64][]pattern.Fleet{76711: fleetsOfServers, 95476: fleetsOfMachines} {
+		failure := fillUnknownCells(fleets[seed%3], seed, map[cluster.VerdictKind]int{})
+		known.Bug(t, known.Always, failure != "", failure)
+	}
 }
 
 func checkUnknownCells(t *testing.T, fleets []pattern.Fleet) {
 	checked := map[cluster.VerdictKind]int{}
 	for seed := range uint64(6000) {
-		r := rand.New(rand.NewPCG(seed, 0))
-		f := fleets[seed%3]
-		cells := make([]cluster.Cell, f.Servers*f.Gateways)
-		for k := range cells {
-			cells[k] = cluster.Up
-		}
-		// Runs along rows and columns give the shapes that matter.
-		stroke := func(length int, paint func(k int)) {
-			k, step := r.IntN(len(cells)), []int{1, f.Gateways}[r.IntN(2)]
-			for range length {
-				paint(k)
-				k = (k + step) % len(cells)
-			}
-		}
-		for range 1 + r.IntN(3) {
-			stroke(1+r.IntN(f.Gateways), func(k int) { cells[k] = cluster.Cut })
-		}
-		var unknown []int
-		for range 2 {
-			stroke(1+r.IntN(2), func(k int) { cells[k], unknown = cluster.Unknown, append(unknown, k) })
-		}
-		given := settle(f, cells)
-		for fill := range 1 << len(unknown) {
-			for bit, k := range unknown {
-				cells[k] = cluster.Up + cluster.Cell(fill>>bit&1)
-			}
-			known := settle(f, cells)
-			for key := range given {
-				if blames := key.Kind == cluster.VerdictServer || key.Kind == cluster.VerdictGateway; !blames && fill != 0 && fill != 1<<len(unknown)-1 {
-					continue
-				}
-				if checked[key.Kind]++; !known[key] {
-					t.Errorf("seed %d: %v was given, but unknown cells %v filled in as %b give %v\n%s", seed, key, unknown, fill, known, draw(f, cells))
-				}
-			}
-		}
-		if t.Failed() {
-			return
+		if failure := fillUnknownCells(fleets[seed%3], seed, checked); failure != "" {
+			t.Fatal(failure)
 		}
 	}
 	if len(checked) != 4 {
 		t.Errorf("not every shape came up: %v", checked)
 	}
+}
+
+// fillUnknownCells draws a matrix, and describes the first of its verdicts that some way of filling it in does not give.
+func fillUnknownCells(f pattern.Fleet, seed uint64, checked map[cluster.VerdictKind]int) (failure string) {
+	r := rand.New(rand.NewPCG(seed, 0))
+	cells := make([]cluster.Cell, f.Servers*f.Gateways)
+	for k := range cells {
+		cells[k] = cluster.Up
+	}
+	// Runs along rows and columns give the shapes that matter.
+	stroke := func(length int, paint func(k int)) {
+		k, step := r.IntN(len(cells)), []int{1, f.Gateways}[r.IntN(2)]
+		for range length {
+			paint(k)
+			k = (k + step) % len(cells)
+		}
+	}
+	for range 1 + r.IntN(3) {
+		stroke(1+r.IntN(f.Gateways), func(k int) { cells[k] = cluster.Cut })
+	}
+	var unknown []int
+	for range 2 {
+		stroke(1+r.IntN(2), func(k int) { cells[k], unknown = cluster.Unknown, append(unknown, k) })
+	}
+	given := settle(f, cells)
+	for fill := range 1 << len(unknown) {
+		for bit, k := range unknown {
+			cells[k] = cluster.Up + cluster.Cell(fill>>bit&1)
+		}
+		filled := settle(f, cells)
+		for key := range given {
+			if blames := key.Kind == cluster.VerdictServer || key.Kind == cluster.VerdictGateway; !blames && fill != 0 && fill != 1<<len(unknown)-1 {
+				continue
+			}
+			if checked[key.Kind]++; !filled[key] {
+				return fmt.Sprintf("seed %d: %v was given, but unknown cells %v filled in as %b give %v\n%s", seed, key, unknown, fill, filled, draw(f, cells))
+			}
+		}
+	}
+	return ""
 }
 
 func draw(f pattern.Fleet, cells []cluster.Cell) string {
