@@ -77,5 +77,7 @@ The gateway's coverage, the change of gateway, readers and snapshots are argued 
 The trade under "What it gives up" was withdrawn for readers: speed may not cost a right answer. A reader of a volume with no owner is no longer informed, and the primary's note for such readers is gone.
 The table of ways to close it still holds, so this is its third row, for readers alone. We looked for a cheaper way, in which a gateway registers its readers and the first write waits only for those gateways. One dead gateway with one reader would again stop that write.
 
+**The cost** was not measured again. Such readers lose what being informed gained them above, which was 30 to 46% more small reads for each core.
+
 **What remains** is the owner itself, whose reads must need no round. If its gateway misses a release and the copies forget the next owner, it reads what it wrote last (`TestAPairIsPutBackBehindAnOwnerThatHasMissedItsRelease`).
 Every message that it then sees is one that it would see had there been no release, so no rule without a round can tell. That is a limit of this design and not of every design, so it moved from the guarantees to the known issues.
