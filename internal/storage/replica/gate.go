@@ -23,6 +23,9 @@ import (
 // With three current copies there is no gate: a primary that is dropped then gets no deputy.
 // model/deputy.pml checks this, and journal/design/never-fork.md has the choices and the cost.
 
+// overlapFrom is the size from which a change's question costs little beside its data, and saves a long sync.
+const overlapFrom = 64 << 10
+
 // gate has the ops that have a number, and that the store has yet to be given.
 type gate struct {
 	ops fifo.Queue[gatedOp]
@@ -167,14 +170,18 @@ func (p *primary) submitOrdered(op *store.Op) wire.Code {
 
 // passGate runs at each answer and each step.
 func (p *primary) passGate() {
-	if p.local.gate.ops.Len() > 0 {
-		op, _ := p.heirsHave()
-		p.local.pass(op)
+	if p.local.gate.ops.Len() == 0 {
+		return
+	}
+	op, _ := p.heirsHave()
+	if p.local.pass(op); p.lastLarge > p.gateQuestion.upTo && p.local.gate.holds(p.lastLarge) {
+		p.askHeirs()
 	}
 }
 
-// tickGate asks the heirs whether they have been given what still waits at the gate. See follower.holds.
-func (p *primary) tickGate() {
+// askHeirs asks them whether they have been given what still waits at the gate. See follower.holds.
+// That costs a message each way, so it is done only at each tick, and behind a change of overlapFrom bytes.
+func (p *primary) askHeirs() {
 	awaitsAnswer := func(f *follower) bool { return f.required && f.learner == nil && f.confirmed < p.gateQuestion.read }
 	if p.local.gate.ops.Len() > 0 && p.gateQuestion.upTo < p.lastOrdered && !slices.ContainsFunc(p.followers, awaitsAnswer) {
 		p.gateQuestion = gateQuestion{p.confirmRead(), p.lastOrdered}

@@ -60,9 +60,11 @@ type primary struct {
 	// lag is that of its own disk.
 	lag lag
 
-	ready        opNumber // nothing is served until this op is durable
-	lastOrdered  opNumber // the newest write or fence
-	lastRead     ReadNumber
+	ready       opNumber // nothing is served until this op is durable
+	lastOrdered opNumber // the newest write or fence
+	lastRead    ReadNumber
+	// lastLarge is the newest change of at least overlapFrom bytes.
+	lastLarge    opNumber
 	gateQuestion gateQuestion
 	// lastShown is the head after the last op that may change a read.
 	lastShown cluster.Head
@@ -258,6 +260,10 @@ func (p *primary) order(op *store.Op) wire.Code {
 			data := f.learner.changeFor(op, msg)
 			f.send(&data, op.Data, p.lastOrdered, nil)
 		}
+	}
+	if len(op.Data.B) >= overlapFrom {
+		p.lastLarge = p.lastOrdered
+		p.askHeirs()
 	}
 	return wire.OK
 }

@@ -47,7 +47,7 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 		c.parkedFor = 0
 	}
 	p.tickLags(c.parkedFor)
-	p.tickGate()
+	p.askHeirs()
 	p.tellStuck(diskWaited)
 	c.limitThrottle()
 	c.tellAwaited()
