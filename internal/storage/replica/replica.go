@@ -81,6 +81,7 @@ func (r *Replica) Adopt(now time.Time, rec *Record) {
 		if rec.stale(r.env.Self) && r.primary.leading { // before any rule sees a head that the gate will take back
 			r.clients.stopLeading()
 		}
+		r.receiver.leaveDroppedPrimary()
 		r.local.awaitDropped(old)
 		r.trust.behind = nil
 		r.failover.forget(old)
