@@ -29,6 +29,7 @@ import (
 // The copy still applies what that log has, so that an operator who accepts the copy loses no more than the rest.
 
 // TakeLog is an Output. The caller asks the deputy, and gives the answer to LogTaken, however that ends.
+// The copy asks on while earlier pages wait for its disk, so that they share a sync. It is for the caller to bound those.
 type TakeLog struct {
 	To  cluster.NodeID
 	Msg wire.TakeLog
@@ -176,7 +177,7 @@ func (t *relief) ask(why purpose) {
 	if t.askedToReturn && why != toReturn { // that page may be waiting behind all background work
 		t.asking = false
 	}
-	if t.asking || deputy == nil || deputy.Removed || !t.due(t.notBefore) || !shut && !t.stored() {
+	if t.asking || deputy == nil || deputy.Removed || !t.due(t.notBefore) {
 		return
 	}
 	t.receiver.close()

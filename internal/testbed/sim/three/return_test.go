@@ -128,3 +128,19 @@ func TestAReturnWithNoCapOnItsRateTakesLargeWrites(t *testing.T) {
 		}
 	})
 }
+
+// One sync for each page takes 3 s.
+func TestAReliefOnASlowDiskSharesSyncsAmongPages(t *testing.T) {
+	tellOfADeputy(t, func(s *sim.Story, c *nbdclient.Client, _ string) {
+		const piece, pieces = 128 << 10, 128
+		for i := range int64(pieces) {
+			s.Must(c.Write(bytes.Repeat([]byte{'3'}, piece), i%8*piece))
+		}
+		s.Disk(s.B).SetLatency(40 * time.Millisecond)
+		s.Must(s.Stop(s.A, true))
+		s.Isolate(false, s.B)
+		s.Await("the first page", func() bool { return s.Copied(s.B) > 0 })
+		s.Within(2*time.Second, "the relief", func() { s.AwaitRelief(s.B) })
+		s.Expect(c, '3')
+	})
+}
