@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,8 @@ import (
 	"causeway/internal/testbed/known"
 )
 
+var firstSeed = flag.Int("first", 0, "the first seed of TestAnyTwoOfTheCopiesAndTheDeputyServe")
+
 // TestAnyTwoOfTheCopiesAndTheDeputyServe plays faults until some instant at which a deputy is named. It then kills one of
 // the three servers for good, and requires that the other two serve every acknowledged write within 10 s.
 //
@@ -19,7 +22,7 @@ import (
 func TestAnyTwoOfTheCopiesAndTheDeputyServe(t *testing.T) {
 	t.Parallel()
 	outcomes := map[string]int{}
-	for seed := range 10 * *seeds {
+	for seed := *firstSeed; seed < *firstSeed+10**seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := newRun(t, 2, uint64(seed))
 			r.verbose, r.logLimit = testing.Verbose(), 1<<20

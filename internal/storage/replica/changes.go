@@ -42,7 +42,7 @@ func (p *primary) keepProofs(c *Chunk) {
 
 // unagreed counts the writes so far that some current copy may lack.
 func (p *primary) unagreed() uint32 {
-	agreed := cluster.MaxHead(cluster.MaxHead(p.acknowledged, p.inherited), p.local.agreed.head) // upkeep raises only the last
+	agreed := cluster.MaxHead(cluster.MaxHead(p.acknowledged, p.beforeResumed), p.local.agreed.head) // upkeep raises only the last
 	return uint32(p.local.head.Seq - min(agreed.Seq, p.local.head.Seq))
 }
 

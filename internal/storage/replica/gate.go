@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"causeway/internal/base/fifo"
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/cluster/writers"
 	"causeway/internal/storage/store"
@@ -90,6 +91,14 @@ func (l *local) pass(heirsHave opNumber) {
 // holds reports whether an op is still at the gate.
 func (g *gate) holds(op opNumber) bool { return g.ops.Len() > 0 && op >= g.ops.All()[0].number }
 
+// headBefore returns the copy's head without the ops at the gate.
+func (l *local) headBefore() cluster.Head {
+	if l.gate.ops.Len() == 0 {
+		return l.head
+	}
+	return l.gate.ops.All()[0].before.head
+}
+
 // takeBack forgets the ops at the gate. A barrier takes the place of each, so that ops keep their numbers, and their waiters wake.
 func (l *local) takeBack() {
 	g := &l.gate
@@ -103,7 +112,7 @@ func (l *local) takeBack() {
 	for _, c := range l.tail.after(l.head, true) {
 		g.takenBack = append(g.takenBack, wire.LoggedChange{Before: c.before, Term: c.term, Apply: c.msg, Data: slices.Clone(c.data.B)})
 	}
-	l.tail.keep(0)
+	l.tail.backTo(l.head)
 	for chunk, set := range l.setChunks {
 		if set.op >= first.number {
 			delete(l.setChunks, chunk)

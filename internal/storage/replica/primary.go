@@ -22,6 +22,8 @@ type term struct {
 	latest cluster.Epoch
 	// inherited is the head when the term began, and acknowledged that of the last write, cut or rollback that was committed.
 	inherited, acknowledged cluster.Head
+	// beforeResumed is inherited without the changes that had to wait at the gate again. This disk may lack those.
+	beforeResumed cluster.Head
 	// offered is the highest head whose receipt has gone to a quorum, which comes before its write is acknowledged.
 	offered cluster.Head
 }
@@ -86,7 +88,7 @@ type primary struct {
 func (p *primary) begin() {
 	p.leading, p.ready = true, p.local.submitted
 	p.since, p.inherited = max(p.Joined, p.rec.Epoch), p.local.head
-	p.latest, p.naming = p.since, naming{}
+	p.latest, p.naming, p.beforeResumed = p.since, naming{}, p.local.headBefore()
 	p.local.writingTerm, p.lastShown = p.since, p.local.head
 }
 

@@ -173,11 +173,25 @@ func (t *tail) mustEndAt(head cluster.Head) {
 // keep forgets all but the last n changes.
 func (t *tail) keep(n int) {
 	for t.changes.Len() > n {
-		c := t.changes.Pop()
-		t.bytes -= c.weight()
-		t.Host.HoldTail(-c.weight())
-		t.out.release(c.data)
+		t.free(t.changes.Pop())
 	}
+}
+
+// backTo forgets the changes after a head.
+func (t *tail) backTo(head cluster.Head) {
+	for range t.changes.Len() {
+		if c := t.changes.Pop(); c.msg.Head.Compare(head) <= 0 {
+			t.changes.Push(c)
+		} else {
+			t.free(c)
+		}
+	}
+}
+
+func (t *tail) free(c tailChange) {
+	t.bytes -= c.weight()
+	t.Host.HoldTail(-c.weight())
+	t.out.release(c.data)
 }
 
 // after returns the changes that follow another copy's head, or none if the tail does not reach back to that.
