@@ -25,7 +25,7 @@ func TestAnyTwoOfTheCopiesAndTheDeputyServe(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+10**seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := newRun(t, 2, uint64(seed))
-			r.verbose, r.logLimit = testing.Verbose(), 1<<20
+			r.verbose, r.logLimit, r.confirmsInOrder = testing.Verbose(), 1<<20, true
 			defer func() {
 				if testing.Verbose() {
 					t.Log(r.out.String())
@@ -164,7 +164,11 @@ func (r *run) excuse(victim *server) string {
 	restartedSince := func(id cluster.NodeID, epoch cluster.Epoch) bool { return r.log.nodes[id].Joined > epoch }
 	inDoubt := func(id cluster.NodeID) bool {
 		p := r.servers[id].process
-		return p != nil && p.replica != nil && p.replica.InDoubt()
+		if p == nil || p.replica == nil {
+			return false
+		}
+		_, follows := p.replica.Following() // a late Open of the victim's hides the doubt
+		return p.replica.InDoubt() || follows && restartedSince(id, 1) && !rec.Current(id)
 	}
 	switch {
 	case !rec.HasDeputy() && rec.Alone() && rec.Primary == victim.id:

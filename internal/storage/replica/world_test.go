@@ -34,6 +34,8 @@ type world struct {
 	// limits, unless nil, keeps each server's last limit for the test to answer.
 	limits     map[cluster.NodeID]replica.NameLimit
 	quorumTook time.Duration
+	// confirmsInOrder has no confirmation overtake its session's changes, as on a link. Only service rests on that, and no answer.
+	confirmsInOrder bool
 	// logLimit is how many changes a deputy takes. With none, no deputy is named.
 	logLimit int
 
@@ -150,7 +152,7 @@ func (w *world) deliver(from int) bool {
 	for n := range w.messages {
 		i := (from + n) % len(w.messages)
 		m := w.messages[i]
-		if _, out := w.outage(m.from, m.to); out || m.from == m.to && w.servers[m.to].paused {
+		if _, out := w.outage(m.from, m.to); out || m.from == m.to && w.servers[m.to].paused || w.overtakes(m) {
 			continue
 		}
 		w.messages = slices.Delete(w.messages, i, i+1)
@@ -161,6 +163,17 @@ func (w *world) deliver(from int) bool {
 		return true
 	}
 	return false
+}
+
+// overtakes reports whether a message is a confirmation that must wait for an earlier call of its session.
+func (w *world) overtakes(m *message) bool {
+	if !w.confirmsInOrder || m.text != "confirm" {
+		return false
+	}
+	i := slices.IndexFunc(w.calls, func(c *call) bool { return &c.message == m })
+	return i >= 0 && slices.ContainsFunc(w.calls[:i], func(c *call) bool {
+		return c.session == w.calls[i].session && slices.Contains(w.messages, &c.message)
+	})
 }
 
 // settle delivers and syncs in order, until nothing more can happen without time.
