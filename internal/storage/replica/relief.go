@@ -70,6 +70,8 @@ type relief struct {
 	// asking is set while the answer to the last attempt is awaited.
 	asking  bool
 	attempt int
+	// awaitsEntry is set if the log was of no use only because its primary had yet to enter it, and may still.
+	awaitsEntry bool
 	// restarted is set if the deputy's answer came from another process than the record names.
 	restarted bool
 	// shut is set once the deputy has been asked to shut the primary out. pause follows an epoch in which it was.
@@ -113,7 +115,7 @@ func (t *relief) forget() {
 func (t *relief) takeToRelieve() bool {
 	switch {
 	case t.mayBeHalfFilled():
-	case t.state == behindLog:
+	case t.state == behindLog, t.state == apartFromLog && t.awaitsEntry:
 		t.ask(toLead)
 	case t.state == levelWithLog && t.restarted && !t.rec.Deputy.PrimaryGivenUp:
 	case t.state == levelWithLog && !t.Host.HearsLeader(): // with none, a primary that is shut out could not go on either
@@ -199,6 +201,7 @@ func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wi
 	if !r.AwaitsPage(asked) {
 		return
 	}
+	t.now = now
 	t.asking, t.taken, t.unpaid = false, t.taken+int64(len(changes)), len(changes)
 	var applied int
 	if code == wire.OK {
@@ -209,7 +212,7 @@ func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wi
 		t.failingSince = time.Time{}
 		t.weigh(page, asked.Msg.Shut, applied > 0)
 	case wire.Corrupt:
-		t.state = apartFromLog
+		t.state, t.awaitsEntry = apartFromLog, false
 	case wire.Busy:
 		t.notBefore = now.Add(reopenSoon)
 	default:
@@ -261,13 +264,19 @@ func (t *relief) weigh(page wire.LogPage, shut, advanced bool) {
 	answered := page.End.Head.Epoch >= t.rec.Deputy.Named // the primary may have
 	hasAll := answered && t.local.includes(page.End) || !answered && t.trust.trusted && !t.restarted
 	level := hasAll && !page.InDoubt
+	t.awaitsEntry = !answered && !level && !t.restarted && !t.isPrimary()
 	switch {
 	case level && shut:
 		t.becomeWhole()
 	case level:
 		t.state = levelWithLog
+	case advanced && t.state == apartFromLog:
+		t.state = behindLog
 	case !advanced:
 		t.state = apartFromLog
+		if t.awaitsEntry {
+			t.notBefore = t.now.Add(reopenLater)
+		}
 		if answered && t.isPrimary() {
 			t.trust.shown = cluster.MaxHead(t.trust.shown, page.End.Head)
 		}

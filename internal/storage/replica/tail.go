@@ -73,7 +73,7 @@ func (c *tailChange) weight() int { return cap(c.data.B) + tailOverhead }
 // remember takes the change that has just moved the head on from before.
 func (l *local) remember(before cluster.Head, msg *wire.Apply, data buf.Buf) {
 	t := &l.tail
-	if !t.wanted() {
+	if !t.wanted() && l.gate.ops.Len() == 0 { // one at the gate may be taken back, and resumed
 		t.keep(0)
 		return
 	}
