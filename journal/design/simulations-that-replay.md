@@ -30,6 +30,14 @@ With a real fix reverted, 2 of 60 schedules gave CI's failure, and each then did
 
 The second shows why schedules are not only a replay. Go starts goroutines almost in order, so ordinary runs had always spread a flood's first requests evenly.
 
+## What it had weakened
+
+An independent check (by a model) found three tests that the overlay had made weaker, and that still passed.
+
+- Every bubble began with the same streams. So a test that loops 20 times played one run 20 times, and `known.Rarely` retried nothing. Each repeat now has streams of its own.
+- A range over a map had one order outside bubbles too, which blunted the check that two managers reach the same state. It is random there again.
+- RDRAND was replaced in the test of RDRAND. The product has since stopped using it.
+
 ## What stays exposed
 
 - A fixed schedule alone would make the suite weaker, since CI once drew a fresh one each time. So a new story passes 100, and the suite is swept with fresh ones outside CI. One pass of it takes 88 minutes of processor time (AMD EPYC), so twenty take an hour of 32 cores.

@@ -111,6 +111,15 @@ func TestWhatCannotBeArchivedIsRefusedBeforeAnythingChanges(t *testing.T) {
 	})
 }
 
+func TestAnArchiveFromBeforeAnUpgradeIsReadAfterIt(t *testing.T) {
+	tellArchived(t, tight.AtLevel(cluster.OldestLevel), func(f *film) {
+		f.expectArchive()
+		f.Upgrade()
+		f.awaitSpare(3)
+		f.expectArchive()
+	})
+}
+
 func TestTheSnapshotIsPinnedUntilTheArchiveIsReady(t *testing.T) {
 	tell(t, tight, reel, func(f *film) {
 		f.PauseMoves(true)
