@@ -59,3 +59,8 @@ But the two flags in the unit's record stay, and are cleared when the disk turns
 With only the node's flag, replacing A's disk would have taken back the word that lets B use a restarted deputy's log.
 
 Ending the term in the entry that declares B lost was the first idea. A may have died just before, so that a wrong declaration would end the last log. Only a living primary dismisses its deputy now.
+
+## The invariant
+
+`TestNoCommandThatListsNoLossLosesAWrite` has an operator run only the commands that list no loss, and destroy each disk that they give up. Every acknowledged write must then be read, with no loss accepted.
+The first 8 seeds passed. Of the first 100, 13 failed, all for [one bug](../bugs/operators/declaring-a-running-server-stopped-a-unit.md) that nobody had suspected. With that fixed, 200 passed.

@@ -8,4 +8,4 @@
 
 **Fix.** The leader cancels a move whose target has begun its maintenance, and from level 9 the log does not end one. The rebuild of a shard that cannot be read goes on, since it takes nothing away.
 
-**Tests.** `TestNoShardMovesToAServerThatHasBegunItsMaintenance`.
+**Tests.** `TestNoShardMovesToAServerThatHasBegunItsMaintenance` and `TestAMoveIsCancelledOnceItsTargetRests`.
