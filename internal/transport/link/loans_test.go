@@ -150,7 +150,7 @@ func TestRepliesThatArePassedOnKeepTheirPagesUntilTheWorkstationHasReadThemOrLef
 
 func TestNothingIsLentToTheLastRelease(t *testing.T) {
 	l := newLender(t)
-	l.read(l.gateway("g1", cluster.Release{Oldest: 6, Newest: 7}), 8, func(int) {}).Wait()
+	l.read(l.gateway("g1", cluster.Release{Oldest: cluster.OldestLevel - 1, Newest: cluster.OldestLevel}), 8, func(int) {}).Wait()
 	if lent, _ := l.Loans(); lent > 0 || slices.ContainsFunc(l.Unlent(), wasUsed) {
 		t.Error("pages were lent, though it never says what it has read")
 	}

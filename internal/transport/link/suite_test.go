@@ -20,7 +20,7 @@ func TestABodyHasTheBestSuiteOfAllOnItsWay(t *testing.T) {
 			start := func(name string, role cluster.Role, isOld bool) (*link.Node, cluster.Address) {
 				config := link.Config{Self: cluster.Identity{Name: name, Role: role}, Network: link.TCP{}}
 				if isOld {
-					config.Release = cluster.Release{Oldest: 6, Newest: 7}
+					config.Release = cluster.Release{Oldest: cluster.OldestLevel - 1, Newest: cluster.OldestLevel}
 				}
 				return configuredOnLoopback(t, ca, config)
 			}
