@@ -9,9 +9,11 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/member"
 	"causeway/internal/control/placement"
 	"causeway/internal/transport/timing"
 )
@@ -45,11 +47,11 @@ func (l *leader) quickDrops(ctx context.Context, c placement.Change) placement.C
 	}
 	var askerAnswered atomic.Bool
 	ping := func(id cluster.NodeID) bool {
-		answered := l.peer(id).Reach(ctx)
-		if answered && id == c.From {
-			askerAnswered.Store(true)
+		if id != c.From {
+			return l.peer(id).Reach(ctx)
 		}
-		return answered
+		askerAnswered.Store(l.pingAsker(ctx, id))
+		return askerAnswered.Load()
 	}
 	race := pingRace{asker: c.From, staying: staying, deputised: deputised, ping: ping}
 	if c.Cause == wire.MissedPing {
@@ -73,6 +75,22 @@ func (l *leader) quickDrops(ctx context.Context, c placement.Change) placement.C
 		go l.timePause(c.Partner)
 	}
 	return c
+}
+
+// askerPadding is more than an ordinary packet holds. Nothing writes to it.
+var askerPadding = make([]byte, 2<<10)
+
+// paddedPingLevel is the first at which servers echo a manager's body.
+const paddedPingLevel cluster.Level = 9
+
+// pingAsker needs large packets to pass both ways. A server that gets only small ones finds its partners silent, and could take no write.
+func (l *leader) pingAsker(ctx context.Context, id cluster.NodeID) (answered bool) {
+	var level cluster.Level
+	l.View(func(s *placement.State) { level = s.Level() })
+	if level < paddedPingLevel {
+		return l.peer(id).Reach(ctx)
+	}
+	return member.Echo(ctx, l.peer(id), buf.Buf{B: askerPadding}, true) == nil
 }
 
 // timePause learns how long a server stays silent after a quick drop. If that has served all its clients, no round of

@@ -54,10 +54,12 @@ func (l *local) toStore(op *store.Op, awaitsHeirs bool) wire.Code {
 		}
 		return l.Store.Submit(*op)
 	}
-	gated, code := gatedOp{*op, l.submitted + 1, awaitsHeirs, l.history}, wire.OK
-	if gated.op.Reservation, code = l.Store.Reserve(*op); code != wire.OK {
+	reservation, code := l.Store.Reserve(*op)
+	if code != wire.OK {
 		return code
 	}
+	gated := gatedOp{*op, l.submitted + 1, awaitsHeirs, l.history}
+	gated.op.Reservation = reservation
 	if !g.hasWriters {
 		g.writers, g.hasWriters = l.writers.Clone(), true
 	}

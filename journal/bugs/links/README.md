@@ -16,6 +16,7 @@
 - [A reset threw kept receipts away](a-reset-threw-kept-receipts-away.md)
 - [A roll of the managers stalled writes for 200 ms](a-roll-of-the-managers-stalled-writes.md)
 - [A sample within one rack hid a bad row](a-sample-within-one-rack.md)
+- [A server that got no large packet had a healthy primary dropped](a-server-without-large-packets-won-a-race.md)
 - [A table of descriptors grew, and whole processes stood still](a-table-of-descriptors-grew.md)
 - [`attach` stayed at a lossy gateway](attach-stayed-at-a-lossy-gateway.md)
 - [A rack that flapped briefly got verdicts on single links](brief-flaps-get-link-verdicts.md)

@@ -51,3 +51,21 @@ func TestAHiccupDoesNotLeaveAUnitOnACopyThatCannotWrite(t *testing.T) {
 		}
 	}
 }
+
+// Their links have yet to notice, so they answer small pings as promptly as any server. With three copies no asker tests its own port.
+func TestAServerThatGetsNoLargePacketWinsNoRace(t *testing.T) {
+	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+		c, secondaries := s.Connect("w1", "g1"), s.Unit().Copies[1:]
+		s.Write(c, '1')
+		for _, name := range secondaries {
+			defer losesLargePackets(s, name)()
+		}
+		s.Must(s.Pause(s.A, true))
+		s.BeginWrite(c, 0, 4096, '2')
+		time.Sleep(60 * time.Millisecond)
+		if record := s.Record(); record.CurrentCount() < 3 {
+			s.Errorf("the only copy that could take a write was dropped: %+v", record)
+		}
+		s.Must(s.Pause(s.A, false))
+	})
+}
