@@ -73,8 +73,9 @@ func (p *primary) returnsThroughLog(id cluster.NodeID) bool {
 // followReturn takes an answer that has begun no catch-up, to an Open in which the tail began at tailFrom.
 func (p *primary) followReturn(id cluster.NodeID, tailFrom cluster.Head, code wire.Code, reply *wire.Opened) {
 	tailHasMoved := tailFrom.Seq <= reply.Head.Seq && reply.Head.Seq < p.local.tailStart().Head.Seq
+	isHalfFilled := !reply.Trusted && reply.Head == cluster.Head{} // one with a head has only left the session, and was asked again
 	switch {
-	case code == wire.OK && (!reply.Trusted || !tailHasMoved):
+	case code == wire.OK && (isHalfFilled || reply.Trusted && !tailHasMoved):
 		p.chase = chase{needsRefill: true}
 		return
 	case code == wire.OK || reply.TakesLog:

@@ -66,7 +66,7 @@ func (s *Server) Collector() prometheus.Collector {
 	counter("duplicate_writes", "Re-sent writes that had already taken effect.", &c.duplicates)
 	counter("stale_refusals", "Requests refused for an old epoch.", &c.stale)
 	counter("fenced_refusals", "Requests refused from fenced gateways.", &c.fenced)
-	counter("copied_bytes", "Bytes sent for moves and resyncs.", &c.copiedBytes)
+	counter("copied_bytes", "Bytes sent for moves and resyncs, or taken from deputies' logs.", &c.copiedBytes)
 	counter("replayed_bytes", "Of those, recent writes sent from memory to a copy that was briefly away.", &c.replayedBytes)
 	counter("deputy_bytes", "Bytes of writes logged as a deputy, while a copy was away.", &c.deputyBytes)
 	counter("deputy_logs_yielded", "Closed logs that gave their space to live ones, before their units had two copies again.", &c.yieldedLogs)
