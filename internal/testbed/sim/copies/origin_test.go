@@ -101,7 +101,7 @@ func TestUnitStopsWhenARemovedServerTurnsUpAhead(t *testing.T) {
 
 // The partner was running and trusted when it went on alone, so whatever else the server has was never acknowledged.
 func TestDiskThatWasStaleBeforeItWasDeclaredLostStopsNothing(t *testing.T) {
-	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+	tellOfAnUnsentWrite(t, func(s *sim.Story) {
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		s.CutBetween(true, []string{s.A}, s.Besides("", s.A, "g1"))

@@ -25,13 +25,10 @@ func TestTheRightDiskOfARemovedServerStopsItsUnit(t *testing.T) {
 
 // Its partner has restarted since the last write, so to weigh the disk would stop the unit.
 func TestARemovedServersLastDiskStopsNothingWithAnUnansweredWrite(t *testing.T) {
-	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+	tellOfAnUnsentWrite(t, func(s *sim.Story) {
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
-		s.Must(s.Stop(s.B, true))
-		s.Must(s.Start(s.B))
-		time.Sleep(time.Second)
-		s.Whole()
+		restartSecondaries(s)
 		s.Isolate(true, s.A, "g1")
 		s.BeginWrite(c, 0, 4096, 'x')
 		time.Sleep(sim.WithoutRounds + 20*time.Millisecond)

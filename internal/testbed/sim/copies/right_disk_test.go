@@ -115,7 +115,7 @@ func TestASnapshotWithAnUnansweredWriteStopsNothing(t *testing.T) {
 	t.Parallel()
 	for _, left := range []bool{false, true} {
 		t.Run(map[bool]string{false: "it is refilled", true: "the unit has left"}[left], func(t *testing.T) {
-			sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+			tellOfAnUnsentWrite(t, func(s *sim.Story) {
 				c := s.Connect("w1", "g1")
 				s.Write(c, '1')
 				s.Isolate(true, s.A, "g1")
@@ -144,42 +144,52 @@ func TestASnapshotWithAnUnansweredWriteStopsNothing(t *testing.T) {
 // Its partners have restarted since the last write, so the unit's terms cannot tell this write from one that was acknowledged
 // and then reverted. The primary of two copies has not stored it, since its partner never got it.
 func TestASnapshotWithAnUnansweredWriteStopsNothingThoughItsPartnerRestarted(t *testing.T) {
+	tellOfAnUnsentWrite(t, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		restartSecondaries(s)
+		s.Isolate(true, s.A, "g1")
+		s.BeginWrite(c, 0, 4096, 'x')
+		time.Sleep(sim.WithoutRounds + 20*time.Millisecond)
+		s.Must(s.Stop(s.A, true))
+		s.Must(s.Stop("g1", true))
+		snapshot := s.Disk(s.A).Crash()
+		s.Isolate(false, s.A, "g1")
+		s.Must(s.Start("g1"))
+		time.Sleep(5 * time.Second)
+		s.ExpectIn("v", map[int64]byte{0: '1'})
+		s.Write(s.Connect("w1", "g1"), '2')
+		s.Must(s.Start(s.A))
+		s.Whole()
+
+		s.ChangeDisk(s.A, snapshot)
+		time.Sleep(30 * time.Second)
+		const stopped = "the unit stopped for a write that was never acknowledged"
+		if isStopped := s.Status().Units.Unavailable > 0; len(s.Unit().Copies) == 3 {
+			known.Bug(s.T, known.Always, isStopped, stopped)
+		} else if isStopped {
+			s.Error(stopped)
+		}
+	})
+}
+
+// tellOfAnUnsentWrite plays a story with two copies and with three. Only a primary of three stores a write that no other copy has.
+func tellOfAnUnsentWrite(t *testing.T, script func(s *sim.Story)) {
 	t.Parallel()
 	for copies := 2; copies <= 3; copies++ {
 		t.Run(fmt.Sprint(copies, " copies"), func(t *testing.T) {
 			volume := sim.OneUnit
 			volume.Copies = copies
-			sim.Tell(t, volume, func(s *sim.Story) {
-				c := s.Connect("w1", "g1")
-				s.Write(c, '1')
-				for _, partner := range s.Unit().Copies[1:] {
-					s.Must(s.Stop(partner, true))
-					s.Must(s.Start(partner))
-					s.Whole()
-				}
-				s.Isolate(true, s.A, "g1")
-				s.BeginWrite(c, 0, 4096, 'x')
-				time.Sleep(sim.WithoutRounds + 20*time.Millisecond)
-				s.Must(s.Stop(s.A, true))
-				s.Must(s.Stop("g1", true))
-				snapshot := s.Disk(s.A).Crash()
-				s.Isolate(false, s.A, "g1")
-				s.Must(s.Start("g1"))
-				time.Sleep(5 * time.Second)
-				s.ExpectIn("v", map[int64]byte{0: '1'})
-				s.Write(s.Connect("w1", "g1"), '2')
-				s.Must(s.Start(s.A))
-				s.Whole()
-
-				s.ChangeDisk(s.A, snapshot)
-				time.Sleep(30 * time.Second)
-				const stopped = "the unit stopped for a write that was never acknowledged"
-				if isStopped := s.Status().Units.Unavailable > 0; copies == 3 {
-					known.Bug(t, known.Always, isStopped, stopped)
-				} else if isStopped {
-					s.Error(stopped)
-				}
-			})
+			sim.Tell(t, volume, script)
 		})
+	}
+}
+
+func restartSecondaries(s *sim.Story) {
+	for _, name := range s.Unit().Copies[1:] {
+		s.Must(s.Stop(name, true))
+		s.Must(s.Start(name))
+		time.Sleep(time.Second)
+		s.Whole()
 	}
 }
