@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -50,6 +51,11 @@ func (s *Server) raceCopies(ids []cluster.UnitID) {
 		}
 		s.spawn(func() {
 			if rivals.SecondIsDeputy && !s.spares.ports.test(s.ctx, b)() { // the bodies would choke a bystander, who would pass for dead
+				return
+			}
+			// A server that was paused gets the hint together with the news of its drop, which that test has given time to arrive.
+			stillRivals := func(u *unit) bool { return look(u, (*replica.Replica).Rivals) == rivals }
+			if rivals.SecondIsDeputy && !slices.ContainsFunc(units, stillRivals) {
 				return
 			}
 			if loser := s.race(a, b); loser != nil {

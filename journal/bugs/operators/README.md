@@ -136,6 +136,7 @@
 - [A running command outlasted its operator's revocation](running-command-outlasted-its-revocation.md)
 - [A second, empty cluster answered operators' commands](second-cluster-answered-operators.md)
 - [A second accepted loss took snapshots that were whole](second-loss-took-whole-snapshots.md)
+- [A unit counted as served between two faults](served-between-two-faults.md)
 - [A server that moved to another rack's machine counted as a second rack](server-moved-to-another-racks-machine.md)
 - [A server that ran but could not join still counted as a copy](server-that-cannot-join.md)
 - [A server with a manager's name took that manager out](server-with-a-managers-name.md)

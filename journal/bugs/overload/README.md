@@ -22,6 +22,7 @@
 - [A starved node, and a flood's first moment](a-starved-node-and-a-floods-start.md)
 - [A sudden queue passed for loss](a-sudden-queue-passed-for-loss.md)
 - [A trial for another gateway passed for the clients' load](a-trial-for-another-gateway-passed-for-load.md)
+- [A server that woke ran a race for nothing](a-woken-server-raced-for-nothing.md)
 - [A healthy server is marked down when all ports narrow at once](all-ports-narrow-at-once.md)
 - [Overload through attach fed itself](attach-overload.md)
 - [Through attach, reads of a bad block held up sound ones](bad-reads-kept-attachs-room.md)
