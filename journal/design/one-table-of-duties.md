@@ -25,6 +25,16 @@ A test fills every field of a record that can name a server, and fails if one ha
 
 Released logs must replay unchanged, and their refusals name the first unit of a list. So the log's rules take a format, and the leader runs the newest rule itself below level 9.
 
+## What it costs
+
+No request of a client asks the table. The dry run of `disk-lost` does, under the leader's lock, and it sorts a server's units twice now.
+These are three runs of each version in turn, on one core of a shared AMD EPYC, with 0.2 s stolen from its 32 cores meanwhile.
+
+| units on the server | by hand | by the table |
+| --- | --- | --- |
+| 20 | 2.7 µs | 5.0 to 5.7 µs |
+| 20,000 | 6.5 to 7.3 ms | 9.2 to 11.6 ms |
+
 ## The choices
 
 None of these was timed. They differ in what they risk, and only the chosen ones were built.
