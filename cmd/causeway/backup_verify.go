@@ -98,7 +98,8 @@ func (v *backupVerification) verify(ctx context.Context, r *backupRun) (ended bo
 		}
 		v.printf(".\n")
 	})
-	return ended, cmp.Or(verifyFailure(all), err)
+	reachedData := count(backup.Whole) > 0 || r.watcher.Done.Load() > 0 // or its disk may be away
+	return ended && reachedData, cmp.Or(verifyFailure(all), err)
 }
 
 func backupsIn(all []backup.Backup, state backup.State) []backup.Backup {

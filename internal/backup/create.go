@@ -311,6 +311,9 @@ func (c *creation) copyAndCommit(ctx context.Context, begun record, o Options) (
 		}
 	}
 	run.wary = o.Full && run.since == nil // a full backup is the remedy for rot
+	if err := c.retryUnserved(ctx); err != nil {
+		return Backup{}, err
+	}
 	if run.found, err = c.readFindings(ctx); err != nil {
 		return Backup{}, err
 	}

@@ -113,6 +113,25 @@ func (a *Archive) record(ctx context.Context, segment int64, name string, old fi
 	return failure
 }
 
+// retryUnserved reads once more each pack that a check could not, since the fault may have been a passing one.
+func (a *Archive) retryUnserved(ctx context.Context) error {
+	v, err := a.newVerification(ctx, readingPacks)
+	if err != nil {
+		return err
+	}
+	used := slices.Sorted(maps.Keys(v.found))
+	return each(ctx, len(used), packsAtOnce, func(ctx context.Context, i int) error {
+		found := v.found[used[i]]
+		for _, name := range slices.Sorted(maps.Keys(found)) {
+			if errors.Is(found.against(name), errFoundUnserved) {
+				_, fault := a.readObject(ctx, used[i], name, nil)
+				v.note(ctx, used[i], name, fault)
+			}
+		}
+		return nil
+	})
+}
+
 // WithFindings returns some backups with the faults that earlier checks have recorded. It reads no pack, and changes nothing.
 func (a *Archive) WithFindings(ctx context.Context, backups []Backup) ([]Backup, error) {
 	found, err := a.readFindings(ctx)

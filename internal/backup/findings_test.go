@@ -103,6 +103,30 @@ func TestAPackThatIsNeverServedIsReplaced(t *testing.T) {
 	busy.restores(busy.create(v), v.live)
 	busy.must(busy.prune(2))
 	busy.listsAs(Whole, Unreadable, Whole)
+	busy.create(v)
+	busy.must(busy.prune(2))
+	busy.listsAs(Whole, Whole)
+}
+
+func TestAPassingOutageLeavesNoFindingAfterTheNextCommand(t *testing.T) {
+	for name, next := range map[string]func(rig, *volume){
+		"prune": func(r rig, _ *volume) { r.must(r.prune(2)) },
+		"create": func(r rig, v *volume) {
+			if b := r.create(v); b.Added > 0 {
+				r.Errorf("it stored %d bytes again", b.Added)
+			}
+		},
+	} {
+		r, v := newRig(t), newVolume("a", 1)
+		for range 3 {
+			r.create(v.write(0, 8))
+		}
+		r.refused(r.refusing(packSuffix).prune(2), "could not be checked")
+		r.refusing(packSuffix).verified()
+		if next(r, v); len(r.under("findings")) > 0 {
+			t.Errorf("%s has left %v", name, r.under("findings"))
+		}
+	}
 }
 
 func TestAPlaceThatCannotBeWrittenCanBeVerified(t *testing.T) {

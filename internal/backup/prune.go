@@ -24,16 +24,20 @@ type Retention struct {
 //
 // It fails if one that may be the latest lacks an object, or if checkHeirs does. An older one may then be all that can be restored.
 func (a *Archive) Surplus(ctx context.Context, r Retention) (surplus []Backup, _ error) {
-	all, err := a.Named(ctx, "")
+	listed, err := a.Named(ctx, "")
 	if err == nil {
-		all, err = a.WithFindings(ctx, all)
+		err = a.retryUnserved(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
+	all, err := a.WithFindings(ctx, listed)
+	if err != nil {
+		return nil, err
+	}
 	var kept, latest []Backup
-	for _, b := range slices.Backward(all) {
-		if b.State == Unreadable {
+	for i, b := range slices.Backward(all) {
+		if listed[i].State == Unreadable { // without its records, its age is unknown
 			a.Notef("Backup %s stays, since %v.", b.Ref(), b.doubt)
 			continue
 		}

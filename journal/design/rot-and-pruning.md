@@ -14,7 +14,7 @@ Backups share packs, and only reading a pack shows that it has rotted. A tester'
 | **Mark the object** | Whoever lists the marks derives the backups, from the indexes of the marked segments alone. With no damage that costs one listing. |
 
 A missing object's mark only says where to look, and each command looks again. So a disk that was away during a verification leaves no backup looking damaged.
-A pack that the place refuses is marked too, since some S3 servers answer for rot as if they were busy. A wrong mark costs one more copy of that pack.
+A pack that the place refuses is marked too, since some S3 servers answer for rot as if they were busy. Each `create` and `prune` reads such a pack again, since [a passing fault once kept the alarm on for a month](../bugs/backups/brief-outage-stopped-pruning.md).
 
 **A wrong guess.** The first version had `restore` refuse a marked backup unless it was named by its ID. That broke the documented way to put a sound copy back and run the same command again, which an existing test follows. A restore checks every pack anyway, so it now only warns.
 

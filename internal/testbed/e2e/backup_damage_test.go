@@ -70,6 +70,24 @@ func TestTheTimersReplaceARottenPackAndSaySo(t *testing.T) {
 	}
 }
 
+func TestAVerificationThatReachedNoDataIsRepeated(t *testing.T) {
+	r := newRigWith(t, lab.Options{Managers: 1, Racks: 2, Servers: 2, Gateways: 1})
+	v := vault{rig: r, address: t.TempDir()}
+	r.do("volume create masters --size 4MiB")
+	r.scribble("masters", 0, 1<<20)
+	backupAnswer[any](v, "create masters")
+	const line = "verify masters --every 36500d"
+	data := v.address + "/masters/data"
+	r.must(os.Rename(data, data+"~"))
+	v.refuses(line, "is missing")
+	r.must(os.Rename(data+"~", data))
+	for _, want := range []int{1, 0} {
+		if checked := backupAnswer[[]backup.Backup](v, line); len(checked) != want {
+			t.Errorf("it checked %+v, and not %d backups", checked, want)
+		}
+	}
+}
+
 func TestABadWithinRaisesTheAlarmAndCostsNoBackup(t *testing.T) {
 	r := newRigWith(t, lab.Options{Managers: 1, Racks: 2, Servers: 2, Gateways: 1})
 	v := vault{rig: r, address: t.TempDir()}

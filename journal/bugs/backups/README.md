@@ -11,6 +11,7 @@
 <!-- generated: titles -->
 - [A sound backup in an archive class was called damaged](archived-backup-was-called-damaged.md)
 - [A bad `WITHIN` turned the watch off](bad-within-turned-the-watch-off.md)
+- [A brief outage left sound backups unprunable for a month](brief-outage-stopped-pruning.md)
 - [No backup finished if conditions were refused with status 400](conditions-refused-with-another-status.md)
 - [An empty namesake was restored in place of the masters](empty-namesake-was-restored.md)
 - [`create --full` copied twice, or failed though its backup was whole](full-backup-did-not-go-on.md)
