@@ -271,10 +271,27 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 	if chosen.ID == "" {
 		return Backup{}, errors.New("no such backup is whole: `causeway backup create` goes on with an unfinished one")
 	}
+	if err := a.checkNoSounder(ctx, chosen, found); err != nil {
+		return Backup{}, fmt.Errorf("%w: %s", err, remedy)
+	}
 	if slices.ContainsFunc(found, func(b Backup) bool { return b.State == Whole && b.Origin != chosen.Origin }) {
 		a.Notef("An earlier volume called %s has backups here too: see `causeway backup list`.", a.volume)
 	}
 	return chosen, nil
+}
+
+// checkNoSounder fails if the findings say that a chosen backup is damaged, and that another candidate is whole.
+// With no such choice a restore goes ahead, since it checks every object, and gets all that it can.
+func (a *Archive) checkNoSounder(ctx context.Context, chosen Backup, candidates []Backup) error {
+	known, err := a.WithFindings(ctx, candidates)
+	if err != nil { // the restore will meet that fault, if it matters
+		return nil
+	}
+	b := known[slices.IndexFunc(known, func(b Backup) bool { return b.ID == chosen.ID })]
+	if b.State == Damaged && slices.ContainsFunc(known, func(other Backup) bool { return other.State == Whole }) {
+		return fmt.Errorf("the latest backup, %s, is not whole, since %s", b.Ref(), words.And(b.Faults))
+	}
+	return nil
 }
 
 func filter(all []Backup, keep func(Backup) bool) []Backup {

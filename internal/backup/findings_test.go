@@ -46,6 +46,10 @@ func TestTheBackupAfterAVerificationReplacesOnlyTheBadPack(t *testing.T) {
 	r.objects[rotten][0] ^= 1
 	r.verified()
 	r.listsAs(Whole, Damaged)
+	_, err := r.Choose(t.Context(), "", "a")
+	r.refused(err, "name it as VOLUME@ID")
+	_, err = r.Choose(t.Context(), r.all()[1].ID, "a")
+	r.must(err)
 
 	b := r.create(v)
 	if r.restores(b, v.live); b.Added != 8*block {

@@ -16,7 +16,7 @@ Backups share packs, and only reading a pack shows that it has rotted. A tester'
 A missing object's mark only says where to look, and each command looks again. So a disk that was away during a verification leaves no backup looking damaged.
 A pack that the place refuses is marked too, since some S3 servers answer for rot as if they were busy. Each `create` and `prune` reads such a pack again, since [a passing fault once kept the alarm on for a month](../bugs/backups/brief-outage-stopped-pruning.md).
 
-**A wrong guess.** The first version had `restore` refuse a marked backup unless it was named by its ID. That broke the documented way to put a sound copy back and run the same command again, which an existing test follows. A restore checks every pack anyway, so it now only warns.
+**A wrong guess.** The first version had `restore` refuse a marked backup unless it was named by its ID. That broke the documented way to put a sound copy back and run the same command again, which an existing test follows. The second version only warned, and a tester saw it take a damaged backup beside a whole one. It now asks for an ID only if there is such a choice.
 
 ## What `prune` reads
 
