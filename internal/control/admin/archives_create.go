@@ -93,12 +93,12 @@ func (s *Service) checkNotLost(ctx context.Context, v cluster.Volume, p cluster.
 
 // measureUnits refuses unless every unit has answered.
 func (s *Service) measureUnits(ctx context.Context, v cluster.Volume, q wire.Usage) ([]int64, error) {
-	units, silent := s.manager.MeasureUnits(ctx, v.ID, q)
-	if silent > 0 {
+	m := s.manager.MeasureUnits(ctx, v.ID, q)
+	if m.Silent > 0 {
 		return nil, errorf(Refused, "the servers of %s of volume %s did not answer, so nothing was done: see `causeway status`, and try again",
-			words.Count(silent, "unit"), v.Name)
+			words.Count(m.Silent, "unit"), v.Name)
 	}
-	return units, nil
+	return m.Units, nil
 }
 
 func (s *Service) hasLevel(level cluster.Level) (has bool) {

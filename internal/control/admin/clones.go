@@ -3,7 +3,9 @@ package admin
 import (
 	"context"
 	"slices"
+	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -94,14 +96,28 @@ func (s *Service) flattenVolume(ctx context.Context, c Call, n named) (_ Flatten
 }
 
 // checkNoneMissing keeps a clone's parent while a copy lacks blocks, since the parent may have the last good copy of those.
-func (s *Service) checkNoneMissing(ctx context.Context, v cluster.Volume) error {
+// Only the copy that was resynced knows that, and it has often just restarted. So every copy must answer, and gets a moment for it.
+func (s *Service) checkNoneMissing(ctx context.Context, v cluster.Volume) (err error) {
+	const silenceWait, askEvery = 3 * time.Second, 100 * time.Millisecond
 	if !s.hasLevel(9) {
 		return nil
 	}
-	missing, err := s.measureUnits(ctx, v, wire.Usage{Missing: true})
-	if at := slices.IndexFunc(missing, func(bytes int64) bool { return bytes > 0 }); at >= 0 {
-		return errorf(Refused, "the volume is still a clone, because its unit %d is missing %s that its parent may have: "+
-			"see `causeway status`, and run the command again once those are fetched or written again", at, words.Count(int(missing[at]/cluster.BlockSize), "block"))
+	for began := time.Now(); ; {
+		// A stale copy is not asked, and could be current by the time of the log's own check.
+		if s.manager.View(func(state *placement.State) { err = state.CheckFlattenedTwice(v.ID) }); err != nil {
+			return err
+		}
+		missing := s.manager.MeasureUnits(ctx, v.ID, wire.Usage{Missing: true})
+		switch at := slices.IndexFunc(missing.Units, func(bytes int64) bool { return bytes > 0 }); {
+		case at >= 0:
+			return errorf(Refused, "the volume is still a clone, because its unit %d is missing %s that its parent may have: see `causeway status`, "+
+				"and run the command again once those are fetched or written again", at, words.Count(int(missing.Units[at]/cluster.BlockSize), "block"))
+		case missing.SilentCopies == 0:
+			return nil
+		case time.Since(began) > silenceWait:
+			return errorf(Refused, "the volume is still a clone, because some of its copies did not answer: see `causeway status`, and run the command again")
+		case !wait.Sleep(ctx, askEvery):
+			return ctx.Err()
+		}
 	}
-	return err
 }

@@ -117,14 +117,22 @@ func (k *archivist) dropSurplus(sets []*cluster.ShardSet, surplus map[cluster.Un
 	askEachWithin[[]wire.ShardDrop, struct{}](k.l.ctx, k.l.Manager, holdingsWait, wire.KindShardDrop, drops)
 }
 
-// MeasureUnits puts a question, which names no units, to the current copies of a volume's. It returns the highest answer for each unit.
-// silent counts the units of which no current copy answered.
-func (m *Manager) MeasureUnits(ctx context.Context, id cluster.VolumeID, q wire.Usage) (bytes []int64, silent int) {
+// Measures are the answers of a volume's current copies to one wire.Usage.
+type Measures struct {
+	// Units has the highest answer for each.
+	Units []int64
+	// Silent counts the units of which no current copy answered, and SilentCopies all the copies that did not.
+	Silent, SilentCopies int
+}
+
+// MeasureUnits takes a question that names no units.
+func (m *Manager) MeasureUnits(ctx context.Context, id cluster.VolumeID, q wire.Usage) (all Measures) {
 	questions := map[string]wire.Usage{}
 	m.View(func(s *placement.State) {
-		bytes = slices.Repeat([]int64{-1}, len(s.UnitsOf(id)))
+		all.Units = slices.Repeat([]int64{-1}, len(s.UnitsOf(id)))
 		for _, u := range s.UnitsOf(id) {
 			for _, server := range u.CurrentCopies() {
+				all.SilentCopies++
 				if n := s.Node(server); !n.Down && !n.DiskLost && !u.Lost {
 					q.Units = append(questions[n.Name].Units, u.ID)
 					questions[n.Name] = q
@@ -135,11 +143,12 @@ func (m *Manager) MeasureUnits(ctx context.Context, id cluster.VolumeID, q wire.
 	for name, answer := range askEachWithin[wire.Usage, []int64](ctx, m, holdingsWait, wire.KindUsage, questions) {
 		units := questions[name].Units
 		for i := range min(len(answer), len(units)) {
-			bytes[units[i].Index()] = max(bytes[units[i].Index()], answer[i])
+			all.Units[units[i].Index()] = max(all.Units[units[i].Index()], answer[i])
+			all.SilentCopies--
 		}
 	}
-	for i := range bytes {
-		silent, bytes[i] = silent+one(bytes[i] < 0), max(bytes[i], 0)
+	for i, answer := range all.Units {
+		all.Silent, all.Units[i] = all.Silent+one(answer < 0), max(answer, 0)
 	}
-	return bytes, silent
+	return all
 }

@@ -108,9 +108,8 @@ func (t *txn) flattened(c *Flattened) error {
 	if err := cmp.Or(t.checkUnreplaced(v, c.Since), t.checkNoneQuarantined(v, "may need its parent")); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(v.Records, func(u *Unit) bool { return u.Degraded }) {
-		return errors.New("the volume is still a clone, because part of what it copied is on one copy: " +
-			"run the command again once `causeway status` shows that it has two")
+	if err := t.CheckFlattenedTwice(v.ID); err != nil {
+		return err
 	}
 	v.Parent = cluster.Parent{}
 	if !t.before(7) {
@@ -140,4 +139,13 @@ func (r *restoration) restoreClones() {
 			v.Snapshots = v.Snapshots.WithClones(r.Clones(v.ID))
 		}
 	}
+}
+
+// CheckFlattenedTwice keeps a clone's parent while one of its units is on one copy.
+func (s *State) CheckFlattenedTwice(id cluster.VolumeID) error {
+	if slices.ContainsFunc(s.UnitsOf(id), func(u *Unit) bool { return u.Degraded }) {
+		return errors.New("the volume is still a clone, because part of what it copied is on one copy: " +
+			"run the command again once `causeway status` shows that it has two")
+	}
+	return nil
 }

@@ -8,6 +8,8 @@
 
 **Fix.** From level 9, the command asks the copies what they are missing, and the clone keeps its parent while any is.
 
+**A wrong first fix.** It took the highest of the answers that came. Only the resynced copy knows of the block, and under one schedule it had restarted too lately to answer, so the parent was freed. Now every copy must answer, and none may be stale when they are asked.
+
 **What is left.** Rot that no resync or scrub has met is not looked for. It costs a block only if both copies have it.
 
 **Test.** `TestACloneKeepsTheArchiveThatHasABlocksLastCopy`.

@@ -6,11 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
 	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
+	"causeway/internal/transport/link"
 )
 
 // small has one unit, so that most servers have only shards.
@@ -265,6 +268,10 @@ func TestACloneKeepsTheArchiveThatHasABlocksLastCopy(t *testing.T) {
 		f.start(away)
 		f.Await("the block to be missing", func() bool { s := f.Status(); return s.MissingBytes > 0 && s.Units.Degraded == 0 })
 		f.ExpectRefusal(flatten(), "missing 1 block")
+		f.LinksOf(away).Handle(wire.KindUsage, func(call *link.Request) { call.Reply(wire.Busy, nil, buf.Buf{}) }) // it alone knows of the block
+		f.ExpectRefusal(flatten(), "did not answer")
+		f.Restart(away)
+		time.Sleep(15 * time.Second)
 
 		c, err := f.TryToOpen("c")
 		f.Must(err)
