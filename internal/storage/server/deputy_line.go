@@ -50,10 +50,11 @@ type pageQueue struct {
 // pageLine has this server's calls for one deputy's logs.
 type pageLine struct {
 	mu sync.Mutex // taken after a unit's
-	// awaited has the calls of the units that clients wait for. A call may be in both queues.
-	awaited, others pageQueue
-	flying          map[*pageCall]link.CallID
-	unstored        int
+	// awaited has the calls of the units that clients wait for, which may be in another queue too.
+	// idle has the other reliefs, and returning the copies whose units serve meanwhile.
+	awaited, idle, returning pageQueue
+	flying                   map[*pageCall]link.CallID
+	unstored                 int
 	// silence runs while calls are flying, since the last answer.
 	silence *time.Timer
 }
@@ -67,12 +68,16 @@ func (u *unit) takeLog(q replica.TakeLog) {
 	}
 	deputy := u.s.partner(q.To)
 	u.pages.call = &pageCall{u: u, line: &deputy.pages, deputy: deputy.main, q: q, goesOn: u.pages.answeredIn == q.Msg.Epoch}
+	queue := &deputy.pages.idle
+	if q.Returning {
+		queue = &deputy.pages.returning
+	}
 	if u.replica.Awaited() {
-		u.pages.call.enter(&deputy.pages.awaited)
+		queue = &deputy.pages.awaited
 	} else {
 		u.inLine = true
-		u.pages.call.enter(&deputy.pages.others)
 	}
+	u.pages.call.enter(queue)
 }
 
 // hurryPage moves the unit's call, if one waits, ahead of those that no client waits for. The unit is locked.
@@ -110,8 +115,10 @@ func (q *pageQueue) next() *pageCall {
 func (l *pageLine) advance() {
 	for len(l.flying) < pagesTogether && l.unstored < unstoredPages {
 		c := l.awaited.next()
-		if c == nil && len(l.flying) < idlePagesTogether {
-			c = l.others.next()
+		for _, queue := range []*pageQueue{&l.idle, &l.returning} {
+			if c == nil && len(l.flying) < idlePagesTogether {
+				c = queue.next()
+			}
 		}
 		if c == nil {
 			return
@@ -177,7 +184,7 @@ func (l *pageLine) giveUp(deputy *link.Peer) {
 				delete(l.flying, c)
 			}
 		}
-		for _, queue := range []*pageQueue{&l.awaited, &l.others} {
+		for _, queue := range []*pageQueue{&l.awaited, &l.idle, &l.returning} {
 			for c := queue.next(); c != nil; c = queue.next() {
 				late = append(late, c)
 			}
