@@ -126,6 +126,8 @@ type Space struct {
 	// Reserve is as in store.Usage. Only the replies to changes say that, and AckedRecently means that one came a moment ago.
 	Reserve       int64
 	AckedRecently bool
+	// FreeTails means that its last reply to a change had wire.AckFreeTails.
+	FreeTails bool
 }
 
 // Store is the server's store, whose methods these are. None waits for the disk.

@@ -128,16 +128,16 @@ func (t *tail) allAgreed() {
 }
 
 // allAgreed runs once every required copy has all that has been ordered. A secondary's tail is like this one's, and it
-// would hear of that only with the next change. A small one is left to its Sweep.
+// would hear of that only with the next change. A small one is left to its Sweep, unless that server has too many.
 func (p *primary) allAgreed() {
 	t := &p.local.tail
-	wasLarge := t.isLarge()
+	hadAny, wasLarge := t.changes.Len() > 0, t.isLarge()
 	p.local.agreed.reach(p.local.head)
-	if t.allAgreed(); !wasLarge || t.changes.Len() > 0 {
+	if t.allAgreed(); !hadAny || t.changes.Len() > 0 {
 		return
 	}
 	for _, f := range p.followers {
-		if f.isSecondary() {
+		if f.isSecondary() && (wasLarge || p.Host.Peer(f.id).Space().FreeTails) {
 			f.send(&wire.Apply{Op: wire.ApplyAgreed}, buf.Buf{}, 0, nil)
 		}
 	}

@@ -58,7 +58,7 @@ func (u *unit) timed(q *request) wire.Timed {
 // noteTrip takes a follower's answer to a change that its writer waits for.
 func (st *stream) noteTrip(sent time.Duration, reply []byte) {
 	var t wire.Timed
-	if len(reply) != 1+wire.TimedSize {
+	if len(reply) < wire.AckSize {
 		return
 	}
 	t.Cut(reply[1:])

@@ -22,7 +22,8 @@ import (
 // If the primary's disk was reverted, the log may be all that knows of some acknowledged writes. So the primary
 // first weighs the log's end, as it would a returned copy's head (replica/returned.go), and stops if it lacks writes.
 //
-// Below ClosedLogsLevel nobody can be asked. A log then goes once a record has two current copies, and otherwise yields to live ones.
+// Below ClosedLogsLevel nobody can be asked. A log then goes if the record that closes it has two current copies.
+// Any other yields to live ones, and is shown once the level has risen.
 
 const (
 	// showGather lets the logs that one event closes share a request.

@@ -103,8 +103,12 @@ func (s *Server) handleApply(call *link.Request) {
 }
 
 func (s *Server) acknowledge(call *link.Request, code wire.Code) {
-	reply, timed := [1 + wire.TimedSize]byte{s.flags()}, s.adviser.answer(call)
-	call.Reply(code, timed.Append(reply[:1]), buf.Buf{})
+	space, timed := [wire.AckSize + 1]byte{s.flags()}, s.adviser.answer(call)
+	reply := timed.Append(space[:1])
+	if s.asksToFreeTails() {
+		reply = append(reply, wire.AckFreeTails)
+	}
+	call.Reply(code, reply, buf.Buf{})
 }
 
 // assemble collects the pieces of a chunk, and gives the replica the whole.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causeway/internal/base/chores"
+	"causeway/internal/cluster"
 	"causeway/internal/storage/replica"
 )
 
@@ -15,6 +16,8 @@ const (
 	// and a half of its memory setting, up to 64 and 256 MiB. Beyond the first, most are of writes in flight.
 	largeTails, maxTails = 2, 8
 	sweepEvery           = time.Second
+	// freeTailsLevel is the first with wire.AckFreeTails.
+	freeTailsLevel cluster.Level = 9
 )
 
 // tails knows which units have a tail, so that a sweep visits no others.
@@ -51,6 +54,11 @@ func (h unitHost) HoldTail(bytes int) bool {
 func (h unitHost) WrittenLately() bool { return h.u.tail.listed && h.u.tail.writtenFor > 0 }
 
 func (h host) TailsAreLarge() bool { return h.s.tails.bytes.Load() > largeTails*h.s.link.MayHoldBack() }
+
+// asksToFreeTails leaves a quarter of the share for the tails that absent copies need.
+func (s *Server) asksToFreeTails() bool {
+	return s.tails.bytes.Load() > largeTails*s.link.MayHoldBack()*3/4 && s.member.View().Level >= freeTailsLevel
+}
 
 func (h host) NoteReplay(bytes int) {
 	h.s.counts.copiedBytes.Add(uint64(bytes))

@@ -170,6 +170,7 @@
 - [Slow disks failed requests under a short deadline](slow-disks-short-deadline.md)
 - [Slow managers, or a missed owner, let reverted copies serve](slow-managers-let-reverted-copies-serve.md)
 - [Managers that were slow, but never late, were awaited at every write](slow-managers-were-awaited-at-every-write.md)
+- [Small tails passed their share of memory](small-tails-passed-their-share-of-memory.md)
 - [Small units in the trash filled the line for the copy budget](small-trash-filled-the-budgets-line.md)
 - [A spare was deleted while it had the last good block](spare-deleted-with-the-last-good-block.md)
 - [A restore served a stale copy whose partner was given up](stale-copy-after-giving-a-server-up.md)

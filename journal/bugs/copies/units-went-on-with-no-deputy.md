@@ -9,4 +9,4 @@ And with 30,000 units on busy cores, 8 to 25% of those that lost a copy had no d
 
 **Fix.** Deltas say whom the log would refuse, and a server in maintenance is the last choice. A unit that no client waits for [asks again](../../design/relief-at-size.md#units-that-get-no-deputy).
 
-**Tests:** `TestAServerThatIsAboutToGoIsNotChosenAsADeputy` and `TestIdleUnitsAskAgainForADeputyThatWasLate`.
+**Tests:** `TestAServerThatIsAboutToGoIsNotChosenAsADeputy` and `TestIdleUnitsAskAgainForADeputyThatWasLate`. The second at first passed without the fix, since its units all fitted into one request, which met the deputy awake.

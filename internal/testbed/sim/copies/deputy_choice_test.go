@@ -41,7 +41,7 @@ func TestAServerThatIsAboutToGoIsNotChosenAsADeputy(t *testing.T) {
 
 // The only server that could be the deputy is slow to answer the leader just as the idle units ask.
 func TestIdleUnitsAskAgainForADeputyThatWasLate(t *testing.T) {
-	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 3, Servers: 3, Gateways: 1}, admin.NewVolume{Size: 600 * sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
+	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 3, Servers: 3, Gateways: 1}, admin.NewVolume{Size: 2400 * sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
 		loseServer(s, "s1")
 		time.Sleep(20 * time.Second)
 		for began := time.Now(); time.Since(began) < 45*time.Second; time.Sleep(10 * time.Millisecond) {
