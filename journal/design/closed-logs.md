@@ -39,7 +39,8 @@ A deputy that fills is dismissed, so its closed logs take all its space just whe
 A write cannot wait for files to be removed, since a refusal dismisses the deputy. So the files may pass their limit by a quarter while space that is due is being freed.
 
 **What is left.** Rot that nobody has found when a log gives way is lost, as for any unit that writes alone. That shows in a metric and a warning, and not in `status`.
-The guards do not know of closed logs, so `node remove` of their keeper asks nothing. Below level 9 a closed log repairs nothing, and always gives way. It serves once the upgrade is finished.
+The guards do not know of closed logs, so `node remove` of their keeper asks nothing. Below level 9 a closed log repairs nothing, and goes once its unit's record has two current copies.
+At first only the record that closed it counted there, and a tester (a model) found that a restarted deputy kept its log until the upgrade was finished. The keeper now fetches the record, with a request that the last release answers too.
 
 ## After a restore
 

@@ -28,8 +28,6 @@ type deputies struct {
 	// Without these, a late call could bring a deputy back that had forgotten whom it shut out.
 	applied cluster.Epoch
 	ended   map[cluster.UnitID]cluster.Epoch
-	// level is that of the last delta.
-	level cluster.Level
 	// closed has the logs whose terms are over. showing asks about them, and about them all at showAllAt: see deputy_closed.go.
 	closed    map[deputylog.Name]*closedLog
 	showing   chores.Chore
@@ -84,9 +82,6 @@ func (s *Server) adoptAsDeputy(rec *replica.Record) {
 	default:
 		ds.end(rec.ID, rec.Primary)
 		ds.ended[rec.ID] = rec.Epoch
-		if ds.level < cluster.ClosedLogsLevel && !rec.Alone() {
-			ds.drop(d.log.Name())
-		}
 	}
 	if named {
 		log := ds.claim(deputylog.Name{Unit: rec.ID, Named: rec.Deputy.Named})
@@ -118,7 +113,7 @@ func (ds *deputies) apply(delta *cluster.Delta) {
 	}
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
-	ds.applied, ds.level = max(ds.applied, delta.Epoch), max(ds.level, delta.Level)
+	ds.applied = max(ds.applied, delta.Epoch)
 	maps.DeleteFunc(ds.ended, func(_ cluster.UnitID, e cluster.Epoch) bool { return e <= delta.Epoch })
 	if !delta.Full && len(delta.DeletedVolumes) == 0 {
 		return

@@ -9,6 +9,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/deputylog"
+	"causeway/internal/storage/replica"
 )
 
 // Why a log never takes the last good copy of a write with it.
@@ -22,8 +23,7 @@ import (
 // If the primary's disk was reverted, the log may be all that knows of some acknowledged writes. So the primary
 // first weighs the log's end, as it would a returned copy's head (replica/returned.go), and stops if it lacks writes.
 //
-// Below ClosedLogsLevel nobody can be asked. A log then goes if the record that closes it has two current copies.
-// Any other yields to live ones, and is shown once the level has risen.
+// Below ClosedLogsLevel no primary can be asked, and none repairs from a log. A log then goes once its unit's record has two current copies.
 
 const (
 	// showGather lets the logs that one event closes share a request.
@@ -49,7 +49,6 @@ func (ds *deputies) keep(c *closedLog) {
 		return
 	}
 	ds.closed[c.Name()] = c
-	c.SetYields(ds.level < cluster.ClosedLogsLevel)
 	ds.showing.Wake()
 }
 
@@ -80,11 +79,40 @@ func (s *Server) showClosedLogs() {
 		s.log.Warn("closed logs have given their space to live ones, so their units' recent writes are on one disk", "units", yielded)
 	}
 	for some := range slices.Chunk(logs, straysTogether) {
-		ctx, cancel := context.WithTimeout(s.ctx, wire.ChangeWait)
-		fates, _ := s.member.ShowLogs(ctx, some) // they are shown again
-		cancel()
-		ds.settle(some, fates)
+		ds.settle(some, s.askFates(some))
 	}
+}
+
+// askFates returns none if the leader does not answer. The logs are shown again.
+func (s *Server) askFates(logs []wire.ClosedLog) (fates []wire.LogFate) {
+	ctx, cancel := context.WithTimeout(s.ctx, wire.ChangeWait)
+	defer cancel()
+	if s.member.View().Level >= cluster.ClosedLogsLevel {
+		fates, _ = s.member.ShowLogs(ctx, logs)
+		return fates
+	}
+	// The leader answers a claim of no epoch with its unit's record, and changes nothing.
+	claims, named := []wire.Claim{}, map[cluster.UnitID][]cluster.Epoch{}
+	for _, log := range logs {
+		claims, named[log.Unit] = append(claims, wire.Claim{Unit: log.Unit}), append(named[log.Unit], log.Named)
+	}
+	answer, _ := s.member.Change(ctx, wire.Change{Kind: wire.Renew, Claims: claims})
+	for _, u := range answer.Units {
+		for _, epoch := range named[u.ID] {
+			fates = append(fates, wire.LogFate{Unit: u.ID, Named: epoch, Need: needByRecord(replica.RecordOf(u, nil), epoch)})
+		}
+	}
+	return fates
+}
+
+func needByRecord(rec *replica.Record, named cluster.Epoch) wire.LogNeed {
+	switch {
+	case !hasEnded(rec, named) || rec.Lost || rec.Lacking:
+		return wire.LogNeeded
+	case rec.Alone():
+		return wire.LogYields
+	}
+	return wire.LogNeedless
 }
 
 // dueToBeShown lists the logs that have just closed, or all after each pause, oldest first. It forgets those that have yielded.
@@ -97,7 +125,7 @@ func (ds *deputies) dueToBeShown() (logs []wire.ClosedLog, yielded int) {
 		case !begun:
 			delete(ds.closed, name)
 			yielded++
-		case ds.level >= cluster.ClosedLogsLevel && (all || !c.shown):
+		case all || !c.shown:
 			c.shown = true
 			logs = append(logs, wire.ClosedLog{LogEnd: wire.LogEnd{Unit: name.Unit, Named: name.Named, End: end}, Bypassed: c.bypassed})
 		}

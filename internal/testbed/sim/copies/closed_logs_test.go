@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"causeway/internal/base/disk"
+	"causeway/internal/cluster"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -122,4 +123,23 @@ func TestAClosedLogGoesWithItsVolume(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBeforeAnUpgradeIsFinishedAClosedLogLastsUntilTwoCopiesAreCurrent(t *testing.T) {
+	sim.TellOn(t, sim.Shapes[0].AtLevel(cluster.OldestLevel), sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.Must(s.Stop(s.B, true))
+		s.Write(c, '2')
+		deputy := s.Deputy()
+		s.Restart(deputy)
+		s.Await("the dismissal", func() bool { return s.Unit().Deputy == "" })
+		s.Restart(deputy)
+		if time.Sleep(10 * time.Second); len(s.DeputyFiles(deputy)) == 0 {
+			s.Fatal("the log has gone while its unit has one copy")
+		}
+		s.Must(s.Start(s.B))
+		s.Whole()
+		s.ExpectNoLogs(deputy)
+	})
 }
