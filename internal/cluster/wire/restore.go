@@ -174,7 +174,12 @@ type Doubts struct {
 	Copies []string `cbor:",omitempty"`
 	// PendingReplicas names the servers that the copy was waiting for (replica/pending_replicas.go). Its record need not list them.
 	PendingReplicas []string `cbor:"Nominees,omitempty" json:"Nominees"`
+	// Current, from NamedCurrentLevel, names the current copies, if this copy is not one. They may have stopped before they heard that.
+	Current []string `cbor:",omitempty" json:",omitempty"`
 }
+
+// NamedCurrentLevel is the lowest at which a catalog has Doubts.Current.
+const NamedCurrentLevel cluster.Level = 9
 
 // NamedQuarantinedCopy names its server, which a restore may give another ID.
 type NamedQuarantinedCopy struct {
@@ -207,7 +212,21 @@ func DoubtsOf(u *cluster.Unit, name func(cluster.NodeID) string, awaited ...clus
 	if !u.Lost && len(declared)+len(u.Awaited)+len(copies)+len(pendingReplicas) == 0 && target == "" {
 		return nil
 	}
-	return &Doubts{u.Lost, declared, u.Awaited, target, u.Side, copies, pendingReplicas}
+	return &Doubts{Lost: u.Lost, Declared: declared, Awaited: u.Awaited, Target: target, Side: u.Side, Copies: copies, PendingReplicas: pendingReplicas}
+}
+
+// WithCurrent adds Current for one holder of a record. The Doubts may be nil, and stay so if there is nobody to name.
+func (d *Doubts) WithCurrent(u *cluster.Unit, holder cluster.NodeID, name func(cluster.NodeID) string) *Doubts {
+	if u.Current(holder) || u.Lost || u.Lacking {
+		return d
+	}
+	d = cmp.Or(d, &Doubts{})
+	for _, id := range u.Copies() {
+		if u.Current(id) {
+			d.Current = append(d.Current, name(id))
+		}
+	}
+	return d
 }
 
 // Kept is why a server keeps a copy that has no part in serving its unit.

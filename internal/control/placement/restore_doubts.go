@@ -70,3 +70,29 @@ func (r *restoration) showHeads(u *Unit) {
 		}
 	}
 }
+
+// hasUninformedCurrent reports whether the unit's newest record counts a copy whose own catalog is older than that record.
+// Its server stopped between the log's decision and the next save, as the target of a move can while its source runs on.
+//
+// That shows as much as the copy's own catalog would have. The log counts a copy once it has the record's floor on disk, and
+// the copy is found with at least that head. No head is of a later epoch, so no disk knows of a record that could have dropped it.
+// A server that is gone or on an old disk could hide such a record, and lacksWrites has ruled those out. So could a fork.
+func (r *restoration) hasUninformedCurrent(u *Unit, candidates []found) bool {
+	copies := r.copies[u.ID]
+	heardMore := func(than cluster.Epoch) bool {
+		return slices.ContainsFunc(copies, func(c found) bool { return c.heard() > than })
+	}
+	for _, witness := range copies {
+		record := witness.Standing
+		if r.line.fork.at != 0 || record == nil || witness.Doubts == nil || heardMore(record.Epoch) {
+			continue
+		}
+		for _, c := range candidates {
+			hasFloor := c.Head != (cluster.Head{}) && c.Head.Compare(record.Floor) >= 0
+			if hasFloor && slices.Contains(witness.Doubts.Current, r.Name(c.server)) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -34,6 +34,9 @@ func (f *fixture) disks() disks {
 		for _, u := range delta.Units {
 			standing := &wire.Standing{Epoch: u.Epoch, Accepted: u.Accepted, Floor: u.Floor, Current: u.Current(n.ID), Quarantined: slices.Contains(u.Retained(), n.ID)}
 			h := wire.Holding{Unit: u.ID, Empty: true, Standing: standing, Doubts: wire.DoubtsOf(&u, f.Name)}
+			if f.Level() >= wire.NamedCurrentLevel {
+				h.Doubts = h.Doubts.WithCurrent(&u, n.ID, f.Name)
+			}
 			if standing.Quarantined {
 				h.Kept = wire.KeptOn(&u, n.ID)
 			}

@@ -227,7 +227,8 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		return true
 	}
 	// A copy that knows itself to be stale will do only if it has all that a current one has.
-	return !best.current() && !slices.ContainsFunc(copies, func(c found) bool { return c.current() && c.heard() >= best.heard() })
+	saysCurrent := func(c found) bool { return c.current() && c.heard() >= best.heard() }
+	return !slices.ContainsFunc(copies, saysCurrent) && !r.hasUninformedCurrent(u, copies)
 }
 
 // stayed reports whether some copy shows that its unit has not moved to servers of which nothing is found.
@@ -346,12 +347,16 @@ func (r *restoration) copiesWanted(u *Unit, newest found) int {
 	return wanted
 }
 
+// newestFirst orders copies by head. Among equals a current one comes first, and a spare last, behind the copy that replaced it.
 func newestFirst(a, b found) int {
-	stale := func(c found) int {
-		if c.current() {
+	rank := func(c found) int {
+		switch {
+		case c.current():
 			return 0
+		case c.Kept != wire.KeptAsSpare:
+			return 1
 		}
-		return 1
+		return 2
 	}
-	return cmp.Or(b.Head.Compare(a.Head), stale(a)-stale(b))
+	return cmp.Or(b.Head.Compare(a.Head), rank(a)-rank(b))
 }

@@ -192,3 +192,35 @@ func TestRestoringABackupTwiceIssuesNoGenerationTwice(t *testing.T) {
 		t.Errorf("generation %d is not shut out by %+v", first, fence)
 	}
 }
+
+// A unit's only copy has moved within its rack. The source's catalog has the move's end, and the target's only its start.
+func TestARestoreTakesAnotherCatalogsWordForACopyThatHasTheFloor(t *testing.T) {
+	for name, c := range map[string]struct {
+		head   func(floor cluster.Head, end cluster.Epoch) cluster.Head
+		served bool
+	}{
+		"it has the floor":       {func(floor cluster.Head, _ cluster.Epoch) cluster.Head { return floor }, true},
+		"it has written since":   {func(_ cluster.Head, end cluster.Epoch) cluster.Head { return cluster.Head{Epoch: end, Seq: 9} }, true},
+		"it is half filled":      {func(cluster.Head, cluster.Epoch) cluster.Head { return cluster.Head{} }, false},
+		"it is below the floor":  {func(floor cluster.Head, _ cluster.Epoch) cluster.Head { floor.Seq--; return floor }, false},
+		"it knows a later epoch": {func(_ cluster.Head, end cluster.Epoch) cluster.Head { return cluster.Head{Epoch: end + 1, Seq: 9} }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, u := withOneUnit(t, 2, 4)
+			backup, target := f.Snapshot(), f.neighbour(u.Primary)
+			f.must(f.ask(u.Primary, wire.Degrade, &u, 1))
+			f.must(react(Reaction{Start: []Move{{f.Unit(u.ID).Ref(), target.ID, u.Primary, MoveEvacuate}}}))
+			begun := f.disks()
+			f.must(f.ask(u.Primary, wire.FinishMove, f.Unit(u.ID), 5))
+			moved, d := *f.Unit(u.ID), f.disks()
+			d[target.Name] = begun[target.Name]
+			d.write(f.Name(u.Primary), u.ID, moved.Floor)
+			d.write(target.Name, u.ID, c.head(moved.Floor, moved.Epoch))
+			f.restore(backup, d)
+			now := f.Unit(u.ID)
+			if now.Lost == c.served || c.served && (now.Primary != target.ID || !slices.Equal(now.Spares(), []cluster.NodeID{u.Primary})) {
+				t.Errorf("the unit is %+v", now)
+			}
+		})
+	}
+}

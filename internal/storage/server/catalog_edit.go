@@ -86,7 +86,11 @@ func (c *catalog) editCopy(saved *savedCopies, s *Server, id cluster.UnitID, nod
 	if standing.Quarantined {
 		saved.Kept[id] = wire.KeptOn(&rec.Unit, s.id)
 	}
-	if doubts := wire.DoubtsOf(&rec.Unit, c.nameOf, u.pendingReplicasAhead(node)...); doubts != nil {
+	doubts := wire.DoubtsOf(&rec.Unit, c.nameOf, u.pendingReplicasAhead(node)...)
+	if c.view.Level >= wire.NamedCurrentLevel {
+		doubts = doubts.WithCurrent(&rec.Unit, s.id, c.nameOf)
+	}
+	if doubts != nil {
 		saved.Doubts[id] = doubts
 	}
 	if quarantined := rec.QuarantinedOn(s.id); quarantined != nil {
