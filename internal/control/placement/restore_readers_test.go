@@ -60,9 +60,9 @@ func TestAReaderOfASnapshotThatARestoreNeverKnewIsGivenNoOther(t *testing.T) {
 						f.changeSnapshotsOfV(snapshots.Command{Delete: id})
 					}
 				case "destroy":
-					f.expectVacated("v@nightly", destroy("v"))
+					f.expectVacated(fmt.Sprint("v@nightly#", id), destroy("v"))
 				case "rename":
-					f.expectVacated("v@nightly", Command{RenameVolume: &RenameVolume{Name: "v", To: "w", ID: 1}})
+					f.expectVacated(fmt.Sprint("v@nightly#", id), Command{RenameVolume: &RenameVolume{Name: "v", To: "w", ID: 1}})
 				case "create":
 					f.must(create("v", 1))
 				case "take":
@@ -89,6 +89,55 @@ func TestARestoreRefusesNoReaderOfANameThatWasReadOnlyAsItIs(t *testing.T) {
 	f.changeSnapshotsOfV(snapshots.Command{Delete: other})
 	f.restore(backup, f.disks())
 	f.expect("its return", f.readNightly("/copy"), 0)
+}
+
+// Servers that have run throughout keep every name that was ever vacated.
+func TestARestoreRefusesASnapshotThatIsBackUnderItsNameOnlyIfAnotherWasReadByIt(t *testing.T) {
+	for steps, want := range map[string]wire.Refusal{
+		"trash undelete":                          0,
+		"away back":                               0,
+		"trash undelete restore trash undelete":   0,
+		"away create take read destroy back":      wire.Retaken,
+		"trash create take read destroy undelete": wire.Retaken,
+	} {
+		t.Run(steps, func(t *testing.T) {
+			f := withVolume(t, false, 1)
+			backup := f.Snapshot()
+			f.takeOfV("nightly")
+			f.expect("the first read", f.readNightly("/first"), 0)
+			var vacated []string
+			for step := range strings.FieldsSeq(steps + " restore") {
+				before := f.Epoch()
+				switch step {
+				case "trash":
+					f.must(Command{TrashVolume: &TrashVolume{Name: "v", Force: true}})
+				case "undelete":
+					f.must(Command{Undelete: &Undelete{Name: "v"}})
+				case "away":
+					f.must(Command{RenameVolume: &RenameVolume{Name: "v", To: "w", ID: 1}})
+				case "back":
+					f.must(Command{RenameVolume: &RenameVolume{Name: "w", To: "v", ID: 1}})
+				case "create":
+					f.must(create("v", 1))
+				case "take":
+					f.takeOfV("nightly")
+				case "read":
+					f.expect("a read of the namesake", f.readNightly("/copy"), 0)
+				case "destroy":
+					f.must(destroy("v"))
+				case "restore":
+					d := f.disks()
+					for _, in := range d {
+						in.Catalog.Vacated = slices.Concat(in.Catalog.Vacated, vacated)
+					}
+					f.restore(backup, d)
+				}
+				d, _ := f.Delta(f.Named("s1").ID, before)
+				vacated = append(vacated, d.Vacated...)
+			}
+			f.expect("a read after the restore", f.readNightly("/copy"), want)
+		})
+	}
 }
 
 // expectVacated checks what a server that is up to date is told of a command.
