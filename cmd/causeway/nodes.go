@@ -190,10 +190,18 @@ func (a *app) nodeRemove() *cobra.Command {
 			if len(nodes) > 1 {
 				return a.committed(done, err, "Removed %s. If they are to stay out, stop their processes, and revoke their credentials.", namesOf(nodes))
 			}
-			return a.committed(done, err, "Removed %s. If it is to stay out, stop its process, and revoke its credential.", nodes[0].Name)
+			return a.committed(done, err, "Removed %s. If it is to stay out, %s.", nodes[0].Name, howToKeepOut(nodes[0].Name))
 		})
 	group.machineFlag(cmd)
 	return yesFlag(cmd, &yes)
+}
+
+// howToKeepOut spares the process and the credential that a bay shares with its machine's other servers.
+func howToKeepOut(removed string) string {
+	if process, bay := cluster.SplitName(removed); bay != 0 {
+		return fmt.Sprintf("delete bay %d from the disks in %s's settings, and reload. Its other disks need that process and its credential", bay, process)
+	}
+	return "stop its process, and revoke its credential"
 }
 
 func (a *app) nodeDiskLost() *cobra.Command {

@@ -266,3 +266,22 @@ func TestAProcessWithBaysLinksToNoEarlierRelease(t *testing.T) {
 		}
 	})
 }
+
+func TestAMachineIsNotAvoidedForABayThatWasRemoved(t *testing.T) {
+	simulate(t, 2, 1, func(t *testing.T, f *fleet) {
+		f.startMachine("a", 1, 2)
+		f.linkUp()
+		drive(t, f.peer("g1", "a:1"), ms, 512)
+		expectDetours := func(want int) {
+			t.Helper()
+			time.Sleep(3 * time.Second)
+			if got := f.nodes["g1"].Stats().Detoured; got != want {
+				t.Fatalf("%d peers on a detour, want %d", got, want)
+			}
+		}
+		f.peer("g1", "a:2").Avoid(true)
+		expectDetours(1)
+		f.nodes["g1"].Forget("a:2")
+		expectDetours(0)
+	})
+}

@@ -59,6 +59,7 @@ func (n *hub) Forget(name string) {
 	process, bay := cluster.SplitName(name)
 	last := n.unlist(process, bay)
 	for _, p := range n.peersNamed(process) {
+		p.update(func() { p.setAvoided(bay, false) }) // nobody lifts a verdict on a node that is gone
 		if last {
 			p.update(p.disconnect)
 			continue
