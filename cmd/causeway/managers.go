@@ -175,7 +175,7 @@ func (a *app) managersFinishRestore() *cobra.Command {
 	cmd := a.operate("finish-restore", "End a restore: place each unit on its newest copy, and serve again", cobra.ExactArgs(0),
 		func(ctx context.Context, c *admin.Client, _ []string) error {
 			if len(gone) > 0 {
-				loss := fmt.Sprintf("this loses every write that is only on %s. Every unit that may have had a copy there gives I/O errors until `causeway node accept-loss`, and the disks that are given up are left as they are", strings.Join(gone, ", "))
+				loss := fmt.Sprintf("this loses every write that is only on %s. Every unit that may have had a copy there gives I/O errors until `causeway node accept-loss`. An archive cannot be read if more than %d of a set's shards are there. The disks that are given up are left as they are", strings.Join(gone, ", "), cluster.Parity)
 				if err := a.confirm(ctx, yes, loss); err != nil {
 					return err
 				}

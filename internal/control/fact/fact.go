@@ -38,6 +38,7 @@ const (
 	ArchiveUndeleted        Kind = "archive-undeleted"
 	ArchiveDestroyed        Kind = "archive-destroyed"
 	ArchiveFound            Kind = "archive-found"
+	ArchivesUnreadable      Kind = "archives-unreadable"
 	ShardMoveStarted        Kind = "shard-move-started"
 	ShardMoveCancelled      Kind = "shard-move-cancelled"
 	ShardMoved              Kind = "shard-moved"

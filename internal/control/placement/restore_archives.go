@@ -60,17 +60,23 @@ func (r *restoration) restoreArchives(servers []Inventory) {
 	}
 	backup := &State{p: persistent{ShardSets: r.p.ShardSets}}
 	r.p.ShardSets = nil
+	var unreadable []string
 	for _, v := range r.p.Volumes {
 		destroyed := func(a cluster.Archive) bool { return r.Destroyed(a.ID) }
 		v.Archives = slices.DeleteFunc(slices.Clone(v.Archives), destroyed)
 		for _, a := range v.Archives {
-			r.restoreArchive(v, a, backup, held)
+			if lacksShards := r.restoreArchive(v, a, backup, held); lacksShards {
+				unreadable = append(unreadable, cluster.SnapshotExport(v.Name, a.Name()))
+			}
 		}
 		if len(v.Snapshots.List) > 0 {
 			v.Snapshots = v.Snapshots.WithClones(r.pins(v))
 		}
 	}
 	slices.SortFunc(r.p.ShardSets, func(a, b *cluster.ShardSet) int { return cmp.Compare(a.ID, b.ID) })
+	if len(unreadable) > 0 && !r.before(9) {
+		r.note(fact.Fact{Kind: fact.ArchivesUnreadable, Count: len(unreadable), Names: unreadable[:min(len(unreadable), namedVolumes)]})
+	}
 }
 
 // adoptArchive takes one that no description lists, and that is not known to be destroyed.
@@ -86,10 +92,12 @@ func (r *restoration) adoptArchive(origin cluster.ArchiveOrigin) {
 	}
 }
 
-func (r *restoration) restoreArchive(v *volume, a cluster.Archive, backup *State, held map[cluster.UnitID][]heldShard) {
+// restoreArchive reports whether the archive is finished, and has a set that cannot be read from the shards that were found.
+func (r *restoration) restoreArchive(v *volume, a cluster.Archive, backup *State, held map[cluster.UnitID][]heldShard) (lacksShards bool) {
 	checked := true
 	for i := range a.Sets() {
-		set := r.restoreSet(a, cluster.SetOf(a.ID, i), backup, held)
+		set, found := r.restoreSet(a, cluster.SetOf(a.ID, i), backup, held)
+		lacksShards = lacksShards || found < a.Code.Data()
 		r.p.ShardSets, checked = append(r.p.ShardSets, set), checked && set.Checked
 	}
 	// The lost log may have made it ready, and then let its snapshot go. Or it may have brought it back from the trash for a clone.
@@ -102,10 +110,12 @@ func (r *restoration) restoreArchive(v *volume, a cluster.Archive, backup *State
 		a.Trashed, a.Until = 0, 0
 	}
 	v.setArchive(a)
+	return lacksShards && a.State == cluster.ArchiveReady
 }
 
-func (r *restoration) restoreSet(a cluster.Archive, id cluster.SetID, backup *State, held map[cluster.UnitID][]heldShard) *cluster.ShardSet {
-	set := &cluster.ShardSet{ID: id, Servers: make([]cluster.NodeID, a.Code.Shards())}
+// restoreSet also counts the shards that it found. The record cannot say that: it keeps a server whose disk is now empty.
+func (r *restoration) restoreSet(a cluster.Archive, id cluster.SetID, backup *State, held map[cluster.UnitID][]heldShard) (set *cluster.ShardSet, found int) {
+	set = &cluster.ShardSet{ID: id, Servers: make([]cluster.NodeID, a.Code.Shards())}
 	if was := backup.ShardSet(id); was != nil && was.Code() == a.Code && r.backupHas(a) {
 		*set = *was
 		set.Servers, set.Moves, set.Moved = slices.Clone(was.Servers), nil, 0
@@ -126,6 +136,7 @@ func (r *restoration) restoreSet(a cluster.Archive, id cluster.SetID, backup *St
 				complete = append(complete, h.server)
 			}
 		}
+		found += min(len(complete), 1)
 		switch {
 		case len(complete) > 0 && !slices.Contains(complete, was):
 			set.Servers[shard] = complete[0]
@@ -133,7 +144,7 @@ func (r *restoration) restoreSet(a cluster.Archive, id cluster.SetID, backup *St
 			set.Servers[shard] = 0
 		}
 	}
-	return set
+	return set, found
 }
 
 // backupHas reports whether the backup's sets under an archive's ID are that archive's, and not another history's.

@@ -138,6 +138,7 @@ var sentences = map[fact.Kind]string{
 	fact.ArchiveUndeleted:        "Archive {{.Name}}@{{.Other}} is back from the trash.",
 	fact.ArchiveDestroyed:        "Archive {{.Name}}@{{.Other}} was destroyed.",
 	fact.ArchiveFound:            "Archive {{.Name}}@{{.Other}} was found by the labels of its shards.",
+	fact.ArchivesUnreadable:      `Too few shards were found to read all of {{count .Count "archive"}}: {{some .Names}}. If the disks that have the others turn up, restore again with them.`,
 	fact.ShardMoveStarted:        "Shard {{.Count}} of set {{.Offset}} of {{.Name}}@{{.Other}} began to move from {{join .Names \" to \"}} ({{.Value}}).",
 	fact.ShardMoveCancelled:      "Shard {{.Count}} of set {{.Offset}} of {{.Name}}@{{.Other}} no longer moves from {{join .Names \" to \"}}.",
 	fact.ShardMoved:              "Shard {{.Count}} of set {{.Offset}} of {{.Name}}@{{.Other}} moved from {{join .Names \" to \"}} ({{.Value}}).",

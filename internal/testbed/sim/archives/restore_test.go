@@ -1,10 +1,13 @@
 package archives
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/sim"
 )
@@ -79,6 +82,25 @@ func TestARestoreGoesOnWithAnUnfinishedArchiveAndLeavesADestroyedOneSo(t *testin
 		f.awaitNoSurplus()
 		if all, err := f.Admin().Archives(f.Context(), ""); err != nil || len(all) != 1 {
 			f.Errorf("the archives are %+v, %v", all, err)
+		}
+		f.expectArchive()
+	})
+}
+
+func TestARestoreNamesTheArchiveThatItsGoneServersMakeUnreadable(t *testing.T) {
+	tellArchived(t, wide, func(f *film) {
+		restore, holders := f.BackUp(), f.holders()
+		for _, lost := range []int{cluster.Parity + 1, cluster.Parity} {
+			restore(true, holders[:lost]...)
+			e, err := f.Admin().FinishRestore(f.Context(), holders[:lost])
+			f.Must(err)
+			if named := strings.Contains(fmt.Sprint(e), "all of 1 archive: v@"); named != (lost > cluster.Parity) {
+				f.Errorf("without %d shards the restore says %v", lost, e)
+			}
+			time.Sleep(10 * time.Second)
+			for _, name := range holders[:lost] {
+				_ = f.Start(name) // it is refused until the next restore
+			}
 		}
 		f.expectArchive()
 	})
