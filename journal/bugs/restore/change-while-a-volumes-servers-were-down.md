@@ -12,6 +12,6 @@
 
 **Cost.** While servers are down in two racks, a delta with such a server's record looks through the volumes, and the catalogs grow by those that have no server. Not measured.
 
-**What is left.** A change is still lost if the managers are lost before they have marked the volume's servers down, which takes seconds.
+**What was left.** A change was still lost if the managers were lost before they had marked the volume's servers down, which takes seconds. [A later fix](change-just-before-a-crash.md) closed that.
 
 **What failed.** The first version read a list of nodes after it had been compacted in place, and panicked in the property test.

@@ -16,4 +16,4 @@ If the copy that is left was never written, its blocks then give `EIO` until the
 
 **What failed.** The first fix only named the volumes in the decision, and widened the exception in the guarantees. The second had no exception, and so lost the advice to compare a declared disk that turns up in a later restore.
 
-**What remains.** A catalog can be 0.3 s behind at a crash. If within that time both servers of a pair miss the whole of a move to the server that is gone, and it then writes alone, their copies are served. That is known from reading only.
+**What remained.** A catalog can be 0.3 s behind at a crash, so both servers of a pair could miss the whole of a move to the server that is gone. [A later fix](unsaved-move-to-a-gone-server.md) closed that.
