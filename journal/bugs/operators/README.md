@@ -116,6 +116,7 @@
 - [A revoked or removed server passed its health check](refused-server-was-healthy.md)
 - [A release of managers that brought no leader acted again](release-with-no-leader-was-not-noted.md)
 - [A removed gateway stayed healthy, and served the wrong volume](removed-gateway-served-on.md)
+- [Removing one bay acted on its whole machine](removing-a-bay.md)
 - [Removing an awaited gateway asked nothing](removing-a-gateway-asked-nothing.md)
 - [Revoking a renewed attach's old serial gave an error](renewal-during-an-outage.md)
 - [A repeated key acted after a 404](repeat-acted-after-a-404.md)

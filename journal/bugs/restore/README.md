@@ -92,6 +92,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A restore left a volume to a client that had moved](restore-left-a-volume-to-a-moved-client.md)
 - [A restore let a guest's old run into a shared volume](restore-let-an-old-run-into-a-shared-volume.md)
 - [A restore let outdated clients into a shared volume](restore-let-outdated-clients-into-a-shared-volume.md)
+- [`finish-restore --gone` did not say that it made an archive unreadable](restore-named-no-unreadable-archive.md)
 - [With one rotten catalog, a restore overwrote a copy that was set aside](restore-overwrote-a-copy-that-was-set-aside.md)
 - [A restore refused writers for nothing](restore-refused-writers-for-nothing.md)
 - [A restore revived the failure of a disk that had been replaced](restore-revived-a-disks-failure.md)
@@ -125,12 +126,14 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A second restore took back a removed server](second-restore-took-back-a-removed-server.md)
 - [After a restore, a shared volume turns read-only for new tags](shared-volume-turned-read-only.md)
 - [A plain sharer behind attach never wrote again after a restore](sharer-behind-attach-never-wrote-after-a-restore.md)
+- [A restore with every disk left moved units waiting for `accept-loss`](target-stopped-before-it-saved-its-move.md)
 - [A third restore overwrote the writes of one of two opposite restores](third-restore-overwrote-a-rival-history.md)
 - [Of three sides, the only one that wrote was not offered](three-sides-offered-no-writer.md)
 - [A restore put the trash in the order of its IDs](trash-order-after-a-restore.md)
 - [A side that was restored twice counted as idle](twice-restored-side-counted-as-idle.md)
 - [A restore took two histories' volumes for one](two-histories-shared-a-volume-id.md)
 - [Two restores by an old release looked like one](two-old-restores-looked-like-one.md)
+- [After a restore, a snapshot that had been in the trash was refused to every reader](undeleted-snapshot-was-refused.md)
 - [A restore served a pair whose unit had moved to a server that is gone](unsaved-move-to-a-gone-server.md)
 - [The upgrade spared the clients of a destroyed volume that a restore had forgotten](upgrade-spared-a-destroyed-namesakes-clients.md)
 - [`use-aside` brought back only part of a side that wrote nothing](use-aside-brought-back-part-of-a-side.md)
