@@ -1,0 +1,72 @@
+package open
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/sim"
+)
+
+// An empty copy cannot take the deputy's log, so a write has only the primary's disk until the refill ends.
+func TestWritesCountAsOnOneDiskWhileAnEmptyCopyIsRefilled(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Fill(c, 16, '1')
+		s.CopyRate("1MiB")
+		s.Must(s.Stop(s.B, true))
+		s.Write(c, '2')
+		s.Deputy()
+		s.Must(s.Wipe(s.B))
+		s.Must(s.Start(s.B))
+		s.Await("the refill", func() bool { return s.Copied(s.A) > 2*sim.MiB })
+		s.Write(c, '3')
+		if u := s.Unit(); u.Current != 1 {
+			s.Fatalf("the refill has already ended: %+v", u)
+		}
+		known.Bug(s, known.Always, s.Total("causeway_server_degraded_writes_total") == 0, "the deputy passes for a second disk")
+	})
+}
+
+// revertBesideADeafDeputy cuts the power, and starts A on a disk that lacks the write '3'. The deputy has that write.
+// Its reports reach the managers, but nothing reaches the deputy.
+func revertBesideADeafDeputy(s *sim.Story) {
+	s.WriteTo("v", map[int64]byte{0: '1'})
+	s.Must(s.Stop(s.B, true))
+	s.WriteTo("v", map[int64]byte{0: '2'})
+	deputy := s.Deputy()
+	putBack, err := s.CopyDisk(s.A)
+	s.Must(err)
+	s.WriteTo("v", map[int64]byte{0: '3'})
+	s.PowerCut(s.A, func() { s.Must(putBack()) })
+	s.Must(s.Stop(s.B, true))
+	s.Deafen(deputy)
+	s.Must(s.Start(s.A))
+	time.Sleep(sim.Recovery)
+}
+
+func TestNoLossIsOfferedWhileARestartedPrimaryHasNoRouteToItsDeputy(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.Create(admin.NewVolume{Name: "others", Size: 256 * sim.MiB, UnitSize: 4 * sim.MiB}) // a server reports routes only to its partners
+		revertBesideADeafDeputy(s)
+		offered := slices.ContainsFunc(s.Status().Waits, func(w admin.Wait) bool {
+			return w.Command == "causeway node accept-loss "+s.A && strings.Contains(w.Reason, "waits for its deputy")
+		})
+		if offered {
+			s.AcceptLoss(s.A)
+			s.ExpectIn("v", map[int64]byte{0: '2'})
+		}
+		known.Bug(s, known.Always, offered, "the command that status offers loses a write which the running deputy has")
+	})
+}
+
+func TestAWaitForADeafDeputyIsNotSaidToEndByItself(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		revertBesideADeafDeputy(s)
+		misleads := slices.ContainsFunc(s.Status().Waits, func(w admin.Wait) bool { return strings.Contains(w.Reason, "this ends by itself") })
+		known.Bug(s, known.Always, misleads, "status names no fault to repair")
+	})
+}
