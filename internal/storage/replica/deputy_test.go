@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -197,9 +198,7 @@ func (p *process) takeLog(out replica.TakeLog) {
 			if leads && len(changes) > 0 {
 				p.w.printf("%s takes the log to lead", names[p.id])
 			}
-			if p.w.servers[out.To].refusesLogs {
-				code = wire.TimedOut
-			}
+			code = cmp.Or(p.w.servers[out.To].pagesFail, code)
 			r.LogTaken(p.w.now, out, code, page, changes)
 		})
 }

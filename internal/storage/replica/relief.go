@@ -84,8 +84,8 @@ type relief struct {
 	askedToReturn bool
 	taken         int64
 	unpaid        int
-	// Every attempt from failingSince until failedAt has failed.
-	failingSince, failedAt time.Time
+	// The deputy has refused to give its log from refusedSince until refusedAt.
+	refusedSince, refusedAt time.Time
 }
 
 // purpose is why the log is asked for.
@@ -101,7 +101,7 @@ const (
 // forget runs when the copy takes a newer record, or a session.
 func (t *relief) forget() {
 	t.state, t.asking, t.notBefore = behindLog, false, time.Time{}
-	t.returning, t.failingSince, t.taken, t.unpaid = false, time.Time{}, 0, 0
+	t.returning, t.refusedSince, t.taken, t.unpaid = false, time.Time{}, 0, 0
 	if !t.rec.MayRelieve(t.Self) {
 		t.pause = 0
 	} else if t.shut {
@@ -204,19 +204,23 @@ func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wi
 	t.now = now
 	t.asking, t.taken, t.unpaid = false, t.taken+int64(len(changes)), len(changes)
 	var applied int
-	if code == wire.OK {
+	switch code {
+	case wire.OK:
+		t.refusedSince = time.Time{}
 		applied, code = t.applyAll(changes)
+	case wire.Busy, wire.TimedOut:
+	default:
+		t.refusedSince, t.refusedAt = cmp.Or(t.refusedSince, now), now
 	}
 	switch code {
 	case wire.OK:
-		t.failingSince = time.Time{}
 		t.weigh(page, asked.Msg.Shut, applied > 0)
 	case wire.Corrupt:
 		t.state, t.awaitsEntry = apartFromLog, false
 	case wire.Busy:
 		t.notBefore = now.Add(reopenSoon)
 	default:
-		t.notBefore, t.failingSince, t.failedAt = now.Add(reopenLater), cmp.Or(t.failingSince, now), now
+		t.notBefore = now.Add(reopenLater)
 	}
 	r.Step(now)
 }

@@ -20,7 +20,8 @@ import (
 const (
 	// returnLevel is the first at which a copy may put off a catch-up.
 	returnLevel cluster.Level = 9
-	// giveUpLogAfter is how long the log may fail a returning copy. A deputy that only the primary can reach must not keep it stale.
+	// giveUpLogAfter is how long a deputy may refuse its log to a returning copy. A silence or a full disk is no reason for a refill,
+	// since the log may serve afterwards. The primary relays for the copy, or else dismisses the deputy, and the managers replace a copy that gains nothing.
 	giveUpLogAfter = 5 * time.Second
 	// longestReturnPause bounds the primary's pause while the copy gains nothing. Thousands may be waiting their turn at one deputy.
 	longestReturnPause = 16 * TickEvery
@@ -33,8 +34,8 @@ func (t *relief) putsOff(open *wire.Open) bool {
 	if open.TailFrom == nil || t.local.head.Seq >= open.TailFrom.Seq || !t.rec.MayRelieve(t.Self) {
 		return false
 	}
-	failsTooLong := !t.failingSince.IsZero() && t.failedAt.Sub(t.failingSince) >= giveUpLogAfter
-	if t.state == apartFromLog || failsTooLong || t.mayBeHalfFilled() {
+	isUnreadable := !t.refusedSince.IsZero() && t.refusedAt.Sub(t.refusedSince) >= giveUpLogAfter
+	if t.state == apartFromLog || isUnreadable || t.mayBeHalfFilled() {
 		return false
 	}
 	if t.state == levelWithLog {

@@ -14,19 +14,19 @@ import (
 
 // server is a machine: a disk, and a process unless it has crashed.
 type server struct {
-	w           *world
-	id          cluster.NodeID
-	disk        disk
-	deputyLog   *memoryLog
-	process     *process
-	crashedAt   time.Time
-	hung        bool // its disk finishes nothing
-	unnoticed   bool // that has not lasted long enough to count as stalled
-	probing     bool // only its probe shows that
-	paused      bool // its background tasks wait
-	refusesLogs bool // its pages do not arrive
-	synced      uint32
-	slow        bool // it has found itself slow, and has said so
+	w         *world
+	id        cluster.NodeID
+	disk      disk
+	deputyLog *memoryLog
+	process   *process
+	crashedAt time.Time
+	hung      bool      // its disk finishes nothing
+	unnoticed bool      // that has not lasted long enough to count as stalled
+	probing   bool      // only its probe shows that
+	paused    bool      // its background tasks wait
+	pagesFail wire.Code // how the calls for its logs end, unless that is OK
+	synced    uint32
+	slow      bool // it has found itself slow, and has said so
 }
 
 func (s *server) sync() bool {

@@ -45,7 +45,7 @@ import (
 //	log ...                      the managers' own decisions: see decide
 //	forge X Y EPOCH              X asks Y to follow it, with no record to show
 //	hold|cut-layer|delete S ID   the leader's steps for a snapshot
-//	refuse-logs S                a deputy's pages no longer arrive
+//	pages S refused|late|ok      how the calls for a deputy's logs end
 //	unmerged S                   its upper layers have every chunk
 //	show                         each copy
 func TestTranscripts(t *testing.T) {
@@ -178,8 +178,8 @@ func (s *script) do(words []string, verbose bool) {
 		}, func(code wire.Code, _ *wire.Opened) { s.printf("%s: %s", strings.Join(words, " "), codeText(code)) })
 	case "hold", "cut-layer", "delete":
 		s.snapshotStep(words)
-	case "refuse-logs":
-		server().refusesLogs = true
+	case "pages":
+		server().pagesFail = map[string]wire.Code{"refused": wire.NotFound, "late": wire.TimedOut}[words[2]]
 	case "unmerged":
 		server().disk.unmerged = true
 	case "show":

@@ -144,3 +144,22 @@ func TestAReliefOnASlowDiskSharesSyncsAmongPages(t *testing.T) {
 		s.Expect(c, '3')
 	})
 }
+
+func TestWritersDoNotWaitForAReturningCopyThatHasGone(t *testing.T) {
+	tellOfASlowReturn(t, func(s *sim.Story, c *nbdclient.Client) {
+		returnSlowly(s, c, false)
+		s.Set("copy-rate-server", "16MiB")
+		write := func() (took time.Duration) {
+			began := time.Now()
+			s.Write(c, '4')
+			return time.Since(began)
+		}
+		for write() < 20*time.Millisecond {
+			if !s.Record().Degraded {
+				s.Fatal("no write was held")
+			}
+		}
+		s.Must(s.Stop(s.B, true))
+		s.Within(150*time.Millisecond, "the next writes", func() { write(); write(); write() })
+	})
+}
