@@ -37,6 +37,7 @@
 - [A refill made the deputy's log useless](a-refill-made-the-deputys-log-useless.md)
 - [A replay landed on an older disk than the one that had shown its head](a-replay-landed-on-an-older-disk.md)
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
+- [A returning copy gave up a sound log](a-returning-copy-gave-up-a-sound-log.md)
 - [A second relief failed after a power cut](a-second-relief-failed-after-a-power-cut.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [A volume's short last block, once lost, could never be written](a-short-last-block-could-never-be-written.md)
