@@ -28,6 +28,7 @@ The tail needs no new rule. At each such answer the primary awaits the copy anew
 
 - **Any 5 s of failures brought a refill.** A tester (a model) lost writes twice by that: the copy's own disk was full, or its own link was cut for 11 s. The log was sound both times.
 - **A return stood still for ever, with default settings.** A page with a write of one MiB is larger than the limiter's burst, which refused it. The first stories had set a rate, which cuts a payment into steps.
+- **Writers went on waiting for a copy that had died.** The tick that would have let them go was asked for after the last output had been taken.
 - **A writer of whole chunks got nothing.** Each page was one change, and half of one rounded to none.
 - **A primary asked without a pause** for as long as the copy waited for its own relief. A seeded run never fell quiet.
 - **A copy that a catch-up had carried into a later epoch** than the log's end was taken for forked.

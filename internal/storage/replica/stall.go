@@ -30,7 +30,7 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 	limit := min(e.Host.Patience(false), cluster.StallsAtMost*e.Host.Settings().StallAfter)
 	wasStalled, waited, worked := p.stalled, p.longestWait(), diskWaited < p.diskWaited
 	p.stalled, p.diskWaited = p.leading && e.Host.DiskStalled(), diskWaited
-	waiting := len(c.parked) > 0 || len(c.ranges.holds) > 0 || c.reads.Len() > 0 && p.needsQuorum()
+	waiting := len(c.parked) > 0 || c.throttled.Len() > 0 || len(c.ranges.holds) > 0 || c.reads.Len() > 0 && p.needsQuorum()
 	for _, f := range p.followers {
 		answered := f.tick(p.lastRead, diskWaited, limit)
 		worked = worked || answered && f.required

@@ -150,6 +150,7 @@ func (c *clients) throttle(q *Request) {
 	if c.throttled.Len() > 0 || c.primary.outrunsLearners() {
 		q.throttledAt = c.now.Add(-q.IO.Waited) // its gateway holds writes back while earlier ones wait here
 		c.throttled.Push(q)
+		c.wantTick()
 	} else {
 		c.startWrite(q)
 	}
@@ -198,7 +199,6 @@ func (p *primary) outrunsLearners() (outruns bool) {
 		return false
 	}
 	if p.chase.holdsWriters(p.now, p.local.head) {
-		p.wantTick()
 		return true
 	}
 	for _, f := range p.followers {

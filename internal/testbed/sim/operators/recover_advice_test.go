@@ -8,6 +8,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/chaos"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -111,6 +112,20 @@ func TestAdviceAfterAPlainPowerCutBlamesNoDisk(t *testing.T) {
 		s.Must(err)
 		_, err = s.Admin().DiscardAside(s.Context(), s.B, aside)
 		s.Must(err)
+	})
+}
+
+func TestASecondaryThatReturnsAfterRecoverStopsNoUnit(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		time.Sleep(3 * time.Second)
+		cutPowerAmidAWrite(s, c, s.B)
+		goOnWithout(s, s.B)
+		s.Await("the rebuild", func() bool { return s.Unit().Current == 2 })
+		s.Must(s.Start(s.B))
+		time.Sleep(20 * time.Second)
+		known.Bug(t, known.Always, s.Status().Units.Unavailable > 0, "the unit stopped for a write that was never acknowledged")
 	})
 }
 
