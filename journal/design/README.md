@@ -194,6 +194,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Overwrites of 64 to 256 KiB](streams-of-overwrites.md)
 - [Stripes](stripes.md)
 - [Ten petabytes](ten-petabytes.md)
+- [The tests that changed for the relief, checked](tests-changed-for-the-relief.md)
 - [Tests that had been loosened](tests-that-had-been-loosened.md)
 - [The deputy, and relief from its log](the-deputy.md)
 - [The field's words replace private ones](the-fields-words.md)
