@@ -2,16 +2,15 @@
 
 **The problem.** A fault test may be replaced only by one as strict. [The gate](never-fork.md), [the return through the log](returning-through-the-log.md) and [closed logs](closed-logs.md) changed many, as did other fixes of that time.
 
-**The check.** The checker was a model that wrote none of the changes. It read each change to an existing test, story helper, transcript or model from e2fa41f6 to 2916f3c7, and the testers' scripts that were adapted.
+**The check.** The checker was a model that wrote none of the changes. It read each change to an existing test, story helper, transcript or model from e2fa41f6 to 0fa64516, and the testers' scripts that were adapted.
 Commits ea42f4e5, 8aa8296a, 1512e1b9 and 55028b5d had been checked already. It ran only single tests, some with a planted bug, and no script. A reason that names no planted bug rests on reading.
 
-## Still weaker at 2916f3c7
+## Still weaker at 0fa64516
 
 | change | verdict | reason |
 | --- | --- | --- |
-| `testdata/surplus` was deleted, and the forked copies of `testdata/deputy` and `TestSeedsWithShortTerms` no longer fork | **Weaker, and the worst** | They also guarded the rule that a relief compares whole marks, and forks still arise. With `relief.go` comparing only heads, that transcript and those seeds failed at 55028b5d, the seeds with a lost write. With the gate, the transcripts and the seeded runs with deputies all pass. With no comparison at all in `applyAll`, only a `known.Bug` among them fails, and says that its bug may be fixed. It needs a transcript in which a forked copy has the log's very head. |
-| `fallBehind` forces a refill, and its old scene became `TestAReturnThroughTheLogEndsThoughWritersOutrunTheLink` | **Weaker** | In the same plain return a write may now wait 1.5 s, where the limit was 1 s. Its author measured 1.24 s. |
-| The same, for the two other stories that use `fallBehind` | **Weaker** | That writers go on 150 ms after a learner's death, and that a rebuild gets a quarter of a full link, are now checked only for refills. The usual return has neither check. |
+| `fallBehind` forces a refill, and its old scene became `TestAReturnThroughTheLogEndsThoughWritersOutrunTheLink` | **Weaker** | In the same plain return a write may now wait 1.5 s, where the limit was 1 s. Its author measured 1.24 s, and has recorded that cost. |
+| The same, for the story of a rebuild's share | **Weaker** | That a rebuild gets a quarter of a link that clients fill is now checked only for refills, and not for the usual return. |
 | `TestNoClientStaysInformedAcrossARollbackOrARestore` | **Weaker** | Its reader now always asks, so no client is informed before the event, and `expectToAsk` cannot fail for the reason in its name. It needs an owner. |
 | `.ci/replays` | **Weaker** | After one failure that was not traced, it dropped the hash of the turns, and the random simulations. It checks the test bed, not the product, and [the change is recorded](simulations-that-replay.md). |
 | `TestAnyTwoOfTheCopiesAndTheDeputyServe` keeps confirmations in order, and excuses more | Order: right. Excuse: slightly weaker | Both share one ordered link, and the other seeded runs still reorder. But any dropped copy that has ever restarted and follows now counts as in doubt. The test is new, and its default seeds pass with either change undone. |
@@ -20,9 +19,11 @@ Commits ea42f4e5, 8aa8296a, 1512e1b9 and 55028b5d had been checked already. It r
 
 | change | verdict | reason |
 | --- | --- | --- |
-| None to `TestASnapshotWithAnUnansweredWriteStopsNothing`, `TestDiskThatWasStaleBeforeItWasDeclaredLostStopsNothing` and `TestARemovedServersLastDiskStopsNothingWithAnUnansweredWrite` | As strict since 6c4c5bf0 | The gate kept their primary from storing the write. With no term ever `Unbroken`, the first two failed before the gate, and passed with it. They now run with three copies too, and catch that bug again. |
+| `testdata/surplus` was deleted, and the copies of `testdata/deputy` and `TestSeedsWithShortTerms` no longer forked | As strict since 7e942c98, but for the seeds | They also guarded the rule that a relief compares whole marks, and forks still arise. With `relief.go` comparing only heads, that transcript and those seeds failed at 55028b5d, the seeds with a lost write. With the gate, the transcripts and the seeded runs with deputies all passed. A new transcript now catches that bug in either of its two places. |
+| `TestThrottledWritersDoNotWaitForALearnerThatHasGone` covered only refills | As strict since 3caeb4dc | `TestWritersDoNotWaitForAReturningCopyThatHasGone` has the same 150 ms for a return. |
+| No change to `TestASnapshotWithAnUnansweredWriteStopsNothing`, `TestDiskThatWasStaleBeforeItWasDeclaredLostStopsNothing` and `TestARemovedServersLastDiskStopsNothingWithAnUnansweredWrite` | As strict since 6c4c5bf0 | The gate kept their primary from storing the write. With no term ever `Unbroken`, the first two failed before the gate, and passed with it. They now run with three copies too, and catch that bug again. |
 
-No diff shows such a story. These were found by searching for writes that begin behind a cut, so there may be others.
+No diff shows a story like those last three. They were found by searching for writes that begin behind a cut, so there may be others.
 
 ## As strict, or rightly changed
 
@@ -30,6 +31,7 @@ No diff shows such a story. These were found by searching for writes that begin 
 | --- | --- | --- |
 | `TestAPrimaryThatWakes...` use three copies | Rightly changed | With two, the gate takes the write back. Run so, the first fails only because the copy is caught up where a refill was expected. |
 | Transcripts have another order of syncs, and other heads | Rightly changed | The primary stores later. No acknowledged write has gone from any. |
+| `testdata/return` refills a copy after refusals, not after time-outs | Rightly changed | A refill after time-outs lost writes. A new scene has such a copy keep its head. |
 | `TestMendModel` became `TestGateModel` | Rightly changed | Mending has gone. The new search has one more epoch, and six variants that must fail. |
 | `mend_test.go` became `return_test.go` | As strict | The limits are the same, and bytes count at every server. |
 | `TestAFormerPrimaryGivesOnly...`, and `...ThoughItsPartnerRestarted` | As strict | Three copies keep the old outcome, and two must do better. |
