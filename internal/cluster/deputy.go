@@ -32,8 +32,8 @@ type Deputy struct {
 	// PrimaryFloor is the head that the primary had on its disk as it asked for that entry. It is a floor for that copy alone, since the
 	// dropped one may never get the writes that were in flight. Until the log has the primary's next change, nothing else shows an old disk.
 	PrimaryFloor Head
-	// MayBeShort is set by a restore that found only a stale copy. The primary may have dismissed the deputy and gone
-	// on, so the log gives no relief. The copy applies it all the same, and an operator then accepts that copy.
+	// MayBeShort is set if the primary may have dismissed the deputy and gone on, so that the log gives no relief. A restore or an
+	// OfferLog names such a deputy while the primary is gone. The stale copy applies the log, and an operator may then accept that copy.
 	MayBeShort bool `cbor:",omitempty" json:",omitempty"`
 	// GivenUp is set from an operator's word that this server's disk is lost, until that disk turns up.
 	// A restarted primary then does not wait for it.

@@ -42,4 +42,18 @@ So the request waits instead. If no client waits for a unit, the leader leaves i
 
 ## Measured
 
-The benchmark of the deputy's part is `BenchmarkGivingAFullLog`.
+Each lab had all its nodes on four cores of an AMD EPYC, on a machine whose load was 200 to 400, with under 1% stolen. So these are single runs, and pessimistic.
+
+| run | before | after |
+| --- | --- | --- |
+| 1,000 units, a log of 430 MiB | not served after 106 s, 200 GiB read | 6 and 8 s, 0.4 GiB read |
+| The same behind a port of 25 MiB/s, 300 MiB | not served | 13 s twice |
+| 10,000 units of 30,000, a log of 1 GiB, with a read waiting on every unit | not run | 38, 42 and 58 s, 1.0 GiB read |
+| The deputy's part of that alone (`BenchmarkGivingAFullLog`) | not run | 4.3 s, each byte read once |
+
+At first every page went to the back of the line, and after 17 s only 68 of the 10,000 units served. Units that have begun now go first, and 1,500 served by then in the slowest run.
+Idle units may have only 6 of the 16 calls. With all 16, an awaited unit took over 6 s behind a narrow port in 2 schedules of 100.
+
+**The aim of 30 s for 10,000 units is missed in that lab.** Each server got about one core. In 15 s of profile the deputy spent 2 s on pages, and 7 s on reports about its own 20,000 units.
+The returning server spent 2.5 s applying pages, and 5.5 s on ticks, hints and reports. A call waits its turn behind those, so sixteen at a time carried only 60 to 400 pages a second.
+A window that widens while the link has no queue is the next thing to try, and then reports that visit fewer units.

@@ -12,6 +12,10 @@ const (
 	KindWeighLogs Kind = 57 // from the leader to a primary, with a WeighLogs
 )
 
+// OfferLog, from level 9, names the keeper of a closed log as a deputy that gives no relief: see cluster.Deputy.MayBeShort.
+// The leader makes it in the keeper's name. The claim's Since is the epoch that first named the deputy.
+const OfferLog ChangeKind = Lead + 1
+
 // A mark tells a copy's history, up to its head, from any other. It has the fields of a Receipt: see replica/catchup.go.
 
 // OpenLog starts a session with a deputy. The refusal Fenced means that a relief has shut the primary out of this epoch.

@@ -22,6 +22,7 @@ func (l *leader) showLogs(ctx context.Context, from cluster.Identity, logs []wir
 			return nil, err
 		}
 	}
+	l.offerLogs(ctx, from, logs)
 	questions, fates, err := l.sortLogs(from, logs)
 	ctx, cancel := context.WithTimeout(ctx, weighWait)
 	defer cancel()
@@ -37,6 +38,26 @@ func (l *leader) showLogs(ctx context.Context, from cluster.Identity, logs []wir
 	}
 	asking.Wait()
 	return fates, err
+}
+
+// offerLogs gives stale copies the logs of the units whose only current copies are gone.
+func (l *leader) offerLogs(ctx context.Context, from cluster.Identity, logs []wire.ClosedLog) {
+	var offer placement.Change
+	l.View(func(s *placement.State) {
+		keeper, code := caller(s, from)
+		if code != wire.OK || s.Restoring() {
+			return
+		}
+		offer = placement.Change{From: keeper.ID, Change: wire.Change{Joined: keeper.Joined, Kind: wire.OfferLog}}
+		for _, log := range slices.Backward(logs) { // a unit's newest wins its epoch
+			if u := s.Unit(log.Unit); u != nil && log.End.Head.Epoch >= log.Named && s.MayOfferLog(u, keeper.ID, log.Named) {
+				offer.Claims = append(offer.Claims, wire.Claim{Unit: u.ID, Epoch: u.Epoch, Since: log.Named})
+			}
+		}
+	})
+	if len(offer.Claims) > 0 {
+		_, _ = l.commit(ctx, admitted{Change: offer}) // the logs are shown again
+	}
 }
 
 // sortLogs returns a question for each primary that is not down, by name, and the fates of the logs whose units are unknown.

@@ -127,7 +127,7 @@ func (t *txn) changeGroup(group []*Change, e effect) {
 		}
 		before := len(t.touched)
 		for _, claim := range c.Claims {
-			if u := t.at(Ref{claim.Unit, claim.Epoch}); u != nil && (!u.Lost || u.relievedBy(c)) {
+			if u := t.at(Ref{claim.Unit, claim.Epoch}); u != nil && (!u.Lost || u.relievedBy(c) || c.Kind == wire.OfferLog) {
 				if c.Kind == wire.FinishMove && u.Cause == MoveEvacuate {
 					blame = cluster.VerdictServer
 				} else if c.Kind == wire.FinishMove && u.Cause == MoveRebuild {
@@ -243,6 +243,8 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 		t.editDropping(u, func() { u.dropSource(c.Partner) })
 	case c.Kind == wire.ShowHead && u.QuarantinedOn(c.From) != nil && u.QuarantinedOn(c.From).Declared && !t.before(5):
 		t.edit(u, func() { t.noteReturned(u, c.From, claim) })
+	case c.Kind == wire.OfferLog:
+		t.offerLog(u, c.From, claim.Since)
 	case c.Kind == wire.Renew && primary:
 		t.edit(u, func() {
 			// A current secondary may not have reached the primary's head, and

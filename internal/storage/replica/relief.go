@@ -117,7 +117,7 @@ func (t *relief) takeToRelieve() bool {
 	case t.mayBeHalfFilled():
 	case t.state == behindLog, t.state == apartFromLog && t.awaitsEntry:
 		t.ask(toLead)
-	case t.state == levelWithLog && t.restarted && !t.rec.Deputy.PrimaryGivenUp:
+	case t.state == levelWithLog && t.restarted && (!t.rec.Deputy.PrimaryGivenUp || t.rec.Deputy.MayBeShort):
 	case t.state == levelWithLog && !t.Host.HearsLeader(): // with none, a primary that is shut out could not go on either
 		t.wantTick()
 	case t.state == levelWithLog:
@@ -312,7 +312,7 @@ func (l *local) includes(mark wire.Receipt) bool {
 // awaitsDeputy reports whether a primary that has restarted has yet to hear from its deputy.
 func (t *trust) awaitsDeputy() bool {
 	d := t.rec.Deputy
-	if d == nil || t.trusted || t.metDeputy || !t.isPrimary() || d.Named > t.Joined || d.GivenUp {
+	if d == nil || t.trusted || t.metDeputy || !t.isPrimary() || d.Named > t.Joined || d.GivenUp || d.MayBeShort {
 		return false
 	}
 	node := t.Host.Node(d.Server)

@@ -29,9 +29,9 @@ type deputies struct {
 	applied cluster.Epoch
 	ended   map[cluster.UnitID]cluster.Epoch
 	// closed has the logs whose terms are over. showing asks about them, and about them all at showAllAt: see deputy_closed.go.
-	closed    map[deputylog.Name]*closedLog
-	showing   chores.Chore
-	showAllAt time.Time
+	closed               map[deputylog.Name]*closedLog
+	showing              chores.Chore
+	showAllAt, soonestAt time.Time
 }
 
 // deputy runs a replica.Deputy.
@@ -115,6 +115,9 @@ func (ds *deputies) apply(delta *cluster.Delta) {
 	defer ds.mu.Unlock()
 	ds.applied = max(ds.applied, delta.Epoch)
 	maps.DeleteFunc(ds.ended, func(_ cluster.UnitID, e cluster.Epoch) bool { return e <= delta.Epoch })
+	if len(delta.Nodes) > 0 {
+		ds.showSoon()
+	}
 	if !delta.Full && len(delta.DeletedVolumes) == 0 {
 		return
 	}

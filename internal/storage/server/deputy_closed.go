@@ -17,7 +17,7 @@ import (
 // The end of a deputy's term only closes its log, whether that is a rejoin, a dismissal, a relief, a restore or an accepted loss.
 // The log stays, also across restarts, since whatever a start finds and no record names is closed. Its keeper shows it to the
 // leader, who passes it on to the unit's primary. The primary repairs from it meanwhile, and says when it may go (deputy_keepers.go).
-// Otherwise only the destruction of its volume deletes it.
+// Otherwise only the destruction of its volume deletes it. If the primary is gone, the leader offers the log to the stale copy.
 //
 // A restarted primary takes its deputy's log before it leads, unless an operator has given the deputy up. That log is then *bypassed*.
 // If the primary's disk was reverted, the log may be all that knows of some acknowledged writes. So the primary
@@ -52,7 +52,7 @@ func (ds *deputies) keep(c *closedLog) {
 	ds.showing.Wake()
 }
 
-// claim returns the log for a term that a record names. That is a closed one if the managers' log has lost the term's end. ds.mu is held.
+// claim returns the log for a term that a record names. That is a closed one if it has been offered, or the managers' log has lost the term's end. ds.mu is held.
 func (ds *deputies) claim(name deputylog.Name) *deputylog.Log {
 	c := ds.closed[name]
 	if c == nil {
@@ -68,6 +68,14 @@ func (ds *deputies) drop(name deputylog.Name) {
 	if c := ds.closed[name]; c != nil {
 		delete(ds.closed, name)
 		c.Drop()
+	}
+}
+
+// showSoon has every closed log shown without showPause, since a server has gone or returned. ds.mu is held.
+func (ds *deputies) showSoon() {
+	if len(ds.closed) > 0 {
+		ds.showAllAt = ds.soonestAt
+		ds.showing.Wake()
 	}
 }
 
@@ -131,7 +139,8 @@ func (ds *deputies) dueToBeShown() (logs []wire.ClosedLog, yielded int) {
 		}
 	}
 	if all {
-		ds.showAllAt = time.Now().Add(min(showPause+time.Duration(len(ds.closed))*showPauseEach, longestShowPause))
+		ds.soonestAt = time.Now().Add(min(time.Duration(len(ds.closed))*showPauseEach, longestShowPause-showPause))
+		ds.showAllAt = ds.soonestAt.Add(showPause)
 	}
 	if len(ds.closed) > 0 {
 		ds.showing.WakeIn(time.Until(ds.showAllAt))

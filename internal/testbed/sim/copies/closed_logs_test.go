@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -141,5 +142,60 @@ func TestBeforeAnUpgradeIsFinishedAClosedLogLastsUntilTwoCopiesAreCurrent(t *tes
 		s.Must(s.Start(s.B))
 		s.Whole()
 		s.ExpectNoLogs(deputy)
+	})
+}
+
+func TestAStaleCopyTakesAClosedLogBeforeItIsAccepted(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*sim.Story){
+		"the primary is dead":       func(s *sim.Story) { s.Must(s.Stop(s.A, true)) },
+		"its disk is empty":         func(s *sim.Story) { s.ChangeDisk(s.A, nil) },
+		"its disk is declared lost": func(s *sim.Story) { s.Must(s.Stop(s.A, true)); s.GiveUpDisk(s.A) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfADismissal(t, func(s *sim.Story, c *nbdclient.Client, deputy string) {
+				c.Disconnect(s.Context())
+				s.Isolate(false, deputy)
+				lose(s)
+				s.Must(s.Start(s.B))
+				time.Sleep(verdictTime)
+				s.ExpectIn("v", map[int64]byte{0: sim.Failing}) // the log lacks the write that was on one disk
+				s.AcceptLoss(s.B)
+				s.ExpectIn("v", map[int64]byte{0: '2', 4096: 0})
+			})
+		})
+	}
+}
+
+func TestAPrimaryThatReturnsDoesNotWaitForALogThatWasOffered(t *testing.T) {
+	t.Parallel()
+	for name, restarts := range map[string]bool{"from a cut": false, "from a crash": true} {
+		t.Run(name, func(t *testing.T) {
+			tellOfADismissal(t, func(s *sim.Story, c *nbdclient.Client, deputy string) {
+				s.Isolate(false, deputy)
+				s.Isolate(true, s.A)
+				s.Must(s.Start(s.B))
+				s.Await("the offer", func() bool { return s.Unit().Deputy == deputy })
+				time.Sleep(verdictTime)
+				s.Must(s.Stop(deputy, true))
+				if s.Isolate(false, s.A); restarts {
+					s.Restart(s.A)
+				}
+				s.ExpectAt(c, map[int64]byte{0: '2', 4096: 'x'})
+				s.Must(s.Start(deputy))
+				s.Whole()
+				s.ExpectNoLogs(deputy)
+			})
+		})
+	}
+}
+
+func TestAcceptLossWaitsForAClosedLogWhoseKeeperIsAway(t *testing.T) {
+	tellOfADismissal(t, func(s *sim.Story, _ *nbdclient.Client, _ string) {
+		s.ChangeDisk(s.A, nil)
+		s.Must(s.Start(s.B))
+		time.Sleep(verdictTime)
+		risks, err := s.Admin().Stuck(s.Context(), s.B)
+		known.Bug(t, known.Always, err == nil && len(risks) > 0, "the stale copy is offered, though a server that may return has logged later writes")
 	})
 }
