@@ -46,6 +46,7 @@
 - [An absence was counted after the server had caught up](absence-counted-after-catching-up.md)
 - [A manager that was away hid a write](absent-manager-hid-a-write.md)
 - [`accept-loss` beat a relief](accept-loss-beat-a-relief.md)
+- [`accept-loss` ignored a closed log](accept-loss-ignored-a-closed-log.md)
 - [`accept-loss --volume` was refused while the server was offered for another volume](accept-loss-of-one-volume-was-refused.md)
 - [A copy was accepted as whole just as its resync began](accept-loss-raced-a-resync.md)
 - [`accept-loss` spoke of copies set aside when there were none](accept-loss-spoke-of-copies-set-aside.md)
