@@ -72,6 +72,8 @@ type relief struct {
 	attempt int
 	// awaitsEntry is set if the log was of no use only because its primary had yet to enter it, and may still.
 	awaitsEntry bool
+	// givenBy names the deputy's process that gave the last page.
+	givenBy cluster.Epoch
 	// restarted is set if the deputy's answer came from another process than the record names.
 	restarted bool
 	// shut is set once the deputy has been asked to shut the primary out. pause follows an epoch in which it was.
@@ -109,6 +111,16 @@ func (t *relief) forget() {
 		t.notBefore = t.now.Add(t.pause)
 	}
 	t.shut = false
+}
+
+// reviewDeputy runs at each step. A log that was of no use may be after the deputy's next start, which may be on its right disk.
+func (t *relief) reviewDeputy() {
+	if t.state != apartFromLog || !t.rec.MayRelieve(t.Self) {
+		return
+	}
+	if deputy := t.Host.Node(t.rec.Deputy.Server); deputy != nil && deputy.Joined > t.givenBy {
+		t.state, t.givenBy = behindLog, deputy.Joined
+	}
 }
 
 // takeToRelieve runs at each step while there is cause to relieve the primary. It reports whether the log may be asked.
@@ -264,7 +276,7 @@ func (t *relief) apply(logged *wire.LoggedChange, awaitsHeirs bool) wire.Code {
 
 // weigh takes what the deputy has said of its log, once the page's changes have been applied.
 func (t *relief) weigh(page wire.LogPage, shut, advanced bool) {
-	t.restarted = page.Joined != t.rec.Deputy.Joined
+	t.givenBy, t.restarted = page.Joined, page.Joined != t.rec.Deputy.Joined
 	answered := page.End.Head.Epoch >= t.rec.Deputy.Named // the primary may have
 	hasAll := answered && t.local.includes(page.End) || !answered && t.trust.trusted && !t.restarted
 	level := hasAll && !page.InDoubt

@@ -106,6 +106,7 @@ func (r *Replica) Step(now time.Time) {
 	r.weighReturned()
 	r.trust.judge()
 	r.receiver.retry()
+	r.relief.reviewDeputy()
 	if e.isPrimary() && !e.rec.Lost && !e.rec.Contested() {
 		r.lead()
 	} else {

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -45,6 +46,7 @@ import (
 //	log ...                      the managers' own decisions: see decide
 //	forge X Y EPOCH              X asks Y to follow it, with no record to show
 //	hold|cut-layer|delete S ID   the leader's steps for a snapshot
+//	swap-logs S                  a stopped deputy gets an empty disk, or its own again
 //	pages S refused|late|ok      how the calls for a deputy's logs end
 //	unmerged S                   its upper layers have every chunk
 //	show                         each copy
@@ -68,6 +70,7 @@ type script struct {
 	*world
 	t         *testing.T
 	saved     [servers + 1]content
+	savedLog  *memoryLog
 	seq       uint64
 	forgotten wire.Receipt
 	held      wire.Position
@@ -178,6 +181,8 @@ func (s *script) do(words []string, verbose bool) {
 		}, func(code wire.Code, _ *wire.Opened) { s.printf("%s: %s", strings.Join(words, " "), codeText(code)) })
 	case "hold", "cut-layer", "delete":
 		s.snapshotStep(words)
+	case "swap-logs":
+		server().deputyLog, s.savedLog = cmp.Or(s.savedLog, &memoryLog{}), server().deputyLog
 	case "pages":
 		server().pagesFail = map[string]wire.Code{"refused": wire.NotFound, "late": wire.TimedOut}[words[2]]
 	case "unmerged":

@@ -15,6 +15,7 @@
 - [A parent's bad block failed in a clone that had overwritten it](a-clone-read-what-it-had-overwritten.md)
 - [A deputy that turned up deleted its log](a-deputy-that-turned-up-deleted-its-log.md)
 - [Two of a deputy's rules took a queue for a fault](a-deputy-under-full-ports.md)
+- [A deputy's right disk was never asked again](a-deputys-right-disk-was-never-asked-again.md)
 - [A dismissed deputy deleted the last good copy of a block](a-dismissed-deputy-deleted-the-last-good-block.md)
 - [A deputy with a full or read-only disk gave no relief](a-failing-deputy-gave-no-relief.md)
 - [A fenced gateway stopped all evening out](a-fenced-gateway-stopped-all-evening-out.md)
