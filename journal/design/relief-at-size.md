@@ -48,7 +48,7 @@ Each lab had all its nodes on four cores of an AMD EPYC, on a machine whose load
 | --- | --- | --- |
 | 1,000 units, a log of 430 MiB | not served after 106 s, 200 GiB read | 6 and 8 s, 0.4 GiB read |
 | The same behind a port of 25 MiB/s, 300 MiB | not served | 13 s twice |
-| 10,000 units of 30,000, a log of 1 GiB, with a read waiting on every unit | not run | 38, 42 and 58 s, 1.0 GiB read |
+| 10,000 units of 30,000, a log of 1 GiB, with a read waiting on every unit | not run | 38, 42 and 58 s, and 35 s once the machine was quiet; 1.0 GiB read |
 | The deputy's part of that alone (`BenchmarkGivingAFullLog`) | not run | 4.3 s, each byte read once |
 
 At first every page went to the back of the line, and after 17 s only 68 of the 10,000 units served. Units that have begun now go first, and 1,500 served by then in the slowest run.
