@@ -61,6 +61,8 @@ type Registered struct {
 	Resumes bool `cbor:",omitempty" json:",omitempty"`
 	// Listed means that the log has acted on Register.Lists. It does not until the upgrade has been finished.
 	Listed bool `cbor:",omitempty"`
+	// Moves, from level 9, answers ListProcesses. The process has used another socket, so its token here now stands for that cache too.
+	Moves bool `cbor:",omitempty" json:",omitempty"`
 	// OwnerToken is the owner's, if that and this writer are processes of one identity.
 	OwnerToken cluster.Nonce `cbor:",omitempty"`
 	// MayReturn comes with Outdated. It means that this plain writer's client would be let in on a new connection, and rightly so.

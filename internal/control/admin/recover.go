@@ -309,7 +309,7 @@ func (s *Service) giveUpAbsent(ctx context.Context, c Call, name string, agreed 
 		case n.Role == cluster.Gateway:
 			cmd.Remove = name
 		default:
-			cmd.DiskLost, cmd.Confirmed = name, &placement.Confirmed{KeepCopies: true}
+			cmd.DiskLost, cmd.Confirmed = name, &placement.Confirmed{KeepCopies: true, OnlyAbsent: e.State.Level() >= 9}
 			cmd.Confirmed.Units = each(e.State.Endangered(n.ID), (*placement.Unit).Ref)
 			if slices.ContainsFunc(stranded(e.State, n.ID), func(u *placement.Unit) bool { return !agreed[u.ID] }) {
 				err = errMoreStranded

@@ -45,6 +45,8 @@ type relief struct {
 	copy, deputy string
 	// copyIsMute is set if the copy's release is too old to say whether it can take more.
 	deputyAway, copyIsMute bool
+	// awaited means that the copy is a restarted primary, which has itself said that it waits for the log.
+	awaited bool
 }
 
 // withoutReliefs leaves out the units for which accepting a server's copy may give up writes that a log can still supply.
@@ -59,7 +61,14 @@ func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Ris
 		}
 		for _, r := range risks {
 			u := e.State.Unit(r.Unit)
-			if u == nil || accepted == nil || !e.State.LogMayServe(u) || !u.MayLackLog(accepted.ID) {
+			if u == nil || accepted == nil {
+				continue
+			}
+			if accepted.ID == u.Primary && e.Planner.AwaitsAbsentDeputy(u) { // it finds out whether its disk is old only from the deputy
+				reliefs[u.ID] = relief{copy: accepted.Name, deputy: e.State.Name(u.Deputy.Server), deputyAway: true, awaited: true}
+				continue
+			}
+			if !e.State.LogMayServe(u) || !u.MayLackLog(accepted.ID) {
 				continue
 			}
 			primaryServes := u.LeftWithout(e.State.NotWorking()) == placement.CurrentCopyLeft && !e.Planner.Absent(e.State.Node(u.Primary))
@@ -67,7 +76,7 @@ func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Ris
 				continue // going back sets the primary's copy aside, with every write
 			}
 			dropped, deputy := e.State.Node(u.Secondary), e.State.Node(u.Deputy.Server)
-			reliefs[u.ID] = relief{dropped.ID, dropped.Name, deputy.Name, e.Planner.Absent(deputy), dropped.Release.Newest < 9}
+			reliefs[u.ID] = relief{dropped.ID, dropped.Name, deputy.Name, e.Planner.Absent(deputy), dropped.Release.Newest < 9, false}
 			units[u.Secondary] = append(units[u.Secondary], u.ID)
 		}
 	})
@@ -80,7 +89,7 @@ func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Ris
 		held, answered := copies[of.by][r.Unit]
 		mayGain := held.TakesLog || asked && (!answered || of.copyIsMute)
 		if mayGain {
-			refusal = of.refusal(r.Unit, answered)
+			refusal = of.refusal(r.Unit, answered || of.awaited)
 		}
 		return mayGain
 	})

@@ -59,6 +59,12 @@ func (p *hostProcess) precedes(file *wire.TokenFile) bool {
 	return p.Generation <= file.Newest
 }
 
+// listedElsewhere reports whether the process that is connecting comes from another socket. The log has none before level 9.
+func (t Change) listedElsewhere(v Volume, q *wire.Register) bool {
+	arrives := func(p hostProcess) bool { return p.Name == q.Process && p.Listed.Place != q.File.Place }
+	return q.Lists == wire.ListProcesses && slices.ContainsFunc(t.clients.HostProcesses[v.Name], arrives)
+}
+
 // listProcesses takes a socket's file, and vets the process that is connecting, if there is one.
 func (t Change) listProcesses(v Volume, q *wire.Register) wire.Refusal {
 	if t.before(9) {
@@ -106,6 +112,20 @@ func (t Change) setProcesses(name string, processes []hostProcess) {
 		t.clients.HostProcesses = processesByName{name: processes}
 	default:
 		all[name] = processes
+	}
+}
+
+// copyProcesses is copyClients for the hosts' processes.
+func (t Change) copyProcesses(v Volume, to string) {
+	namesake, hasNamesake := t.namesakeOf(v)
+	both := slices.Clone(t.clients.HostProcesses[to])
+	for _, p := range t.clients.HostProcesses[v.Name] {
+		if ofNamesake := hasNamesake && p.Volume == namesake.ID; !ofNamesake && !slices.Contains(both, p) {
+			both = append(both, p)
+		}
+	}
+	if len(both) > 0 {
+		t.setProcesses(to, both)
 	}
 }
 

@@ -12,6 +12,7 @@ func (t Change) PassClientsOn(v Volume, to string) {
 	t.FenceAll(v)
 	v.SharedAt = v.Ownership.Fence.Horizon
 	t.copyClients(v, to)
+	t.copyProcesses(v, to)
 	t.ReturnToClientTables(v, to)
 	for i, e := range t.clients.ClientTables[from] {
 		// A socket serves a deleted volume's namesake, and its attach keeps the old processes off that. Marking one would shut all out.

@@ -272,6 +272,8 @@ type Confirmed struct {
 	KeepCopies bool `cbor:",omitempty"`
 	// Left, for DiskLost from level 8, lists in order the units that go on counting the server's copy: see txn.loseDisk.
 	Left []cluster.UnitID `cbor:",omitempty"`
+	// OnlyAbsent, for DiskLost from level 9, means that the cluster goes on without the server, and that nobody has said that its disk is gone.
+	OnlyAbsent bool `cbor:",omitempty"`
 }
 
 // Switch turns something on or off.

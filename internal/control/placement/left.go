@@ -32,11 +32,12 @@ func (s *State) NotWorking(also ...cluster.NodeID) Gone {
 	}
 }
 
-// GivenUp does without the servers that an operator has removed or declared lost, and without some more. Any other may yet return.
+// GivenUp does without the servers that an operator has removed or declared lost, and without some more. Any other may yet
+// return. So may one that `recover` went on without, since that was for the sake of other units.
 func (s *State) GivenUp(also ...cluster.NodeID) Gone {
 	return func(id cluster.NodeID) bool {
 		n := s.Node(id)
-		return n.DeclaredLost() || n.Removed || slices.Contains(also, id)
+		return n.DeclaredLost() && !n.OnlyAbsent || n.Removed || slices.Contains(also, id)
 	}
 }
 

@@ -290,7 +290,9 @@ func (t *txn) declareDiskLost(name string) error {
 	}
 	d := Decision{Action: ActionDiskLost, Servers: []string{name},
 		Fact: fact.Fact{Kind: fact.DiskDeclaredLost, Name: name}}
+	onlyAbsent := t.cmd.Confirmed != nil && t.cmd.Confirmed.OnlyAbsent && !t.before(9)
 	if n.DiskLost && !n.Failed { // a declaration from before a gap does not show that the server stayed away in a lost end
+		n.OnlyAbsent = n.OnlyAbsent && onlyAbsent
 		t.setMayBeAhead(n, false)
 		t.decide(d)
 		return nil
@@ -319,6 +321,7 @@ func (t *txn) declareDiskLost(name string) error {
 	if only > 0 {
 		d.Details = append(d.Details, fact.Fact{Kind: fact.HadOnlyCopies, Count: only})
 	}
+	n.OnlyAbsent = onlyAbsent
 	t.giveUpDisk(n)
 	if kept := t.loseDisk(n, t.cmd.Confirmed != nil && t.cmd.Confirmed.KeepCopies); kept > 0 {
 		d.Details = append(d.Details, fact.Fact{Kind: fact.KeptInQuarantine, Count: kept})

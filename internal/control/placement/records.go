@@ -20,6 +20,8 @@ type Node struct {
 	DiskLost bool
 	// Declared is the epoch at which an operator last declared the server's disk lost.
 	Declared cluster.Epoch `cbor:",omitempty"`
+	// OnlyAbsent, from level 9, is its last declaration's. Its log, or its dropped copy, is then still waited for.
+	OnlyAbsent bool `cbor:",omitempty" json:",omitempty"`
 	// BehindSinceDeclared, from level 9, is set until that server next has no stale copy.
 	BehindSinceDeclared bool `cbor:",omitempty" json:",omitempty"`
 	// BackEarly is set if that was under a release that weighed no heads, and the server came back under it too.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
 )
 
@@ -49,6 +50,12 @@ func (a reliefAdvice) add(u *placement.Unit, trouble, remedy string) bool {
 			"If the unit still waits then, %[5]s, or accept %[2]s's stale copy, which is refused until then.")
 	}
 	return true
+}
+
+// AwaitsAbsentDeputy reports whether a unit's only current copy has restarted, and cannot take its deputy's log until that returns.
+func (b *Planner) AwaitsAbsentDeputy(u *placement.Unit) bool {
+	forDeputy := func(w wire.Wait) bool { return w.Unit == u.ID && u.DeputyIs(w.For) }
+	return u.HasDeputy() && b.Absent(b.state.Node(u.Deputy.Server)) && slices.ContainsFunc(b.said(b.state.Node(u.Primary)).Waits, forDeputy)
 }
 
 // addForDeputy adds a unit whose only current copy has restarted, and has yet to take its deputy's log.

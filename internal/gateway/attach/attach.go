@@ -278,7 +278,7 @@ func (a *Attachment) export(ctx context.Context, found *wire.Attached, name gate
 			return nil, err
 		}
 	}
-	refusal, err := a.vetProcess(ctx, found, client.Process)
+	refusal, err := a.vetProcess(ctx, found, client.Process, w)
 	if err == nil && refusal == 0 {
 		return e, nil
 	}

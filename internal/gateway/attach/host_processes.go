@@ -35,12 +35,12 @@ type listedFor struct {
 }
 
 // listProcesses gives the log the token file. Unless connecting is empty, the log vets that process.
-func (a *Attachment) listProcesses(ctx context.Context, v *cluster.Volume, connecting frontend.Process) (wire.Refusal, error) {
+func (a *Attachment) listProcesses(ctx context.Context, v *cluster.Volume, connecting frontend.Process) (wire.Registered, error) {
 	q := wire.Register{Volume: v.ID, Shared: v.Shared, Lists: wire.ListProcesses}
 	q.File.FileCopy = wire.FileCopy{Place: a.cfg.Place, Attach: a.process, Number: a.listing.copies.Add(1)} // before the file is read
 	list, err := a.tokens.of(v.ID)
 	if err != nil || len(list) == 0 {
-		return 0, err
+		return wire.Registered{}, err
 	}
 	if connecting != "" {
 		q.Process = a.hostName(connecting)
@@ -51,19 +51,22 @@ func (a *Attachment) listProcesses(ctx context.Context, v *cluster.Volume, conne
 			q.File.Processes = append(q.File.Processes, wire.HostProcess{Name: a.hostName(k.Process), Token: k.Token, Generation: k.Generation})
 		}
 	}
-	answer, err := a.ListCache(ctx, q)
-	return answer.Refusal, err
+	return a.ListCache(ctx, q)
 }
 
 // vetProcess returns the log's refusal of a process that has just been given a token. Its client has yet to read.
-func (a *Attachment) vetProcess(ctx context.Context, found *wire.Attached, process frontend.Process) (wire.Refusal, error) {
+func (a *Attachment) vetProcess(ctx context.Context, found *wire.Attached, process frontend.Process, w *gateway.Writer) (wire.Refusal, error) {
 	if !found.ListsProcesses {
 		a.listing.missed.Add(1)
 		return 0, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, gateway.OpenWait)
 	defer cancel()
-	refusal, err := a.listProcesses(ctx, &found.Volume, process)
+	answer, err := a.listProcesses(ctx, &found.Volume, process)
+	refusal := answer.Refusal
+	if p := a.program(w.Request().Writer.Token); p != nil && answer.Moves && refusal == 0 {
+		p.moved.Store(true)
+	}
 	switch {
 	case err != nil:
 		return 0, gateway.Unsettled(a.cfg.Volume)

@@ -34,6 +34,8 @@ type program struct {
 	process frontend.Process
 	// exited is set once its process has ended. Its connections may live on, as the kernel's do.
 	exited atomic.Bool
+	// moved is set if its process has come from another socket, and so may have a cache though it opens nothing here.
+	moved atomic.Bool
 	// recorded is the caller that the log was last given for it.
 	recorded atomic.Pointer[cluster.Caller]
 	// restored is wire.Attached.Restored as of its last registration.
@@ -361,7 +363,7 @@ func (a *Attachment) changeTokens(volume cluster.VolumeID, f func([]token) []tok
 
 // dropToken forgets a process that has no cache. One that has disconnected cleanly may have, unless the volume is shared.
 func (p *program) dropToken(unopened bool) {
-	if p.Request().Shared || unopened {
+	if p.Request().Shared || unopened && !p.moved.Load() {
 		p.a.tidyTokens(p.Request().Volume, func(list []token) []token {
 			return slices.DeleteFunc(list, func(k token) bool { return k.Token == p.Request().Writer.Token })
 		})

@@ -62,9 +62,17 @@ func Connect(ctx context.Context, conn net.Conn, export string, o Options) (*Cli
 	return newClient(conn, h.conn, h.info), nil
 }
 
+// AskSize asks about an export with NBD_OPT_INFO, and closes conn without opening it.
+func AskSize(conn net.Conn, export string) (int64, error) {
+	h := handshake{conn: conn, onlyAsks: true}
+	err := errors.Join(h.run(export, Options{Simple: true}), conn.Close())
+	return h.info.Size, err
+}
+
 type handshake struct {
-	conn net.Conn
-	info frontend.Info
+	conn     net.Conn
+	info     frontend.Info
+	onlyAsks bool
 }
 
 func (h *handshake) run(export string, o Options) error {
@@ -94,7 +102,11 @@ func (h *handshake) run(export string, o Options) error {
 			return err
 		}
 	}
-	return h.ask(proto.OptGo, order.AppendUint16(proto.AppendString(nil, export), 0))
+	last := proto.OptGo
+	if h.onlyAsks {
+		last = proto.OptInfo
+	}
+	return h.ask(last, order.AppendUint16(proto.AppendString(nil, export), 0))
 }
 
 // ask sends an option and reads replies up to the last.

@@ -38,6 +38,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A release forgot tags that had caches](a-release-forgot-tags-that-had-caches.md)
 - [`release --no-bar` forgot the tags of a host that was connected](a-release-forgot-the-tags-of-a-connected-host.md)
 - [`release --no-bar` kept a dead process, which then shut its socket out](a-release-kept-a-dead-process.md)
+- [A rename, or a question, forgot an outdated process](a-rename-or-a-question-forgot-a-process.md)
 - [A restore spared every tag of the last writer's host](a-restore-spared-the-last-writers-other-tags.md)
 - [A returned owner's goodbye freed nothing](a-returned-owners-goodbye-freed-nothing.md)
 - [A second process took the volume from an owner that was still running](a-second-process-took-a-running-owners-volume.md)

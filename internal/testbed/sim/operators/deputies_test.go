@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
 	"causeway/internal/testbed/sim"
 )
@@ -158,6 +159,63 @@ func TestRecoverGivesUpThePrimaryOfARestartedDeputy(t *testing.T) {
 		s.AwaitRelief(s.B)
 		s.ExpectIn("v", logged)
 	})
+}
+
+func TestAPrimaryThatAwaitsItsDeputyIsNotAccepted(t *testing.T) {
+	tellAtBothLevels(t, sim.Shapes[0], func(s *sim.Story) {
+		deputy := logAWrite(s)
+		revert := s.Snapshot(s.A)
+		s.WriteTo("v", map[int64]byte{0: '3'})
+		s.Must(s.Stop(deputy, true))
+		s.Must(s.Stop(s.A, true))
+		revert()
+		time.Sleep(10 * time.Second)
+		_, err := s.Admin().Stuck(s.Context(), s.A)
+		s.ExpectRefusal(err, "bring "+deputy+" back")
+
+		s.Must(s.Start(deputy))
+		s.Must(s.Start(s.B))
+		time.Sleep(10 * time.Second)
+		s.ExpectIn("v", map[int64]byte{0: '3'})
+	})
+}
+
+// Other units wait for the deputy's server, so `recover` goes on without it.
+func TestRecoverGivesNoDeputysLogUp(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(s *sim.Story, deputy string){
+		"it returns": func(s *sim.Story, deputy string) {
+			s.Must(s.Start(deputy))
+			time.Sleep(10 * time.Second)
+			s.GiveUpDisk(s.A)
+			s.AwaitRelief(s.B)
+			s.ExpectIn("v", logged)
+		},
+		"it is declared lost": func(s *sim.Story, deputy string) {
+			s.GiveUpDisk(deputy)
+			s.AcceptLoss(s.B)
+			s.ExpectIn("v", map[int64]byte{0: '1'})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+				s.Create(admin.NewVolume{Name: "other", Size: 32 * sim.MiB, UnitSize: sim.MiB})
+				deputy := logAWrite(s)
+				cutPower(s, func() {}, s.A, deputy)
+				time.Sleep(time.Minute)
+				goOnWithout(s, slices.Sorted(slices.Values([]string{s.A, deputy}))...)
+				time.Sleep(10 * time.Second)
+				if !slices.ContainsFunc(s.Status().Waits, func(w admin.Wait) bool { return strings.Contains(w.Reason, "bring back "+deputy) }) {
+					s.Errorf("the waits are %+v", s.Status().Waits)
+				}
+				risks, _ := s.Admin().Stuck(s.Context(), s.B)
+				if slices.ContainsFunc(risks, func(r admin.Risk) bool { return r.Unit == s.Record().ID }) {
+					s.Fatal("the dropped copy may be accepted")
+				}
+				then(s, deputy)
+			})
+		})
+	}
 }
 
 func TestADeputyThatWasDeclaredLostCountsOnceItsDiskTurnsUp(t *testing.T) {

@@ -1,6 +1,7 @@
 package owners
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -135,4 +136,53 @@ func finishUpgrade(s *sim.Story) {
 	_, err := s.Admin().FinishUpgrade(s.Context())
 	s.Must(err)
 	time.Sleep(time.Second)
+}
+
+func writeAsColleague(s *sim.Story) {
+	c := s.Tagged(s.Dial("w7", "g2"), "colleague")
+	s.Write(c, '1')
+	c.Disconnect(s.Context())
+	time.Sleep(time.Second)
+}
+
+func TestAskingASecondSocketForTheSizeForgetsNoCache(t *testing.T) {
+	t.Parallel()
+	for name, hasCache := range map[string]bool{"after a read": true, "with no cache": false} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+				first, second, detach := twoSockets(s, otherAttaches[0])
+				defer detach()
+				if hasCache {
+					readAndLeave(s, first)
+				}
+				conn, err := second(s.Context())
+				s.Must(err)
+				_, err = nbdclient.AskSize(conn, "v")
+				s.Must(err)
+				time.Sleep(time.Second)
+				writeAsColleague(s)
+				if c := s.Untagged(second); c.Info().ReadOnly != hasCache {
+					s.Errorf("read-only is %v", c.Info().ReadOnly)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOutdatedProcessIsSoUnderItsVolumesNewName(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		first, detach := s.Socket(firstAttach)
+		readAndLeave(s, first)
+		writeAsColleague(s)
+		detach()
+		s.Must(tryRename(s, "v", "films", false))
+		ctx, cancel := context.WithCancel(s.Context())
+		defer time.Sleep(time.Second)
+		defer cancel()
+		second, err := s.Attach(ctx, otherAttaches[0], "films")
+		s.Must(err)
+		c, err := s.OpenExport(second, "films")
+		s.Must(err)
+		expectReadOnly(s, c)
+	})
 }
