@@ -64,7 +64,7 @@ func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Ris
 			if u == nil || accepted == nil {
 				continue
 			}
-			if accepted.ID == u.Primary && e.Planner.AwaitsAbsentDeputy(u) { // it finds out whether its disk is old only from the deputy
+			if accepted.ID == u.Primary && e.Planner.AwaitsUnreachedDeputy(u) { // it finds out whether its disk is old only from the deputy
 				reliefs[u.ID] = relief{copy: accepted.Name, deputy: e.State.Name(u.Deputy.Server), deputyAway: true, awaited: true}
 				continue
 			}

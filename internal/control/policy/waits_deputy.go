@@ -52,10 +52,11 @@ func (a reliefAdvice) add(u *placement.Unit, trouble, remedy string) bool {
 	return true
 }
 
-// AwaitsAbsentDeputy reports whether a unit's only current copy has restarted, and cannot take its deputy's log until that returns.
-func (b *Planner) AwaitsAbsentDeputy(u *placement.Unit) bool {
+// AwaitsUnreachedDeputy reports whether a unit's only current copy has restarted, and cannot reach the log that it waits for.
+func (b *Planner) AwaitsUnreachedDeputy(u *placement.Unit) bool {
 	forDeputy := func(w wire.Wait) bool { return w.Unit == u.ID && u.DeputyIs(w.For) }
-	return u.HasDeputy() && b.Absent(b.state.Node(u.Deputy.Server)) && slices.ContainsFunc(b.said(b.state.Node(u.Primary)).Waits, forDeputy)
+	unreached := u.HasDeputy() && !b.inTouch(b.state.Node(u.Deputy.Server), u.Primary)
+	return unreached && slices.ContainsFunc(b.said(b.state.Node(u.Primary)).Waits, forDeputy)
 }
 
 // addForDeputy adds a unit whose only current copy has restarted, and has yet to take its deputy's log.
@@ -65,8 +66,9 @@ func (b *Planner) addForDeputy(g waitGroups, u *placement.Unit, primary *placeme
 	case b.inTouch(deputy, primary.ID):
 		g.addWhileHeard(u, primary, deputy)
 	default:
-		g.add(u, Wait{Server: primary.ID, For: deputy.ID, Offer: primary.ID},
-			"%s has restarted, and waits for its deputy %s to confirm that its disk is not old: bring %[2]s back, or accept %[1]s's copy.",
+		g.add(u, Wait{Server: primary.ID, For: deputy.ID},
+			"%s has restarted, and waits for its deputy %s to confirm that its disk is not old: repair the links or the disk of %[2]s. "+
+				"Only if that disk is gone for good, `causeway node disk-lost %[2]s` goes on without its log.",
 			primary.Name, deputy.Name)
 	}
 }

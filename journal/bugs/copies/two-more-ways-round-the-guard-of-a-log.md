@@ -15,6 +15,6 @@ We first thought of the list of units that `recover` leaves to their servers. Bu
 
 The guard lets a primary be accepted unless its disk is known to be old. A restarted primary finds that out only after it has taken its deputy's log. So the very primary that waited for the log passed.
 
-**The fix.** `accept-loss` is refused while the primary says that it waits for a deputy which is absent. It needs no level.
+**The fix.** `accept-loss` is refused while the primary says that it waits for a deputy which it cannot reach. It needs no level. At first that was only an absent deputy, but `status` even offered the command for one that ran behind a cut link.
 
-**Test.** `TestAPrimaryThatAwaitsItsDeputyIsNotAccepted`.
+**Tests.** `TestAPrimaryThatAwaitsItsDeputyIsNotAccepted` and `TestNoLossIsOfferedWhileARestartedPrimaryHasNoRouteToItsDeputy`.

@@ -53,14 +53,17 @@ func TestNoLossIsOfferedWhileARestartedPrimaryHasNoRouteToItsDeputy(t *testing.T
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		s.Create(admin.NewVolume{Name: "others", Size: 256 * sim.MiB, UnitSize: 4 * sim.MiB}) // a server reports routes only to its partners
 		revertBesideADeafDeputy(s)
-		offered := slices.ContainsFunc(s.Status().Waits, func(w admin.Wait) bool {
-			return w.Command == "causeway node accept-loss "+s.A && strings.Contains(w.Reason, "waits for its deputy")
-		})
-		if offered {
-			s.AcceptLoss(s.A)
-			s.ExpectIn("v", map[int64]byte{0: '2'})
+		repair := func(w admin.Wait) bool { return w.Command == "" && strings.Contains(w.Reason, "waits for its deputy") }
+		if !slices.ContainsFunc(s.Status().Waits, repair) {
+			s.Errorf("the waits are %+v", s.Status().Waits)
 		}
-		known.Bug(s, known.Always, offered, "the command that status offers loses a write which the running deputy has")
+		risks, _ := s.Admin().Stuck(s.Context(), s.A)
+		if slices.ContainsFunc(risks, func(r admin.Risk) bool { return r.Unit == s.Record().ID }) {
+			s.Error("the primary's copy may be accepted")
+		}
+		s.CutBetween(false, s.Besides(""), s.Besides(""))
+		time.Sleep(15 * time.Second)
+		s.ExpectIn("v", map[int64]byte{0: '3'})
 	})
 }
 
