@@ -199,8 +199,9 @@ func TestRecoverGivesNoDeputysLogUp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-				s.Create(admin.NewVolume{Name: "other", Size: 32 * sim.MiB, UnitSize: sim.MiB})
 				deputy := logAWrite(s)
+				time.Sleep(10 * time.Second)
+				s.Create(admin.NewVolume{Name: "other", Size: 40 * sim.MiB, UnitSize: sim.MiB}) // five servers cannot form fixed pairs
 				cutPower(s, func() {}, s.A, deputy)
 				time.Sleep(time.Minute)
 				goOnWithout(s, slices.Sorted(slices.Values([]string{s.A, deputy}))...)
