@@ -22,7 +22,8 @@ const (
 	// idlePagesTogether is the bound for calls that no client waits for. An awaited page queues behind those in the port.
 	idlePagesTogether = 6
 	// takeLogWait is how long a deputy may give no page before its calls are given up.
-	takeLogWait = 5 * time.Second
+	// One that is heard has heardLogWait: on a narrow link the page may be arriving, and a repeat would only queue behind it.
+	takeLogWait, heardLogWait = 5 * time.Second, time.Minute
 )
 
 // pageCall is a replica.TakeLog on its way. The lock of its line guards it.
@@ -55,8 +56,9 @@ type pageLine struct {
 	awaited, idle, returning pageQueue
 	flying                   map[*pageCall]link.CallID
 	unstored                 int
-	// silence runs while calls are flying, since the last answer.
+	// silence runs while calls are flying, since the last answer. waited is how long it has run before it was last set.
 	silence *time.Timer
+	waited  time.Duration
 }
 
 // takeLog carries out a replica.TakeLog. The unit is locked.
@@ -147,7 +149,7 @@ func (c *pageCall) answered(code wire.Code, header []byte, changes buf.Buf) {
 		} else {
 			l.silence.Stop()
 		}
-		l.unstored += size
+		l.unstored, l.waited = l.unstored+size, 0
 	})
 	stored := func(error) { l.change(func() { l.unstored -= size }) }
 	if size > 0 && s.store.Submit(store.Op{Kind: store.Barrier, Unit: c.u.id, Done: stored}) != nil {
@@ -177,7 +179,13 @@ func (c *pageCall) end(code wire.Code, page wire.LogPage, changes []byte) {
 // giveUp ends the calls that wait too, so that every copy learns of the deputy's silence.
 func (l *pageLine) giveUp(deputy *link.Peer) {
 	var late []*pageCall
+	isHeard := deputy.Silent() == 0
 	l.change(func() {
+		if l.waited += takeLogWait; isHeard && l.waited < heardLogWait && len(l.flying) > 0 {
+			l.silence.Reset(takeLogWait)
+			return
+		}
+		l.waited = 0
 		for c, id := range l.flying {
 			if deputy.Cancel(id) {
 				late = append(late, c)
