@@ -22,8 +22,7 @@ const (
 	// idlePagesTogether is the bound for calls that no client waits for. An awaited page queues behind those in the port.
 	idlePagesTogether = 6
 	// takeLogWait is how long a deputy may give no page before its calls are given up.
-	// One that is heard has heardLogWait: on a narrow link the page may be arriving, and a repeat would only queue behind it.
-	takeLogWait, heardLogWait = 5 * time.Second, time.Minute
+	takeLogWait = 5 * time.Second
 )
 
 // pageCall is a replica.TakeLog on its way. The lock of its line guards it.
@@ -56,9 +55,8 @@ type pageLine struct {
 	awaited, idle, returning pageQueue
 	flying                   map[*pageCall]link.CallID
 	unstored                 int
-	// silence runs while calls are flying, since the last answer. waited is how long it has run before it was last set.
+	// silence runs while calls are flying, since the last answer.
 	silence *time.Timer
-	waited  time.Duration
 }
 
 // takeLog carries out a replica.TakeLog. The unit is locked.
@@ -149,7 +147,7 @@ func (c *pageCall) answered(code wire.Code, header []byte, changes buf.Buf) {
 		} else {
 			l.silence.Stop()
 		}
-		l.unstored, l.waited = l.unstored+size, 0
+		l.unstored += size
 	})
 	stored := func(error) { l.change(func() { l.unstored -= size }) }
 	if size > 0 && s.store.Submit(store.Op{Kind: store.Barrier, Unit: c.u.id, Done: stored}) != nil {
@@ -179,13 +177,7 @@ func (c *pageCall) end(code wire.Code, page wire.LogPage, changes []byte) {
 // giveUp ends the calls that wait too, so that every copy learns of the deputy's silence.
 func (l *pageLine) giveUp(deputy *link.Peer) {
 	var late []*pageCall
-	isHeard := deputy.Silent() == 0
 	l.change(func() {
-		if l.waited += takeLogWait; isHeard && l.waited < heardLogWait && len(l.flying) > 0 {
-			l.silence.Reset(takeLogWait)
-			return
-		}
-		l.waited = 0
 		for c, id := range l.flying {
 			if deputy.Cancel(id) {
 				late = append(late, c)
