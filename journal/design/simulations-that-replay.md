@@ -32,7 +32,9 @@ It also leaves the long random simulations out, since a check of the test bed sh
 | `TestAnOverloadOfEveryServerStartsNoHedge` | 2 of 150 | The product's |
 | `TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste/servers` | 0 of 60. At dae66154 it was 4 of 39. | |
 
-The second shows why schedules are not only a replay. Go starts goroutines almost in order, so ordinary runs had always spread a flood's first requests evenly.
+One fresh schedule of the whole suite had [one more failure](../bugs/copies/a-page-outlasts-its-wait.md), and CI's own schedule had found [a wasted race](../bugs/overload/a-woken-server-raced-for-nothing.md). Both were the product's too.
+
+The second story shows why schedules are not only a replay. Go starts goroutines almost in order, so ordinary runs had always spread a flood's first requests evenly.
 
 ## What it had weakened
 

@@ -31,6 +31,7 @@
 - [A manager that was behind the log dropped floors](a-manager-that-was-behind-dropped-floors.md)
 - [A copy that had just been counted kept no tail](a-new-secondary-kept-no-tail.md)
 - [A page of a deputy's log did not fit into one answer](a-page-of-a-deputys-log-did-not-fit.md)
+- [A page of a deputy's log outlasts its wait](a-page-outlasts-its-wait.md)
 - [A pair that was put back with its memory confirmed its own reads](a-pair-confirmed-its-own-old-reads.md)
 - [A quorum's outage passed for one slow answer](a-quorums-outage-passed-for-a-slow-answer.md)
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
