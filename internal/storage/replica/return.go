@@ -58,9 +58,9 @@ type chase struct {
 	// needsRefill is set from an answer which shows that, until the refill begins.
 	needsRefill bool
 	// seq is that of the copy's head, which began at firstSeq, and was last seen to move at movedAt. pause came after its last answer.
-	seq, firstSeq  uint64
-	began, movedAt time.Time
-	pause          time.Duration
+	seq, firstSeq uint64
+	movedAt       time.Time
+	pause         time.Duration
 	// allowed is the Seq up to which writers may go, or zero for any. They may add as much as the
 	// copy lacked at first, and half of what it gains. So it arrives, and the log need not fill up.
 	allowed uint64
@@ -83,7 +83,6 @@ func (p *primary) followReturn(id cluster.NodeID, tailFrom cluster.Head, code wi
 		p.chase.note(p.now, reply.Head, p.local.head)
 		p.local.awaitAnew(id)
 		p.noteChaseProgress(id, reply)
-		p.doubtChaser(id, reply.Joined)
 		p.fillAt = p.now.Add(p.chase.pause)
 	default:
 		p.fillAt = p.now.Add(p.nextRefillPause())
@@ -95,7 +94,7 @@ func (p *primary) followReturn(id cluster.NodeID, tailFrom cluster.Head, code wi
 func (c *chase) note(now time.Time, its, own cluster.Head) {
 	switch {
 	case c.allowed == 0 || its.Seq < c.seq:
-		*c = chase{began: now, seq: its.Seq, firstSeq: its.Seq, allowed: 2*own.Seq - min(its.Seq, own.Seq), pause: time.Millisecond}
+		*c = chase{seq: its.Seq, firstSeq: its.Seq, allowed: 2*own.Seq - min(its.Seq, own.Seq), pause: time.Millisecond}
 	case its.Seq > c.seq:
 		c.allowed = max(c.allowed, own.Seq) + its.Seq/2 - c.seq/2
 		c.seq, c.movedAt, c.pause = its.Seq, now, time.Millisecond
@@ -107,15 +106,6 @@ func (c *chase) note(now time.Time, its, own cluster.Head) {
 // holdsWriters reports whether writers have used up their share, and the copy is gaining.
 func (c *chase) holdsWriters(now time.Time, own cluster.Head) bool {
 	return c.allowed != 0 && own.Seq >= c.allowed && now.Sub(c.movedAt) < chaseSilence
-}
-
-// doubtChaser is tellAwaited for a copy that is taking long over the log. One that has kept running may have been dropped for a narrow port.
-func (p *primary) doubtChaser(id cluster.NodeID, joined cluster.Epoch) {
-	isSlow := p.now.Sub(p.chase.began) >= lateAfter
-	keptRunning := p.rec.HasDeputy() && joined < p.rec.Deputy.Named
-	if isSlow && (keptRunning || p.chase.holdsWriters(p.now, p.local.head)) {
-		p.out.push(Awaited{id})
-	}
 }
 
 // noteChaseProgress tells the managers how the copy gains.
