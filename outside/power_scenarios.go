@@ -69,10 +69,11 @@ func (v *volume) vouchForTheDisks(returned string, cut time.Duration) {
 	for calm := 0; calm < 5; calm++ { // the count of units that wait lags by some seconds
 		t.sleep(time.Second)
 		for _, w := range t.status().Waits {
-			if strings.Contains(w.Reason, "The disk of "+returned+", which was declared lost") {
+			if strings.Contains(w.Reason, "A disk of "+returned+", which the cluster went on without") {
 				t.note("status offers %q", w.Command)
 				t.expect(slices.Contains(only, "--units"), "units have stopped, though no write was under way at the power cut")
 				t.do(append(strings.Fields(w.Command)[1:], only...)...)
+				v.readmit(alice) // an accepted loss outdates every client
 				calm = 0
 				break
 			}

@@ -22,6 +22,7 @@
 - [Before `upgrade finish`, a restart still ended the wait of `maintenance on`](a-restart-ended-maintenances-wait-at-level-6.md)
 - [A gateway's restart ended the wait of `maintenance on`](a-restart-ended-maintenances-wait.md)
 - [A rolling restart stopped idle units](a-rolling-restart-stopped-idle-units.md)
+- [A scenario looked for words that the product no longer says](a-scenario-looked-for-old-words.md)
 - [A second accepted loss, on a disk that was put back, took whole snapshots](a-second-loss-on-an-old-disk-took-snapshots.md)
 - [A second reboot in one maintenance was not waited for](a-second-reboot-was-not-waited-for.md)
 - [A shard moved to a server in maintenance](a-shard-moved-to-a-server-in-maintenance.md)

@@ -18,6 +18,7 @@
 - [One narrow server passed for a gateway's narrow port](a-narrow-server-passed-for-a-slow-gateway.md)
 - [A needless race cost an owner its rounds](a-needless-race-cost-an-owner-its-rounds.md)
 - [A queue on the way in had no length until it had passed](a-queue-on-the-way-in.md)
+- [A slow return through the log gets no verdict](a-slow-return-gets-no-verdict.md)
 - [A small writer starved a large one of disks with slow flushes](a-small-writer-starved-a-large-one.md)
 - [A starved node, and a flood's first moment](a-starved-node-and-a-floods-start.md)
 - [A sudden queue passed for loss](a-sudden-queue-passed-for-loss.md)

@@ -12,6 +12,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
@@ -219,5 +220,23 @@ func TestATrimAddsOnlyItsOwnChunksToAResync(t *testing.T) {
 		if sent := s.Status().BytesResynced; sent > 1<<20+12*cluster.BlockSize {
 			s.Errorf("resynced %d bytes for 13 changed blocks", sent)
 		}
+	})
+}
+
+// It has no current copy and is no learner, so nothing else would make it check its link.
+func TestAServerThatTakesALogThroughANarrowPortIsNamedSlow(t *testing.T) {
+	const chunks = 32
+	sim.Tell(t, admin.NewVolume{Size: chunks << 20, UnitSize: chunks << 20}, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.Must(s.Pause(s.B, true))
+		s.Fill(c, chunks, '2')
+		s.Deputy()
+		s.Net.Throttle(s.B, 1<<20)
+		s.Must(s.Pause(s.B, false))
+		time.Sleep(20 * time.Second)
+		known.Bug(s, known.Always, s.StateOf(s.B) != "slow", "it gets no verdict")
+		s.Net.Throttle(s.B, 0)
+		s.Whole()
 	})
 }
