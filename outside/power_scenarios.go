@@ -66,6 +66,7 @@ func (v *volume) vouchForTheDisks(returned string, cut time.Duration) {
 			}
 		}
 	})
+	accepted := false
 	for calm := 0; calm < 5; calm++ { // the count of units that wait lags by some seconds
 		t.sleep(time.Second)
 		for _, w := range t.status().Waits {
@@ -73,11 +74,13 @@ func (v *volume) vouchForTheDisks(returned string, cut time.Duration) {
 				t.note("status offers %q", w.Command)
 				t.expect(slices.Contains(only, "--units"), "units have stopped, though no write was under way at the power cut")
 				t.do(append(strings.Fields(w.Command)[1:], only...)...)
-				v.readmit(alice) // an accepted loss outdates every client
-				calm = 0
+				calm, accepted = 0, true
 				break
 			}
 		}
+	}
+	if accepted { // that outdates every client
+		v.readmit(alice)
 	}
 }
 
