@@ -64,7 +64,10 @@ func (r *recovery) allows(m *pb.Message) bool {
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
 		candidate := position{Term(m.GetLogTerm()), m.GetIndex()}
-		return Term(m.GetTerm()) > r.abstain && (r.done || !candidate.less(*r.point))
+		// A pre-vote promises nothing, so it is answered in any term. A manager that does not campaign
+		// sends nothing else, and the candidate may have no other way to learn of the later term.
+		mayHaveVoted := m.GetType() == pb.MsgVote && Term(m.GetTerm()) <= r.abstain
+		return !mayHaveVoted && (r.done || !candidate.less(*r.point))
 	case pb.MsgTimeoutNow:
 		return r.done
 	}

@@ -184,3 +184,31 @@ func TestWipedManagerKeepsForgottenPromises(t *testing.T) {
 		}
 	})
 }
+
+// The two that restart wait for the old leader's last entry, and abstain in a term that it has never heard of.
+func TestTheBestLogLearnsOfATermInWhichTheOthersAbstain(t *testing.T) {
+	for _, missedTerms := range []Term{1, 3} {
+		simulate(t, 3, 1, func(g *group) {
+			best := g.converge()
+			others := g.others(best.name)
+			time.Sleep(time.Second) // so that all have the same log
+			g.isolate(best.name, others...)
+			g.isolate(others[0], others[1])
+			if g.try(best, 100*time.Millisecond) {
+				t.Fatal("a leader that was cut off committed an entry")
+			}
+			candidate := g.process(others[0])
+			if _, err := inLoop(context.Background(), candidate.Node, func() bool {
+				candidate.raiseTerm(candidate.term() + missedTerms) // as by elections that nobody won
+				return true
+			}); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(3 * time.Second)
+			g.kill(others...)
+			g.net.HealAll()
+			g.start(others...)
+			g.converge()
+		})
+	}
+}

@@ -157,6 +157,7 @@
 - [A crawling resync had a second left](time-left-of-a-crawling-resync.md)
 - [The trash made gateways forget their receipts](trash-made-gateways-forget.md)
 - [A second gateway of one name hid the first one's clients](two-gateways-of-one-name.md)
+- [Two restarted managers elected nobody](two-restarted-managers-elected-nobody.md)
 - [Two revoked managers vouched for each other](two-revoked-managers-vouched-for-each-other.md)
 - [Two ways past the guard that keeps a reader from becoming a writer](two-ways-past-the-guard-on-readers.md)
 - [An unwritten unit looked like a replaced disk](unwritten-unit-looked-like-another-disk.md)
