@@ -256,7 +256,7 @@ func (s *Story) CurrentCopies(c *nbdclient.Client, alone bool) []string {
 	if !alone {
 		return []string{s.A, s.B}
 	}
-	s.WithoutDeputies()
+	s.FailDeputies()
 	s.Must(s.Stop(s.B, true))
 	s.Write(c, '1')
 	return []string{s.A}

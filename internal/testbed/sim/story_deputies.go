@@ -2,14 +2,32 @@ package sim
 
 import (
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
 )
 
-// WithoutDeputies has a unit that loses one of two copies write alone, as it does once a deputy is full or has failed.
-// It is for stories that need a write which only one disk has.
+// FailDeputies is for stories that need a write which only one disk has. It keeps the default settings:
+// a unit that loses one of two copies is given a deputy, which cannot begin its log and is dismissed.
+func (s *Story) FailDeputies() { s.deputiesFail.Store(true) }
+
+// nodeDisk is a disk as a node sees it.
+type nodeDisk struct {
+	*disk.Mem
+	deputiesFail *atomic.Bool
+}
+
+func (d nodeDisk) Create(name string) (disk.File, error) {
+	if d.deputiesFail.Load() && strings.HasPrefix(name, "deputy-") {
+		return nil, syscall.EIO
+	}
+	return d.Mem.Create(name)
+}
+
+// WithoutDeputies turns deputies off. It is only for stories of the slower ways to give up a copy, which a deputy would forestall.
 func (s *Story) WithoutDeputies() {
 	s.Helper()
 	if s.Level() >= cluster.DeputyLevel {

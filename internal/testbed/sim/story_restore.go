@@ -191,7 +191,7 @@ func (s *Story) ChangeDisk(server string, next *disk.Mem) *disk.Mem {
 
 // WriteAloneOnA leaves '1' on b, which is stopped, and '2' only on a.
 func (s *Story) WriteAloneOnA() {
-	s.WithoutDeputies()
+	s.FailDeputies()
 	s.WriteTo("v", map[int64]byte{0: '1'})
 	s.Must(s.Kill(s.B))
 	s.WriteTo("v", map[int64]byte{0: '2'})

@@ -19,7 +19,7 @@ func TestLossIsNotAcceptedOnceTheCurrentCopyIsBack(t *testing.T) {
 	for name, lifted := range map[string]bool{"still marked down": false, "serving": true} {
 		t.Run(name, func(t *testing.T) {
 			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-				s.WithoutDeputies()
+				s.FailDeputies()
 				c := s.Connect("w1", "g1")
 				s.Write(c, '1')
 				s.Must(s.Stop(s.B, true))

@@ -14,7 +14,7 @@ import (
 
 // takeBackAWrite has a client write '2' on one copy, and accepts the other, which has '1'.
 func takeBackAWrite(s *sim.Story, c *nbdclient.Client, meanwhile func()) {
-	s.WithoutDeputies()
+	s.FailDeputies()
 	s.Write(c, '1')
 	s.Must(s.Kill(s.B))
 	s.Write(c, '2')
@@ -74,7 +74,7 @@ func TestAnAcceptedLossShutsOutTheClientsThatSawIt(t *testing.T) {
 
 func TestAnAcceptedLossShutsOutAnAttachThatIsCutOff(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Size: 2 * sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		c, detach := s.ConnectByAttach("w1")
 		defer detach()
 		takeBackAWrite(s, c, func() { s.Unplug(true, "w1") })

@@ -15,7 +15,7 @@ import (
 
 // keepFirstBlock leaves the first block unreadable on both copies, and its last readable version in a file on b.
 func keepFirstBlock(s *sim.Story, c *nbdclient.Client) {
-	s.WithoutDeputies()
+	s.FailDeputies()
 	s.Must(s.Kill(s.B))
 	s.Must(c.Write(sim.BlockOf('x'), 0))
 	time.Sleep(time.Minute / 3) // for a checkpoint

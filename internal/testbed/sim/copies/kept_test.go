@@ -100,7 +100,7 @@ func TestAFormerPrimaryGivesOnlyTheBlocksThatItDidNotWriteAlone(t *testing.T) {
 
 func TestAResyncKeepsTheBlocksThatItCannotReplace(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		s.Must(s.Kill(s.B))
 		s.Must(c.Write(sim.BlockOf('x'), 2*sim.MiB+4096))
 		time.Sleep(time.Minute / 3) // for a checkpoint
@@ -137,7 +137,7 @@ func TestAResyncThatCannotKeepABlockLeavesItAlone(t *testing.T) {
 
 // Where there are servers to compare it with, the stale one may be found slow. Its block must then outlast the rebuild.
 func failToKeepABlock(s *sim.Story, c *nbdclient.Client) {
-	s.WithoutDeputies()
+	s.FailDeputies()
 	s.Must(s.Kill(s.B))
 	s.Must(c.Write(sim.BlockOf('x'), 0))
 	time.Sleep(time.Minute / 3)
@@ -171,7 +171,7 @@ func failToKeepABlock(s *sim.Story, c *nbdclient.Client) {
 
 func TestAPrimaryThatReadsNothingDestroysNothing(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		s.Must(s.Kill(s.B))
 		s.Must(c.Write(sim.ChunkOf(7), sim.MiB))
 		time.Sleep(time.Minute / 3)
@@ -197,7 +197,7 @@ func TestAPrimaryThatReadsNothingDestroysNothing(t *testing.T) {
 
 func TestEachPassingErrorInAResyncIsWaitedOut(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		s.Must(s.Kill(s.B))
 		s.Fill(c, sim.FilledChunks, 'x')
 		time.Sleep(time.Minute / 3)
@@ -234,7 +234,7 @@ func TestEachPassingErrorInAResyncIsWaitedOut(t *testing.T) {
 
 func TestAReadThatWaitsForAnotherCopyHoldsUpNoWrite(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		s.Must(s.Kill(s.B))
 		s.Must(c.Write(sim.BlockOf('x'), 0))
 		time.Sleep(time.Minute / 3)

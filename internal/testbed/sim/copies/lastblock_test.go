@@ -144,7 +144,7 @@ func TestBadBlockIsTakenFromADiskThatWasDeclaredLost(t *testing.T) {
 // The copy that is set aside has a higher head than the one that was accepted, and other bytes.
 func TestBadBlockIsNotTakenFromAnotherHistory(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		s.WriteAloneOnA()
 		s.Must(s.Kill(s.A))
 		s.Must(s.Start(s.B))

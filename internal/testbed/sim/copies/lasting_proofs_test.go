@@ -120,7 +120,7 @@ func TestARebuildOntoASourceFirstTakesItsBlocks(t *testing.T) {
 
 // loseAWriteThatBLacks leaves the first block readable only as b had it before its last write.
 func loseAWriteThatBLacks(s *sim.Story, c *nbdclient.Client) {
-	s.WithoutDeputies()
+	s.FailDeputies()
 	s.Must(s.Kill(s.B))
 	s.Must(c.Write(sim.BlockOf('x'), 0))
 	time.Sleep(time.Minute / 3) // for a checkpoint

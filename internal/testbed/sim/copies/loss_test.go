@@ -83,7 +83,7 @@ func TestAServerThatHadNoCopyServesNoZeros(t *testing.T) {
 
 func TestAStaleCopyKeepsItsHoles(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		s.Must(s.Kill(s.B))

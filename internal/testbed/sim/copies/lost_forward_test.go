@@ -19,7 +19,7 @@ func TestALearnerNeverGivesAChangeThatItsPrimaryLost(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
-				s.WithoutDeputies()
+				s.FailDeputies()
 				s.Must(s.Kill(s.B))
 				for chunk := range int64(sim.FilledChunks - 1) {
 					s.Must(c.Write(sim.ChunkOf(7), (1+chunk)*sim.MiB))

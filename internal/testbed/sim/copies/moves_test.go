@@ -12,7 +12,7 @@ import (
 // primary, which has the only current copy, must not go on vouching for it.
 func TestTargetThatLostItsCopyIsNotCounted(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		c := s.Connect("w1", "g1")
 		s.Fill(c, 4, '1')
 		target := s.MoveSlowly(s.A)

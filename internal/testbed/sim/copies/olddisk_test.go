@@ -12,7 +12,7 @@ import (
 
 func TestStaleCopyAloneGivesErrors(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		s.Must(s.Stop(s.A, true))
@@ -85,7 +85,7 @@ func TestOnlyCopyOnOldDiskRefuses(t *testing.T) {
 	for _, when := range []string{"before the approval", "after the approval"} {
 		t.Run(when, func(t *testing.T) {
 			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-				s.WithoutDeputies()
+				s.FailDeputies()
 				c := s.Connect("w1", "g1")
 				s.Write(c, '1')
 				if when == "after the approval" {
@@ -210,7 +210,7 @@ func TestFailedDiskDoesNotVouchForAnOldPartner(t *testing.T) {
 // After any number of starts on a disk that lacks writes, the right disk serves again by itself.
 func TestRightDiskIsWelcomeAfterWrongOnes(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		c := s.Connect("w1", "g1")
 		s.Must(s.Stop(s.B, true))
 		s.Write(c, '1')

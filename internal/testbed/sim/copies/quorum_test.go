@@ -22,7 +22,7 @@ import (
 // tellOfAnOnlyCopy has A alone with a block of '1', and a client at each of g1 and g2.
 func tellOfAnOnlyCopy(t *testing.T, script func(s *sim.Story, first, second *nbdclient.Client)) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		first, second := s.Connect("w1", "g1"), s.Connect("w2", "g2")
 		s.Must(s.Stop(s.B, true))
 		s.Write(second, '1')

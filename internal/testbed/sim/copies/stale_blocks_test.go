@@ -39,7 +39,7 @@ func TestAResyncTakesBlocksWithBadChecksumsFromTheStaleCopy(t *testing.T) {
 
 func TestAStaleCopyNeverGivesABlockThatWasWrittenAsItLeft(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		leaveWithSpoiltChecksums(s, c)
 		time.Sleep(time.Minute / 3) // for a checkpoint
 		s.Rot(s.A, sim.BlockOf('x'))

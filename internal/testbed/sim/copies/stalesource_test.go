@@ -28,7 +28,7 @@ func failDataReads(s *sim.Story, server string, takes time.Duration) {
 // rebuildUnreadable kills b, has a write the first block alone and then read nothing, and waits for b to be replaced.
 func rebuildUnreadable(s *sim.Story, c *nbdclient.Client, readTakes time.Duration) {
 	s.Helper()
-	s.WithoutDeputies()
+	s.FailDeputies()
 	s.Must(s.Kill(s.B))
 	s.Write(c, '!')
 	time.Sleep(5 * time.Second)

@@ -52,7 +52,7 @@ func TestAnAttachIsAWitnessForAVolumeInTheTrash(t *testing.T) {
 // The only copy gets no report through to the managers, and keeps storing its receipt with gateways that have restarted.
 func TestAnOnlyCopyLodgesItsReceiptsForAVolumeInTheTrash(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		s.CurrentCopies(c, true)

@@ -33,7 +33,7 @@ func TestTwinServesNothingWhileTheOriginalMay(t *testing.T) {
 			sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 				inside, outside, current := s.Connect("w1", "g1"), s.Connect("w2", "g2"), []string{s.A, s.B}
 				if alone {
-					s.WithoutDeputies()
+					s.FailDeputies()
 					s.Must(s.Stop(s.B, true))
 					current = current[:1]
 				}

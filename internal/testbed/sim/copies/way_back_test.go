@@ -39,7 +39,7 @@ func TestStatusNamesTheOneCopyThatUndoesAnAcceptance(t *testing.T) {
 
 func TestStatusNamesTheCopyOfEachLossOfAUnit(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		lose := func(b byte) (away string) {
 			copies := s.Unit().Copies
 			s.Must(s.Kill(copies[1]))

@@ -44,7 +44,7 @@ func TestStoreThatWillNotOpenIsRefilled(t *testing.T) {
 
 func TestDamagedOnlyCopyIsKept(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		s.Must(s.Kill(s.B))

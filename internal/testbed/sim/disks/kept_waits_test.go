@@ -43,7 +43,7 @@ func TestReadsThatWaitForAnotherCopyHoldUpNoSoundRead(t *testing.T) {
 
 func TestAResyncEndsThoughKeepingAChunkOutlastsItsSession(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		s.Must(s.Kill(s.B))
 		for at := int64(0); at < sim.MiB; at += 2 * 4096 {
 			s.Must(c.Write(sim.BlockOf('x'), at))
@@ -61,7 +61,7 @@ func TestAResyncEndsThoughKeepingAChunkOutlastsItsSession(t *testing.T) {
 
 func TestAServerWithKeptFilesIsRemovedOnlyByForce(t *testing.T) {
 	sim.TellSettled(t, func(s *sim.Story, c *nbdclient.Client) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		s.Must(s.Kill(s.B))
 		s.Must(c.Write(sim.BlockOf('x'), 0))
 		time.Sleep(time.Minute / 3)

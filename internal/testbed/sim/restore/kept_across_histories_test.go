@@ -12,7 +12,7 @@ import (
 // A server has a block's last readable version in a file, and no copy of the unit. During a comparison it is given a copy of the other history.
 func TestAKeptFileOutlastsALookAtTheOtherHistory(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		whole := func() bool { return !s.Unit().Degraded }
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')

@@ -127,7 +127,7 @@ func TestDamagedFilesOutlastWhatGoesOnWithoutThem(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-				s.WithoutDeputies()
+				s.FailDeputies()
 				backup := s.BackUpManagers()
 				s.WriteAloneOnA()
 				s.Must(s.Kill(s.A))
@@ -162,7 +162,7 @@ func hasDamagedFiles(s *sim.Story, server string) bool {
 
 func TestDamagedFilesOutlastALossThatTheirServerMissed(t *testing.T) {
 	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 12, Servers: 12, Gateways: 1}, sim.OneUnit, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		s.Set("rebuild-after", "3s")
 		dropped := s.Record().Primary
 		s.WriteAloneOnA()

@@ -142,7 +142,7 @@ func TestARestoreWaitsForServersAddedSince(t *testing.T) {
 // The copy that is left has heard that it is stale, but the backup has not.
 func TestARestoreServesNoCopyThatKnowsItIsStale(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		restore, c := s.BackUp(), s.Connect("w1", "g1")
 		s.Write(c, '1')
 		s.Must(s.Kill(s.B))
@@ -217,7 +217,7 @@ func TestARestoreRefusesAnOnlyCopysOldDisk(t *testing.T) {
 				kept := byte('3')
 				if c.alone {
 					kept = '2'
-					s.WithoutDeputies()
+					s.FailDeputies()
 				}
 				restore := s.BackUp()
 				s.WriteTo("v", map[int64]byte{0: '1'})
@@ -264,7 +264,7 @@ func TestARestoreServesThePartnerOfAnOldDisk(t *testing.T) {
 // The disk is of its server's last start, so only the gateway, which has run on, knows better.
 func TestARestoreHeedsAGatewaysReceipt(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Size: sim.MiB, Shared: true}, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		backup, err := s.Admin().Backup(s.Context())
 		s.Must(err)
 		s.Must(s.Kill(s.B))

@@ -18,7 +18,7 @@ import (
 // tellOfABegunResync has B miss s2 and s3, and stops A while it resyncs B. accept is given what B held before that began.
 func tellOfABegunResync(t *testing.T, accept func(s *sim.Story, before []wire.Holding)) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		o, e := &operator{Story: s}, newEditor(s)
 		first := e.edit(change{0, 2 * sim.MiB, 'a'})
 		o.snapshot()
@@ -74,7 +74,7 @@ func TestACopyThatIsAcceptedAsItsResyncBeginsClaimsNoLaterSnapshot(t *testing.T)
 
 func TestACopyThatTurnsUpAfterARollbackComesBackAsItWas(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		f, snapshot := overwritten(s)
 		s.Must(s.Kill(s.B))
 		f.edit("v", change{0, block, 'c'})

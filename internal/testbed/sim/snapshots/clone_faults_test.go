@@ -21,7 +21,7 @@ func (f *family) firstCopies(volume string) []string {
 
 // acceptOldCopy has a volume's first unit go back to a copy that missed something, and returns the server of the newer.
 func (f *family) acceptOldCopy(volume string, missed func()) (quarantined string) {
-	f.WithoutDeputies()
+	f.FailDeputies()
 	copies := f.firstCopies(volume)
 	f.Must(f.Kill(copies[1]))
 	missed()

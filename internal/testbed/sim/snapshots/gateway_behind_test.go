@@ -22,7 +22,7 @@ func TestAGatewayThatMissedARollbackServesNoLaterClient(t *testing.T) {
 
 func TestAGatewayThatMissedAnAcceptedLossServesNoLaterClient(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		s.WriteTo("v", map[int64]byte{0: 'a'})
 		s.FailOver(s.B)
 		s.WriteTo("v", map[int64]byte{0: 'b'})

@@ -10,7 +10,7 @@ import (
 
 // passOverALockedSnapshot leaves the only copy of v@a, which reads '2', set aside on A. B serves '1'.
 func passOverALockedSnapshot(o *operator, meanwhile func()) {
-	o.WithoutDeputies()
+	o.FailDeputies()
 	o.WriteTo("v", map[int64]byte{0: '1'})
 	o.Must(o.Kill(o.B))
 	o.WriteTo("v", map[int64]byte{0: '2'})

@@ -14,7 +14,7 @@ func TestAKeptFileOfALayerNamesItsOffsetInAStripedVolume(t *testing.T) {
 	striped := admin.NewVolume{Size: volumeSize, UnitSize: 2 * sim.MiB}
 	striped.Stripe, striped.StripeWidth = sim.MiB, 3
 	sim.Tell(t, striped, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		const at = 3*sim.MiB + block // in the first unit's second run
 		o, e := &operator{Story: s}, newEditor(s)
 		o.snapshot()

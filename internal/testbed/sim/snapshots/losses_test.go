@@ -266,7 +266,7 @@ func TestANewLayerShowsNothingThatAnUnfinishedResyncLeft(t *testing.T) {
 // The unit stays Incomplete for good, though all of it has been written again.
 func TestASecondAcceptedLossKeepsTheSnapshotsThatItsCopyHas(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		o, e := &operator{Story: s}, newEditor(s)
 		backup := s.BackUpManagers()
 		acceptHalfFilled(o, e, 0)
@@ -344,7 +344,7 @@ func TestAVolumeWhoseSizesAreUnknownIsNotSaidToHaveNoSnapshots(t *testing.T) {
 
 func TestALockKeepsNoCopyAsideThatItsSnapshotDoesNotNeed(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		o, e := &operator{Story: s}, newEditor(s)
 		image := e.edit(change{0, volumeSize, 'a'})
 		s.Must(errors.Join(o.create("a", 3600), s.Kill(s.B)))
@@ -368,7 +368,7 @@ func discardAside(s *sim.Story, server string) error {
 // The merge moves the unreadable block down, and the next snapshot's layer has the number that the file names.
 func TestAKeptFileStaysUntilItsBlockCanBeReadWhateverLayerHasThat(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		o, e := &operator{Story: s}, newEditor(s)
 		o.snapshot()
 		e.edit(change{0, sim.MiB, 'a'})
@@ -394,7 +394,7 @@ func TestAKeptFileStaysUntilItsBlockCanBeReadWhateverLayerHasThat(t *testing.T) 
 
 func TestAMergeWaitsUntilASourceThatWasGivenUpHasBeenSaved(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		o, e := &operator{Story: s}, newEditor(s)
 		o.snapshot()
 		e.edit(change{0, sim.MiB, 'a'})

@@ -15,7 +15,7 @@ func pairOrAlone(t *testing.T, script func(s *sim.Story, current []string)) {
 	})
 	t.Run("only copy", func(t *testing.T) {
 		sim.Tell(t, oneUnit, func(s *sim.Story) {
-			s.WithoutDeputies()
+			s.FailDeputies()
 			s.Must(s.Kill(s.B))
 			s.Await("the drop", func() bool { return s.Unit().Degraded })
 			script(s, []string{s.A})

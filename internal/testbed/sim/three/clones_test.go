@@ -17,7 +17,7 @@ func TestClonesServeNothingWhileTheOriginalsMay(t *testing.T) {
 		for clones := 1; clones <= current; clones++ {
 			t.Run(fmt.Sprintf("%d of %d current copies", clones, current), func(t *testing.T) {
 				sim.TellOfThree(t, sim.FourRacks, admin.NewVolume{Size: sim.MiB, UnitSize: sim.MiB, Shared: true}, func(s *sim.Story) {
-					s.WithoutDeputies()
+					s.FailDeputies()
 					inside, outside, copies := s.Connect("w1", "g1"), s.Connect("w2", "g2"), s.Unit().Copies
 					for _, name := range copies[current:] {
 						s.Must(s.Stop(name, true))

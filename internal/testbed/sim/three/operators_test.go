@@ -126,7 +126,7 @@ func TestTheNewestStaleCopyAtHandIsOfferedAndTheOthersAreKept(t *testing.T) {
 	for name, back := range map[string]int{"both are back": 2, "only the older is back": 1} {
 		t.Run(name, func(t *testing.T) {
 			sim.TellOfThree(t, sim.FourRacks, sim.OneUnit, func(s *sim.Story) {
-				s.WithoutDeputies()
+				s.FailDeputies()
 				copies := leaveThreeAges(s)
 				for _, name := range copies[:back] {
 					s.Must(s.Start(name))

@@ -151,7 +151,7 @@ func TestManagersThatForgetARejoinLoseNoWrite(t *testing.T) {
 // The oldest copy is accepted, and written to. The operator then goes to each of the others, and back.
 func TestUseAsideGoesBetweenThreeAges(t *testing.T) {
 	sim.TellOfThree(t, sim.FourRacks, sim.OneUnit, func(s *sim.Story) {
-		s.WithoutDeputies() // no copy is accepted while another could take a log
+		s.FailDeputies() // no copy is accepted while another could take a log
 		copies := leaveThreeAges(s)
 		s.Must(s.Start(copies[0]))
 		time.Sleep(15 * time.Second)

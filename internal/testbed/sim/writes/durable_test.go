@@ -59,7 +59,7 @@ func TestEitherCopyAloneHasAWriteAtItsAcknowledgement(t *testing.T) {
 // However long the only current copy has been down, its stale partner does not take its place.
 func TestStaleCopyNeverReplacesADownServer(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		s.Must(s.Stop(s.A, true))

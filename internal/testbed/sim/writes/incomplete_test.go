@@ -83,7 +83,7 @@ func TestBytesAddedToAnIncompleteUnitReadAsZeros(t *testing.T) {
 
 func TestAddedBytesStayZerosThroughARestoreAndALaterAcceptance(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Size: 8 * sim.MiB, UnitSize: 16 * sim.MiB}, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		expect := func() {
 			s.Helper()
 			c := s.Connect("w1", "g1")

@@ -12,7 +12,7 @@ import (
 // The log hangs just after a commit, so the request to write alone gets in. It commits after its primary has gone back to two copies, and died.
 func TestAnApprovalThatEntersTheLogAsItHangsCommitsLate(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		time.Sleep(3 * time.Second)

@@ -221,7 +221,7 @@ func TestSwapsAndMovesKeepTwoCopies(t *testing.T) {
 
 func TestResyncTakesARottenBlockFromTheStaleCopy(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		c := s.Connect("w1", "g1")
 		s.Must(c.Write(bytes.Join([][]byte{sim.BlockOf('1'), sim.BlockOf('2'), make([]byte, 1<<20-2*4096)}, nil), 0))
 		s.Must(s.Stop(s.B, true))

@@ -63,7 +63,7 @@ func expectExtents(s *sim.Story, extents []frontend.Extent, rest []byte) {
 // mkfs trims a whole volume, and a backup maps it. Neither may take a step for each run.
 func TestALargeTrimOrMapTakesOneStepInEachUnit(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Size: 2 << 30, UnitSize: 1 << 30, Striping: admin.Striping{Stripe: sim.MiB}}, func(s *sim.Story) {
-		s.WithoutDeputies()
+		s.FailDeputies()
 		c := s.Connect("w1", "g1")
 		s.Write(c, 'a')
 		s.Must(c.Write([]byte{'b'}, 2<<30-sim.MiB))
