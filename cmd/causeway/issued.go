@@ -75,15 +75,43 @@ func (a *app) unknownSerials(ctx context.Context, c *admin.Client, serials []str
 	return slices.DeleteFunc(slices.Clone(serials), func(serial string) bool { return slices.Contains(known, serial) })
 }
 
+// checkTyped refuses a serial number that fails its check digits. Those of earlier releases have none, so it also
+// refuses one that shares an end with another that this directory knows: one typing error spares an end, and chance gives none.
+func (a *app) checkTyped(serial string) error {
+	const end = 14
+	if err := cluster.CheckSerial(serial); err != nil || a.hasIssuedSerial(serial) {
+		return err
+	}
+	issued, _ := os.ReadFile(a.issuedPath()) // without it, there is still a question
+	var known []string
+	for line := range strings.Lines(string(issued)) {
+		number, _, _ := strings.Cut(line, " ")
+		known = append(known, number)
+	}
+	for _, held := range a.allCredentials() {
+		known = append(known, held.Serial)
+	}
+	for _, other := range known {
+		if strings.HasPrefix(other, serial[:end]) || strings.HasSuffix(other, serial[len(serial)-end:]) {
+			return fmt.Errorf("the serial number %s looks like a mistyped %s, so nothing was revoked: check its digits", serial, other)
+		}
+	}
+	return nil
+}
+
 // heldCredentials returns those of the directory's files that have one of the serial numbers.
-func (a *app) heldCredentials(serials []string) (held []cluster.Credential) {
+func (a *app) heldCredentials(serials []string) []cluster.Credential {
 	if len(serials) == 0 {
 		return nil
 	}
+	return slices.DeleteFunc(a.allCredentials(), func(c cluster.Credential) bool { return !slices.Contains(serials, c.Serial) })
+}
+
+func (a *app) allCredentials() (held []cluster.Credential) {
 	entries, _ := os.ReadDir(a.credentialsDir()) // not every directory has any
 	for _, e := range entries {
 		creds, err := pki.Load(filepath.Join(a.credentialsDir(), e.Name()))
-		if err == nil && slices.Contains(serials, claims(creds).Serial) {
+		if err == nil {
 			held = append(held, claims(creds))
 		}
 	}

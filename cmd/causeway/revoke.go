@@ -68,6 +68,9 @@ func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bo
 		serial, notSerial := cluster.ParseSerial(arg)
 		switch {
 		case notSerial == nil && missing != nil:
+			if err := a.checkTyped(serial); err != nil {
+				return err
+			}
 			r.Serials, typed, said = append(r.Serials, serial), append(typed, serial), append(said, arg)
 			if isCredentialName(arg) && (a.hasIssued(arg) || !a.hasIssuedSerial(serial)) { // a name can be all hexadecimal, as a machine's ID is
 				r.Names, holders = append(r.Names, arg), append(holders, arg)

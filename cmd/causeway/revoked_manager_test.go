@@ -111,3 +111,14 @@ func answering(results map[string]any) http.HandlerFunc {
 		_ = json.NewEncoder(w).Encode(admin.Reply{Manager: "m1", Result: result}) // the client may have gone
 	}
 }
+
+func TestAMistypedSerialOfAnEarlierReleaseIsRefused(t *testing.T) {
+	const serial = "1234567890abcdef1234567890abcdef12345678"
+	dir, _ := obligingManager(t)
+	check(t, os.WriteFile(filepath.Join(dir, "credentials", "issued.txt"), []byte(serial+" edit-7\n"), 0o600))
+	for _, typed := range []string{serial[1:], serial[:20] + "0" + serial[21:], serial[:39]} {
+		if _, errs, status := invoke(t, dir, "credential revoke --yes "+typed); status == 0 || !strings.Contains(errs, "mistyped "+serial) {
+			t.Errorf("%s gives %d and %q", typed, status, errs)
+		}
+	}
+}

@@ -33,7 +33,7 @@ var serialPattern = regexp.MustCompile(`^[0-9a-f]{16,40}$`)
 func ParseSerial(text string) (string, error) {
 	serial := strings.TrimLeft(strings.TrimPrefix(strings.ToLower(strings.ReplaceAll(text, ":", "")), "0x"), "0")
 	if !serialPattern.MatchString(serial) {
-		return "", fmt.Errorf("%.80q is not a credential's serial number, which has about 40 hexadecimal digits: `causeway credential show` lists some", text)
+		return "", fmt.Errorf("%.80q is not a credential's serial number, which has 34 to 40 hexadecimal digits: `causeway credential show` lists some", text)
 	}
 	return serial, nil
 }

@@ -153,6 +153,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Following the recipes, and aiming at lent pages, lists of disks and full archives](recipes-bays-and-full-archives.md)
 - [Releasing a volume, and changing its access](releasing-a-volume.md)
 - [Relief at size](relief-at-size.md)
+- [Programs remember revocations, and nobody signs them](remembering-revocations.md)
 - [Renaming a volume](rename.md)
 - [Repairing a block from a deputy's log](repair-from-the-deputy.md)
 - [The replica protocol as a pure core](replica-core.md)

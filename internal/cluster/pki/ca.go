@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"math/big"
 	"net"
 	"slices"
 	"time"
@@ -114,6 +115,7 @@ func sign(template *x509.Certificate, lifetime time.Duration, parent *tls.Certif
 	if err != nil {
 		return nil, err
 	}
+	template.SerialNumber, _ = new(big.Int).SetString(cluster.NewSerial(), 16) // it is hexadecimal
 	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().Add(lifetime)
 	if parent == nil {
 		parent = &tls.Certificate{Leaf: template, PrivateKey: key}

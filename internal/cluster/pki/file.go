@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // maxFileSize is far above any real credential, and stops a wrong path from being read whole.
@@ -87,6 +88,9 @@ func WritePrivate(path string, data []byte) error {
 	}
 	if err := os.Rename(f.Name(), path); err != nil {
 		return err
+	}
+	if runtime.GOOS == "windows" { // which syncs no directory
+		return nil
 	}
 	directory, err := os.Open(dir)
 	if err != nil {

@@ -65,18 +65,20 @@ func headersFor(file *config.Cluster) http.Header {
 func (s *Service) checkIntended(h, answer http.Header) *Error {
 	var own string
 	var hadServer bool
+	status := s.manager.Status()
+	former := status.Former
 	s.manager.View(func(state *placement.State) {
 		own = cluster.FormatID(state.Cluster())
 		hadServer = slices.ContainsFunc(state.Nodes(), func(n *placement.Node) bool { return n.Role == cluster.Server })
+		former = slices.Concat(former, state.FormerManagers())
 	})
-	status := s.manager.Status()
 	strangers := slices.DeleteFunc(slices.Clone(h.Values(managerHeader)), func(name string) bool {
 		return slices.ContainsFunc(status.Members, func(m consensus.Member) bool { return m.Name == name })
 	})
 	rivals := slices.DeleteFunc(slices.Clone(strangers), func(name string) bool {
 		awaits := func(other string) bool { return slices.Contains(h.Values(unjoinedHeader), awaiting(name, other)) }
 		awaitsMember := slices.ContainsFunc(status.Members, func(m consensus.Member) bool { return awaits(m.Name) })
-		return slices.Contains(status.Former, name) || awaitsMember || slices.ContainsFunc(status.Former, awaits)
+		return slices.Contains(former, name) || awaitsMember || slices.ContainsFunc(former, awaits)
 	})
 	switch wanted := h.Get(clusterHeader); {
 	case own == "":

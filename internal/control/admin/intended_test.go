@@ -7,7 +7,6 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/control/manager"
-	"causeway/internal/testbed/known"
 )
 
 func TestAClusterAnswersNoCallThatIsMeantForAnother(t *testing.T) {
@@ -120,10 +118,13 @@ func TestARestoredClusterKnowsItsRemovedManagers(t *testing.T) {
 		restored := NewService(m, l, a.Name, Options{})
 		time.Sleep(5 * time.Second)
 
-		refusal := restored.checkIntended(http.Header{managerHeader: {a.Name, removed}}, http.Header{})
-		if refusal != nil && !strings.Contains(refusal.Message, "managers of two") {
-			t.Fatal(refusal)
+		for _, former := range []string{removed, leader} {
+			if refusal := restored.checkIntended(http.Header{managerHeader: {a.Name, former}}, http.Header{}); refusal != nil {
+				t.Error(refusal)
+			}
 		}
-		known.Bug(t, known.Always, refusal != nil, "a removed manager counts as another cluster's")
+		if restored.checkIntended(http.Header{managerHeader: {a.Name, "m9"}}, http.Header{}) == nil {
+			t.Error("a manager that the cluster has never had does not count against it")
+		}
 	})
 }

@@ -41,7 +41,7 @@ func Open(dir string) (*Client, error) {
 
 // Dial returns a client of the managers that a cluster file lists. It connects at the first call.
 func Dial(creds *pki.Credentials, file *config.Cluster) *Client {
-	v := &vetting{file: file}
+	v := &vetting{file: file, saved: file.Heard(creds)}
 	pool, witnesses := &connections{creds: creds, vet: v.byAll}, &connections{creds: creds, vet: v.byDirectory}
 	endpoints := make([]Endpoint, len(file.Managers))
 	heard := &standings{}

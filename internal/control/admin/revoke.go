@@ -110,7 +110,19 @@ func (s *Service) revoke(ctx context.Context, c Call, r Revocation) (Revoked, er
 // admit refuses a credential that this manager knows to be revoked.
 func (s *Service) admit(c cluster.Credential) *Error {
 	if s.manager.Revokes(c) {
-		return errorf(Denied, "the credential of %s has been revoked: issue a new one", c.Name)
+		return errRevoked(c)
 	}
 	return nil
+}
+
+// runWithoutLeader first asks the other managers about the caller, since this one may have missed a revocation.
+func (s *Service) runWithoutLeader(ctx context.Context, c Call) Reply {
+	if c.Credential != (cluster.Credential{}) && s.manager.AnotherRevokes(ctx, c.Credential) {
+		return s.audited(c, s.failed(errRevoked(c.Credential)))
+	}
+	return s.run(ctx, c)
+}
+
+func errRevoked(c cluster.Credential) *Error {
+	return errorf(Denied, "the credential of %s has been revoked: issue a new one", c.Name)
 }

@@ -36,7 +36,9 @@ func (c *Client) SerialUsers(ctx context.Context, serials []string) (SerialUsers
 // respell writes serial numbers as credentials have them.
 func respell(serials []string) (err error) {
 	for i, text := range serials {
-		serials[i], err = cluster.ParseSerial(text)
+		if serials[i], err = cluster.ParseSerial(text); err == nil {
+			err = cluster.CheckSerial(serials[i])
+		}
 		if err != nil {
 			return &Error{Code: Invalid, Message: err.Error()}
 		}

@@ -133,13 +133,16 @@ func (s *Service) Call(ctx context.Context, c Call) (Reply, error) {
 		return Reply{}, err
 	}
 	h, known := s.handlers[c.Op]
-	if !known || h.kind == local {
+	if !known {
 		return s.run(ctx, c), nil
+	}
+	if h.kind == local {
+		return s.runWithoutLeader(ctx, c), nil
 	}
 	reply := s.viaLeader(ctx, c)
 	if h.kind == question && reply.Error != nil && reply.Error.Code == Unavailable {
 		c.stale = true
-		if own := s.run(ctx, c); own.Error == nil || own.Error.Code != NotFound { // what it lacks may only be later in the log
+		if own := s.runWithoutLeader(ctx, c); own.Error == nil || own.Error.Code != NotFound { // what it lacks may only be later in the log
 			reply = own
 		}
 	}

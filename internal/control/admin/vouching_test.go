@@ -11,6 +11,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,7 +49,9 @@ func hangs(_ http.ResponseWriter, r *http.Request) {
 
 func hangsUp(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 
-func clientOf(t *testing.T, managers ...standIn) *Client {
+func clientOf(t *testing.T, managers ...standIn) *Client { return Dial(folderOf(t, managers...)) }
+
+func folderOf(t *testing.T, managers ...standIn) (*pki.Credentials, *config.Cluster) {
 	ca, dir := must(pki.NewCA())(t), t.TempDir()
 	var file config.Cluster
 	for i, m := range managers {
@@ -60,7 +63,7 @@ func clientOf(t *testing.T, managers ...standIn) *Client {
 		file.Managers = append(file.Managers, config.Endpoint{Name: fmt.Sprint("m", i+1), Address: server.Listener.Addr().String()})
 	}
 	must(dir, file.Save(dir))(t)
-	return Dial(must(ca.Issue(cluster.Identity{Name: "ann", Role: cluster.Admin}))(t), must(config.LoadCluster(dir))(t))
+	return must(ca.Issue(cluster.Identity{Name: "ann", Role: cluster.Admin}))(t), must(config.LoadCluster(dir))(t)
 }
 
 func TestTheOthersSilenceVouchesForNoManager(t *testing.T) {
@@ -142,6 +145,44 @@ func TestARestoresStatusIsNotStale(t *testing.T) {
 	c.Timeout = othersWait
 	if _, err := c.Revoke(t.Context(), Revocation{Names: []string{"edit-7"}}); err == nil {
 		t.Error("what did for the status did for a command")
+	}
+}
+
+// accusing is a leader that has revoked some names. It hangs up while it is down.
+func accusing(down *atomic.Bool, names ...string) http.HandlerFunc {
+	list, _ := json.Marshal(each(names, func(name string) RevokedName { return RevokedName{name, 20, "20"} })) // it always encodes
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case down.Load():
+			hangsUp(w, r)
+		case path.Base(r.URL.Path) == opRevokedNames.name:
+			saying(Reply{Result: list})(w, r)
+		default:
+			agrees(w, r)
+		}
+	}
+}
+
+func TestAManagersWordAgainstOthersStandsWhileItIsSilent(t *testing.T) {
+	var honestDown, revokedDown atomic.Bool
+	creds, file := folderOf(t, standIn{"m1", accusing(&revokedDown)}, standIn{"m2", accusing(&revokedDown)}, standIn{"m3", accusing(&honestDown, "m1", "m2")})
+	revokedDown.Store(true)
+	command := func() error {
+		c := Dial(creds, file)
+		c.Timeout = 3 * othersWait
+		_, err := c.Revoke(t.Context(), Revocation{Names: []string{"edit-7"}})
+		return err
+	}
+	_ = command() // m3 lacks the others' word
+	revokedDown.Store(false)
+	honestDown.Store(true)
+	if err := command(); err == nil || !strings.Contains(err.Error(), "m3 says that") {
+		t.Errorf("a later command gives %v", err)
+	}
+
+	file.Managers = file.Managers[:2] // which is also the way to be rid of a false accuser
+	if err := command(); err != nil {
+		t.Error(err)
 	}
 }
 

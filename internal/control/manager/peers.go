@@ -50,6 +50,9 @@ func (m *Manager) askAll(ctx context.Context, q peerCall) ([]consensus.Member, [
 	replies := make([]*peerReply, len(members))
 	var asking sync.WaitGroup
 	for i, member := range members {
+		if q.Judge != nil && member.Name != m.cfg.Self.Name && m.cfg.Link.Peer(member.Name, link.Main).Silent() >= peerWait {
+			continue // or every question would wait for a dead manager
+		}
 		asking.Go(func() {
 			if reply, err := m.askManager(ctx, member.Name, q); err == nil {
 				replies[i] = &reply
@@ -68,6 +71,8 @@ type peerCall struct {
 	// Recall asks for the outcome of a release, and Keep gives one.
 	Recall cluster.Nonce   `cbor:",omitempty"`
 	Keep   *releaseOutcome `cbor:",omitempty"`
+	// Judge, from level 9, asks whether a credential is revoked.
+	Judge *cluster.Credential `cbor:",omitempty"`
 }
 
 type peerReply struct {
@@ -76,6 +81,8 @@ type peerReply struct {
 	Floors *savedFloors `cbor:",omitempty"`
 	// Recalled is nil if the manager knows of no such release.
 	Recalled *releaseOutcome `cbor:",omitempty"`
+	// Revokes answers Judge.
+	Revokes bool `cbor:",omitempty"`
 }
 
 func (m *Manager) askManager(ctx context.Context, name string, q peerCall) (peerReply, error) {
@@ -100,6 +107,7 @@ func (m *Manager) answerPeer(ctx context.Context, _ cluster.Identity, q peerCall
 	if q.Keep != nil {
 		m.keepRelease(ctx, *q.Keep)
 	}
+	reply.Revokes = q.Judge != nil && m.Revokes(*q.Judge)
 	reply.Status, reply.Recalled = m.Status(), m.releases.find(q.Recall)
 	return reply, wire.OK
 }

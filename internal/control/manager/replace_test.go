@@ -7,7 +7,6 @@ import (
 
 	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
 )
 
 // replaceEveryManager shrinks the managers to the leader, and replaces that by m4 with no pause.
@@ -63,6 +62,8 @@ func TestANodeThatMissedTheReplacementOfEveryManagerFindsTheNewOnes(t *testing.T
 		if !f.nodes["s1"].HearsLeader() {
 			t.Error("s1 has not found m4")
 		}
-		known.Bug(t, known.Always, !f.nodes["g1"].HearsLeader(), "g1 has a route to m4, and does not follow it")
+		if !f.nodes["g1"].HearsLeader() {
+			t.Error("g1 has a route to m4, and does not follow it")
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"context"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -16,6 +17,17 @@ func (m *Manager) Revokes(c cluster.Credential) (revoked bool) {
 		return revoked
 	}
 	return slices.ContainsFunc(slices.Concat(l.inventoriesHeard(0)), func(in placement.Inventory) bool { return in.Catalog != nil && in.Catalog.Revoked.Covers(c) })
+}
+
+// AnotherRevokes reports whether some manager in reach knows a credential to be revoked. It needs no leader.
+func (m *Manager) AnotherRevokes(ctx context.Context, c cluster.Credential) bool {
+	var level cluster.Level
+	m.View(func(s *placement.State) { level = s.Level() })
+	if level < 9 {
+		return false
+	}
+	_, replies := m.askAll(ctx, peerCall{Judge: &c})
+	return slices.ContainsFunc(replies, func(r *peerReply) bool { return r != nil && r.Revokes })
 }
 
 // KnowsRevocations reports whether Revokes has every revocation. A restored log lacks those since its backup, and any one

@@ -226,6 +226,7 @@ func (t *txn) setManagers(managers []cluster.Address) error {
 	for _, m := range managers {
 		d.Details = append(d.Details, fact.Fact{Kind: fact.ManagerAt, Name: m.Name, Value: m.Addr})
 	}
+	t.noteFormerManagers(managers)
 	t.p.Managers = managers
 	t.epoch().managers = true
 	t.decide(d)

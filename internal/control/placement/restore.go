@@ -138,6 +138,7 @@ type Restored struct {
 func (p *persistent) keepFrom(old *persistent) {
 	lastMoved := p.Clock.LastMoved
 	p.Managers, p.Processes, p.Key = old.Managers, old.Processes, old.Key
+	p.FormerManagers = old.FormerManagers
 	p.Decisions, p.Spent, p.Clock = old.Decisions, old.Spent, old.Clock
 	p.Clock.LastMoved = lastMoved
 }

@@ -65,6 +65,9 @@ type persistent struct {
 	// ShardSets, from level 8, is sorted by ID.
 	ShardSets []*cluster.ShardSet `cbor:",omitempty" json:",omitempty"`
 
+	// FormerManagers, from level 9, is explained in former_managers.go.
+	FormerManagers []string `cbor:",omitempty" json:",omitempty"`
+
 	// Format is that of the last upgrade, or zero before format 5.
 	Format byte `cbor:",omitempty"`
 }

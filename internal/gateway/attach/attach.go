@@ -35,6 +35,8 @@ type Config struct {
 	// Gateways are tried in this order.
 	Gateways []cluster.Address
 	Tokens   TokenFile
+	// Heard, if set, keeps revocations from one start to the next.
+	Heard Heard
 	// Place names the host and the address that it serves, if any.
 	Place cluster.Nonce
 	// KeepDefault, if set, must succeed before a client is given the empty export name.
@@ -113,7 +115,7 @@ func Start(ctx context.Context, cfg Config) (*Attachment, error) {
 	a.mu.Unlock()
 	if a.vetGateways(ctx) { // the one that answered may be among the revoked
 		if found, err = a.lookUp(ctx, a.snapshot); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w; the gateway that answered first may be refused as revoked: take revoked gateways out of cluster.toml", err)
 		}
 	}
 	a.learn(&found)

@@ -14,6 +14,13 @@ import (
 // A gateway whose credential is revoked is cut off from the cluster, and never hears of that. Its
 // workstations still reach it, and would go on handing it their data. So each also asks its spare gateway.
 // That may be revoked too, so while those that answer hear no leader, it asks the others in turn.
+// What each gateway has told is saved, so that a later start knows it though only a revoked gateway answers.
+
+// Heard has the revocations that each gateway last told of. config.Heard says why that is safe.
+type Heard interface {
+	Recall(in cluster.Nonce, gateway string) cluster.Revocations
+	Keep(in cluster.Nonce, gateway string, list cluster.Revocations) error
+}
 
 // askSpares takes the revocations that the spare gateways know of, until ctx ends.
 func (a *Attachment) askSpares(ctx context.Context) {
@@ -67,23 +74,39 @@ func (a *Attachment) vetGateways(ctx context.Context) (anyRevoked bool) {
 			}()
 		}
 	}
+	saved := a.savedRevocations()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.vetted = true
+	a.vetted, a.revoked.all = true, a.revoked.all.With(saved)
 	a.cfg.Link.Revoke(a.revoked.all)
-	return len(a.revoked.extents) > 0
+	return a.revoked.all.Extent() > 0
+}
+
+func (a *Attachment) savedRevocations() (all cluster.Revocations) {
+	for _, g := range a.cfg.Gateways {
+		if a.cfg.Heard != nil {
+			all = all.With(a.cfg.Heard.Recall(a.Cluster(), g.Name))
+		}
+	}
+	return all
 }
 
 // learnRevoked ends the links to revoked gateways, and refuses new ones.
 func (a *Attachment) learnRevoked(from string, found *wire.Attached) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if found.Revoked == nil || found.Cluster != a.cluster {
+	if found.Revoked == nil || found.Cluster != a.Cluster() {
 		return
 	}
+	a.mu.Lock()
 	a.revoked.add(from, *found.Revoked)
 	if a.vetted {
 		a.cfg.Link.Revoke(a.revoked.all)
+	}
+	a.mu.Unlock()
+	if a.cfg.Heard == nil {
+		return
+	}
+	if err := a.cfg.Heard.Keep(found.Cluster, from, *found.Revoked); err != nil {
+		a.cfg.Log.Warn("cannot save the list of revoked credentials, so the next start could believe a revoked gateway", "error", err)
 	}
 }
 

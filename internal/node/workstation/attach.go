@@ -95,7 +95,7 @@ func Attach(parent context.Context, o Options) error {
 	attachment, err := o.start(ctx, attach.Config{
 		Link: l, Identity: credentials.Identity().Name, Volume: o.Volume, Cluster: o.Cluster.ID(), Gateways: gateways,
 		Tokens: tokens, Exited: exited, SameProcess: sameProcess, ProcessKey: processKey,
-		Deadline: o.Deadline, Log: o.Log,
+		Heard: o.Cluster.Heard(credentials), Deadline: o.Deadline, Log: o.Log,
 		Place:       o.place(),
 		KeepDefault: func() error { return earlier.keepDefault(o.Listen, o.Volume) },
 	})

@@ -44,7 +44,7 @@ func Connect(ctx context.Context, o Options, in cluster.Nonce) (*Connection, err
 	tokens.Boot = rand.Text()
 	c.attachment, err = attach.Start(ctx, attach.Config{
 		Link: c.link, Identity: credentials.Identity().Name, Volume: o.Volume, Cluster: in, Gateways: gateways,
-		Tokens: tokens, Deadline: o.Deadline, Log: o.Log,
+		Tokens: tokens, Heard: o.Cluster.Heard(credentials), Deadline: o.Deadline, Log: o.Log,
 	})
 	if err != nil {
 		c.link.Close()

@@ -1,25 +1,22 @@
 package workstation
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
 )
 
 // keepToFirstCluster is for an attach that was not told its cluster. It fails if one with these settings has served another,
 // under the same certificate authority. A new authority is a deliberate change.
 //
-// The note must outlast a reboot, so it lies with the settings, or in the directory that systemd gives a service.
-// It is the name of an empty directory, which several volumes' processes can make at once, and which is never half written.
+// The note is the name of an empty directory, which several volumes' processes can make at once, and which is never half written.
 func keepToFirstCluster(settingsDir string, credentials *pki.Credentials, id cluster.Nonce) error {
-	authority := sha256.Sum256(credentials.Authority().Raw)
-	notes := filepath.Join(cmp.Or(os.Getenv("STATE_DIRECTORY"), settingsDir), "served-clusters", fmt.Sprintf("%x", authority[:8]))
+	notes := config.NotesPath(settingsDir, "served-clusters", credentials)
 	name := cluster.FormatID(id)
 	unnoted := func(err error) error {
 		return fmt.Errorf("cannot note which cluster this is (%w): set `cluster = %q` in cluster.toml", err, name)

@@ -39,6 +39,9 @@ func TestAMistypedSerialIsNotReportedAsRevoked(t *testing.T) {
 	r.do("credential revoke " + first + " " + second + " " + serial("client"))
 
 	r.refused("credential revoke "+first[1:], "check its digits")
-	r.do("credential revoke --yes " + first[1:])
-	r.do("credential revoke " + first[1:])
+	r.refused("credential revoke --yes "+first[1:], "check its digits")
+	const anothers = "1234567890abcdef1234567890abcdef12345678"
+	r.refused("credential revoke "+anothers, "check its digits")
+	r.do("credential revoke --yes " + anothers)
+	r.do("credential revoke " + anothers)
 }

@@ -139,7 +139,7 @@ func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, de
 	a, err := attach.Start(ctx, attach.Config{
 		Link: links, Identity: identity, Volume: volume, Gateways: c.Gateways, Tokens: tokens, Deadline: deadline, Log: log,
 		Exited: func(frontend.Process) bool { return c.Exited.Load() }, SameProcess: nbd.SameProcess, Place: gateway.NonceFor(workstation),
-		ProcessKey: processKey,
+		ProcessKey: processKey, Heard: heard{&c.heard, identity},
 	})
 	if err != nil {
 		links.Close()

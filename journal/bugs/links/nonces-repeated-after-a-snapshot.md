@@ -24,3 +24,16 @@ Two processes use the new records if both understand level 7, whatever the clust
 
 **A failed attempt at TLS.** A trial build allowed only TLS 1.2 with AES-CBC, whose records carry their own IVs, and `TestATLSConnectionThatIsPutBackUsesNoKeyStreamTwice` no longer showed the fault.
 It was dropped: every connection would send its certificates in clear and use a mode with known padding attacks, to protect the few that are put back.
+
+**Why TLS 1.3 has no fix.** A record's nonce is its number, mixed with a fixed value (RFC 8446, 5.3), and a key update derives the next key from the last alone (7.2). So the next record's key stream is fixed by what the snapshot holds, whatever the sender does.
+The sender could only stay silent, and for that it must find the revert out after it has fixed each record's text, and before it sends.
+
+| way to find out | why it fails |
+| --- | --- |
+| The clock, or the kernel's generator | Both can be in the snapshot. |
+| The hypervisor's generation ID | Many have none, and a checkpointed process gets none. |
+| The peer's TCP, which resets the connection | That answers the first segment, which is already on the wire. |
+| A round trip before each record | NBD and HTTP give a server nothing to ask. A TLS message that asks is itself a record. |
+| A round with another node before each record | It would be sound, but puts that node in the path of every reply, so a cut would stop clients that have a route. |
+
+TLS 1.2 lets the sender choose each nonce, but sends both certificates in clear, and Go's library does not offer the choice. A client that needs this protection can use `attach`, whose links have it.

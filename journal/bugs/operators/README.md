@@ -14,8 +14,11 @@
 - [A deputy was removed unasked](a-deputy-was-removed-unasked.md)
 - [A detour hid a renewed certificate from the leader](a-detour-hid-a-renewal.md)
 - [A drain waited for an attach's races](a-drain-waited-for-an-attachs-races.md)
+- [A manager that had missed a revocation asked nobody](a-manager-asked-nobody-about-an-operator.md)
+- [A mistyped serial number passed with `--yes`, and through the API](a-mistyped-serial-passed-with-yes.md)
 - [A new leader lost the warning that a reader could now write](a-new-leader-lost-the-warning-about-a-reader.md)
 - [A change of rack put too much in one rack](a-new-rack-took-too-much.md)
+- [A node that had missed the replacement of every manager never found the new ones](a-node-never-found-the-new-managers.md)
 - [A pause passed for a reboot](a-pause-passed-for-a-reboot.md)
 - [A plain power cut was called a loss](a-plain-power-cut-was-called-a-loss.md)
 - [A renewed node counted by its old certificate](a-renewed-node-counted-by-its-old-certificate.md)
@@ -131,6 +134,7 @@
 - [A returning gateway's errors went into a second incident](returning-gateway-split-its-incident.md)
 - [A process with a reused ID could join the kernel's writer](reused-process-ids.md)
 - [Two kinds of revocation revoked nothing](revocations-that-revoked-nothing.md)
+- [Commands and `attach` forgot what they had heard to be revoked](revocations-were-forgotten-between-runs.md)
 - [`credential revoke` cut off a writer without asking](revoke-cut-off-a-writer-unasked.md)
 - [Revoking a name missed a credential from an earlier cluster](revoked-name-from-an-earlier-cluster.md)
 - [A revoked operator gave commands through a manager that was behind](revoked-operator-at-a-follower.md)

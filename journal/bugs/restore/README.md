@@ -84,6 +84,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A restore dropped one of two diverged copies in one rack](restore-dropped-a-diverged-copy.md)
 - [A restore forgot an owner from its last moment](restore-forgot-a-new-owner.md)
 - [A restore forgot maintenance, paused moves and a lost server's kept files](restore-forgot-maintenance.md)
+- [A restore forgot which managers had been removed](restore-forgot-removed-managers.md)
 - [A restore forgot snapshots' readers](restore-forgot-snapshots-readers.md)
 - [A restore forgot the source of missing blocks, and cooldowns](restore-forgot-sources-and-cooldowns.md)
 - [A restore forgot which copies had not been compared](restore-forgot-uncompared-copies.md)

@@ -8,6 +8,7 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/chaos"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -25,6 +26,30 @@ func TestAManagerThatIsBehindLetsNoRevokedOperatorIn(t *testing.T) {
 		s.ExpectCode(s.AsBob(follower, "delete-volume", `{"name":"v","now":true}`), admin.Denied)
 		s.ExpectCode(s.AsBob(follower, "backup", ""), admin.Denied)
 		s.Volume()
+	})
+}
+
+func TestAManagerThatIsBehindAsksTheOthersAboutAnOperator(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		leader := s.Leader()
+		follower := s.Besides("m", leader)[0]
+		s.Must(s.BreakDisk(follower, chaos.HangDisk, true))
+		revokeBob(s)
+		s.ExpectCode(s.AsBob(follower, "release-managers", ""), admin.Denied)
+		time.Sleep(time.Second)
+		s.Isolate(true, leader)
+		time.Sleep(10 * time.Second)
+		s.ExpectCode(s.AsBob(follower, "volumes", ""), admin.Denied)
+	})
+}
+
+func TestAManagerThatIsCutOffAnswersNoRevokedOperator(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		follower := s.Besides("m", s.Leader())[0]
+		s.Isolate(true, follower)
+		revokeBob(s)
+		time.Sleep(5 * time.Second)
+		known.Bug(s, known.Always, s.AsBob(follower, "volumes", "").Error == nil, "nobody could tell it of the revocation")
 	})
 }
 

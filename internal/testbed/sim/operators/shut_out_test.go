@@ -83,7 +83,7 @@ func lyingGateway(s *sim.Story, claimed *cluster.Revocations) (isUsed func() boo
 		ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
 		defer cancel()
 		dial, err := s.Attach(ctx, "w1", "v")
-		if err != nil && claimed != nil { // it cannot tell who lies
+		if err != nil && (claimed != nil || strings.Contains(err.Error(), "refused as revoked")) {
 			return false
 		}
 		s.Must(err)
@@ -116,6 +116,22 @@ func TestAStartingAttachUsesNoRevokedGateway(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnAttachRemembersThatAGatewayIsRevoked(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		ctx, stop := context.WithCancel(s.Context())
+		defer stop()
+		_, err := s.Attach(ctx, "w1+earlier", "v")
+		s.Must(err)
+		isUsed := lyingGateway(s, nil)
+		time.Sleep(10 * time.Second)
+		stop()
+		s.CutBetween(true, []string{"w1"}, s.Named("g")[1:])
+		if isUsed() {
+			s.Errorf("it used a gateway that its workstation had heard to be revoked")
+		}
+	})
 }
 
 func TestAnAttachThatReachesOnlyARevokedGatewayDoesNotUseIt(t *testing.T) {
