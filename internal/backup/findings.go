@@ -100,12 +100,12 @@ func (a *Archive) record(ctx context.Context, segment int64, name string, old fi
 	if f := flawOf(name, fault); f != "" && !slices.Contains(old[name], f) {
 		return a.put(ctx, a.findingKey(segment, name, f), nil)
 	}
-	if fault != nil {
-		return nil
-	}
 	var failure error
 	for _, f := range slices.Clone(old[name]) {
-		if refuted := f == flawSeen || read && (f != flawUndecryptable || len(a.Keys) > 0); refuted {
+		refuted := fault == nil && (f == flawSeen || read && (f != flawUndecryptable || len(a.Keys) > 0))
+		// That answer is all that a place gives for a sound pack of its class, so the place serves this one as well as any.
+		isServedAgain := f == flawUnserved && errors.Is(fault, place.ErrArchived)
+		if refuted || isServedAgain {
 			old[name] = slices.DeleteFunc(old[name], func(other flaw) bool { return other == f })
 			failure = cmp.Or(failure, a.remove(ctx, a.findingKey(segment, name, f)))
 		}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/backup/place"
 	"causeway/internal/cluster"
 )
 
@@ -130,6 +131,29 @@ func TestAPassingOutageLeavesNoFindingAfterTheNextCommand(t *testing.T) {
 		if next(r, v); len(r.under("findings")) > 0 {
 			t.Errorf("%s has left %v", name, r.under("findings"))
 		}
+	}
+}
+
+func TestAPassingOutageLeavesNoFindingAgainstAnArchivedPack(t *testing.T) {
+	r, v := newRig(t), newVolume("a", 1)
+	for range 3 {
+		r.create(v.write(0, 8))
+	}
+	r.refused(r.refusing(packSuffix).prune(2), "could not be checked")
+	cold := r.with(func(call, key string) error {
+		return map[bool]error{true: place.ErrArchived}[call == "get" && strings.HasSuffix(key, packSuffix)]
+	})
+	cold.must(cold.prune(2))
+	cold.listsAs(Whole, Whole)
+}
+
+func TestAVerificationCountsNoPackThatWasNotServed(t *testing.T) {
+	r, v := newRig(t), newVolume("a", 1)
+	r.create(v.write(0, 8))
+	away := r.refusing(packSuffix)
+	before := away.Done.Load()
+	if away.verified(); away.Done.Load() != before {
+		t.Errorf("it claims to have read %d bytes", away.Done.Load()-before)
 	}
 }
 

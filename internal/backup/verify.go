@@ -203,7 +203,9 @@ func (a *Archive) verifyPacks(ctx context.Context, segment int64, packs []pack) 
 			} else {
 				results[i] = a.withData(ctx, segment, packs[i], memory, func([]byte) error { return nil })
 			}
-			a.Done.Add(packs[i].Size)
+			if flawOf(packs[i].Name, results[i]) != flawUnserved { // or an outage would pass for a verification
+				a.Done.Add(packs[i].Size)
+			}
 			return nil
 		})
 	})

@@ -205,6 +205,11 @@ func bypassCache(file *os.File, data []byte) {
 
 // Get implements Place.
 func (f *Directory) Get(ctx context.Context, key string, into []byte) ([]byte, error) {
+	data, err := f.read(ctx, key, into)
+	return data, f.unlessOutage(key, err)
+}
+
+func (f *Directory) read(ctx context.Context, key string, into []byte) ([]byte, error) {
 	h, err := f.open(false)
 	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return nil, err
@@ -254,6 +259,8 @@ func (f *Directory) List(ctx context.Context, dir string) (map[string]int64, err
 		case errors.Is(err, fs.ErrNotExist): // it has just been renamed or deleted
 		case err != nil && dir == "": // it may be a volume's directory, whose backups would go unmentioned
 			return nil, err
+		case f.isOutage(filepath.Join(dir, name), err): // a size of zero would call the file damaged
+			return nil, f.unlessOutage(filepath.Join(dir, name), err)
 		case err != nil: // one bad inode must not hide the rest, and whoever needs this file will find it unusable
 			sizes[name] = 0
 		case info.Mode&unix.S_IFMT == unix.S_IFDIR:

@@ -111,9 +111,11 @@ func transfers(op frontend.Op, pieces []backup.Piece) (calls []*call) {
 	return calls
 }
 
+var errServerFull = errors.New("a server's disk is full")
+
 var failures = map[frontend.Result]error{
 	frontend.Denied:  errors.New("access was denied"),
-	frontend.NoSpace: errors.New("a server's disk is full"),
+	frontend.NoSpace: errServerFull,
 	frontend.IOError: backup.ErrUnreadable,
 }
 

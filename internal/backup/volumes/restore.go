@@ -82,7 +82,7 @@ func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Ba
 		return Restored{}, err
 	}
 	holes, err := c.fill(ctx, v, from, b, t)
-	if isNew && errors.Is(err, errNoSpace) { // so that the next attempt is placed on the servers that have space then
+	if isNew && errors.Is(err, errNoSpace) { // which frees what it took, and has the next attempt placed on the servers that have space then
 		_, notDeleted := c.admin.DeleteVolume(ctx, v, admin.DeleteOptions{Now: true})
 		if logged(notDeleted) == nil {
 			return Restored{}, err
@@ -269,10 +269,21 @@ func (c *Cluster) fill(ctx context.Context, v admin.Volume, from *backup.Archive
 		return nil, err
 	}
 	defer to.Close()
-	if err := c.checkSpace(ctx, v, from, b, to); err != nil {
+	f, err := c.planFilling(ctx, v, from, b, to)
+	if err != nil {
 		return nil, err
 	}
-	err = from.Restore(ctx, b, to)
+	writing, stop := context.WithCancel(ctx)
+	shortage := make(chan error, 1)
+	go func() {
+		defer stop()
+		shortage <- f.watch(writing)
+	}()
+	err = from.Restore(writing, b, f)
+	stop()
+	if short := <-shortage; short != nil && err != nil {
+		return nil, short
+	}
 	if incomplete, hasHoles := errors.AsType[*backup.Incomplete](err); hasHoles && t.SkipDamaged {
 		return incomplete.Holes, to.Zero(ctx, incomplete.Ranges()) // the volume may have an earlier backup's data there
 	}

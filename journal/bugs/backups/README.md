@@ -9,6 +9,8 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A time-out of a network file system was called damage](a-time-out-of-nfs-was-called-damage.md)
+- [A brief outage marked archived packs as unreadable for good](an-outage-marked-archived-packs-for-good.md)
 - [A sound backup in an archive class was called damaged](archived-backup-was-called-damaged.md)
 - [A bad `WITHIN` turned the watch off](bad-within-turned-the-watch-off.md)
 - [A brief outage left sound backups unprunable for a month](brief-outage-stopped-pruning.md)
@@ -40,6 +42,7 @@
 - [One backup by root shut the timers' user out](root-shut-the-timer-out.md)
 - [A volume that got its name back still restored older data](stand-in-was-taken-for-the-earlier.md)
 - [A prune destroyed the backups that it kept](sweep-believed-an-absence.md)
+- [Two restores filled a server together](two-restores-filled-a-server.md)
 - [An unfinished backup made `restore` take an older one](unfinished-backup-changed-the-latest.md)
 - [`create` claimed that another run had made a backup](unreadable-snapshot-passed-for-another-run.md)
 - [`verify` called a pruned backup damaged](verify-reported-a-pruned-backup.md)
