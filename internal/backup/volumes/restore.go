@@ -284,6 +284,7 @@ func (c *Cluster) fill(ctx context.Context, v admin.Volume, from *backup.Archive
 	if short := <-shortage; short != nil && err != nil {
 		return nil, short
 	}
+	err = cmp.Or(err, ctx.Err())
 	if incomplete, hasHoles := errors.AsType[*backup.Incomplete](err); hasHoles && t.SkipDamaged {
 		return incomplete.Holes, to.Zero(ctx, incomplete.Ranges()) // the volume may have an earlier backup's data there
 	}
