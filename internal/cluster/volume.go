@@ -63,7 +63,18 @@ type Description struct {
 	// Retired, from level 7, has the snapshots' names by which readers of what has gone may return. An empty one stands for any.
 	Retired []string `cbor:",omitempty" json:",omitempty"`
 
+	// Processes, from level 9, has the latest that may have cached a volume of this name through an attach's socket.
+	Processes []SocketProcess `cbor:",omitempty" json:",omitempty"`
+
 	Snapshots Snapshots `cbor:",omitzero" json:",omitzero"`
+}
+
+// SocketProcess is a process as the log lists it. The fields are those of wire.HostProcess and wire.FileCopy.
+type SocketProcess struct {
+	Name, Token, Place, Attach Nonce
+	Number                     uint64
+	Generation                 Generation
+	Volume                     VolumeID
 }
 
 // Clients is what a restore must know of a volume's plain clients and guests, besides its last writer.

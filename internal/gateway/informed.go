@@ -24,8 +24,8 @@ import (
 // That holds whatever the gateway has heard of tenures. Any other read tells, unless its gateway has told that receipt before.
 //
 // Only reverted memory makes an ask matter, since a copy that restarts consults every manager. So a gateway that misses the end of
-// its client's tenure gives no wrong answer unless copies are reverted too. The leader gives it a moment to hear before the next owner
-// writes, and one that has lost the leader informs nobody. docs/guarantees.md has what remains, and journal/design/informed-clients.md the options.
+// its client's tenure gives no wrong answer unless copies are reverted too. And an owner is informed only while its gateway has a lease,
+// which the next owner after a release waits out: see manager/leases.go. journal/design/informed-clients.md has the options.
 
 // tenures has each volume's. Each that the managers send is a new one, even if it is equal: they send one with a
 // restore, a gap, a rollback or an accepted loss. A unit's new record also ends what was known of that unit.
@@ -113,7 +113,7 @@ func (r *rounds) tenureOf(p *piece) *cluster.Tenure {
 		return tenure
 	case tenure.Shared:
 		return nil
-	case tenure.Owner != 0 && io.Writer.Generation == tenure.Owner:
+	case tenure.Owner != 0 && io.Writer.Generation == tenure.Owner && r.routes.member.KnowsOfReleases():
 		return tenure
 	}
 	return nil

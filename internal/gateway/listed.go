@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -23,9 +24,9 @@ func (d direct) ListCache(ctx context.Context, q wire.Register) (wire.Registered
 	return d.Member.Register(ctx, q)
 }
 
-// ListCache has the log list a cache, and returns zero if its client may go on. An attach can meet
+// ListCache has the log list a cache, and returns no refusal if its client may go on. An attach can meet
 // a cluster at level 6, whose log lists none. It then asks again and again, for as long as connected lasts.
-func ListCache(ctx, connected context.Context, lister Lister, q wire.Register) (wire.Refusal, error) {
+func ListCache(ctx, connected context.Context, lister Lister, q wire.Register) (wire.Registered, error) {
 	ctx, cancel := context.WithTimeout(ctx, OpenWait)
 	defer cancel()
 	first, err := lister.ListCache(ctx, q)
@@ -37,7 +38,7 @@ func ListCache(ctx, connected context.Context, lister Lister, q wire.Register) (
 			}
 		}()
 	}
-	return first.Refusal, err
+	return first, err
 }
 
 // listed is a read-only export that the log knows of before its client can read, and until its clean disconnect.
@@ -64,15 +65,15 @@ func (p *pipeline) listReader(ctx context.Context, e frontend.Export, v *wire.Lo
 	name.Describe(&q)
 	connected, stop := context.WithCancel(p.ctx)
 	reader := &listed{e, p, lister, wire.Leave{Volume: v.ID, Name: v.Name, Identity: w.Identity, Token: w.Token, Orderly: true}, stop, q.Lists == wire.ListViewer}
-	refusal, err := ListCache(ctx, connected, lister, q)
+	answer, err := ListCache(ctx, connected, lister, q)
 	if err != nil { // it may be listed all the same
 		reader.Withdraw()
 		return nil, Unsettled(v.Name)
 	}
-	if refusal != 0 {
+	if answer.Refusal != 0 {
 		stop()
 		e.Withdraw()
-		return nil, fmt.Errorf("%w to %s: %w", frontend.ErrDenied, identity, refusal)
+		return nil, fmt.Errorf("%w to %s: %w", frontend.ErrDenied, cmp.Or(answer.MovedFrom, identity), answer.Refusal)
 	}
 	return reader, nil
 }

@@ -28,8 +28,8 @@ func (l *upgradingLog) ListCache(context.Context, wire.Register) (wire.Registere
 func TestACacheThatIsOpenAcrossAnUpgradeIsListedAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := new(upgradingLog)
-		if refusal, err := ListCache(t.Context(), t.Context(), log, wire.Register{}); refusal != 0 || err != nil {
-			t.Fatal(refusal, err)
+		if answer, err := ListCache(t.Context(), t.Context(), log, wire.Register{}); answer.Refusal != 0 || err != nil {
+			t.Fatal(answer.Refusal, err)
 		}
 		time.Sleep(time.Minute)
 		log.finished.Store(true)

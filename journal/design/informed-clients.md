@@ -79,5 +79,28 @@ The table of ways to close it still holds, so this is its third row, for readers
 
 **The cost** was not measured again. Such readers lose what being informed gained them above, which was 30 to 46% more small reads for each core.
 
-**What remains** is the owner itself, whose reads must need no round. If its gateway misses a release and the copies forget the next owner, it reads what it wrote last (`TestAPairIsPutBackBehindAnOwnerThatHasMissedItsRelease`).
+**What remained** was the owner itself, whose reads must need no round. If its gateway misses a release and the copies forget the next owner, it reads what it wrote last (`TestAPairIsPutBackBehindAnOwnerThatHasMissedItsRelease`).
 Every message that it then sees is one that it would see had there been no release, so no rule without a round can tell. That is a limit of this design and not of every design, so it moved from the guarantees to the known issues.
+
+## A release waits out a lease
+
+That argument shows that no *message* can tell the former owner. Time can, so we built the second row of the table after all, and removed the two reasons against it as far as they can be.
+
+| option | what became of it |
+| --- | --- |
+| Fence the former owner's reads at the copies | They are fenced already. The reverted copies forget the fence. |
+| Wait until its gateway has heard | A release is for owners that cannot be reached, so it would never end. |
+| Every first write waits out 2.25 s | Each change of gateway would take that long, in place of about 0.1 s. |
+| **Only the first claim after a release waits, and only for gateways that lack it and may have a lease** | Chosen. |
+
+An owner is informed only while its gateway has a lease of 2.25 s (`member/lease.go`). The leader answers an early claim with "ask again", and renews no lease of a gateway that lacks it (`manager/leases.go`).
+
+**Wrong guesses.** The old rule, "has heard the leader within 2.25 s", looked like a lease. It counted from when an answer was read, so one that had waited in a paused gateway's socket renewed it. It now counts from the report's sending.
+A deposed leader could also renew it, so most managers must name that leader. And the first sketch waited inside the call, which would have held up the same gateway's claims to other volumes.
+
+**Cost.** With every gateway in reach there is none. A gateway that has just fallen silent delays the first write after a release by up to 2.4 s (`TestAFirstWriteAfterAReleaseWaitsOnlyForALease`).
+A new leader does not know which releases were heard. So in its first 2.4 s, while any gateway is away, claims to volumes that were ever released wait for the rest of that time. An owner's reads make rounds while its gateway reaches the leader but not most managers.
+
+**What remains** is a gateway whose monotonic clock and time of day both stand still, together with copies that are all reverted.
+
+The first check of `TestNoClientStaysInformedAcrossARollbackOrARestore` had become empty when readers began to ask always. It now uses a snapshot's reader, which is informed before the event and must ask after it.

@@ -63,6 +63,8 @@ type Registered struct {
 	Listed bool `cbor:",omitempty"`
 	// Moves, from level 9, answers ListProcesses. The process has used another socket, so its token here now stands for that cache too.
 	Moves bool `cbor:",omitempty" json:",omitempty"`
+	// MovedFrom, from level 9, comes with Retaken. It is the address of an earlier reader that this one may be.
+	MovedFrom string `cbor:",omitempty" json:",omitempty"`
 	// OwnerToken is the owner's, if that and this writer are processes of one identity.
 	OwnerToken cluster.Nonce `cbor:",omitempty"`
 	// MayReturn comes with Outdated. It means that this plain writer's client would be let in on a new connection, and rightly so.
@@ -187,6 +189,8 @@ type Owning struct {
 	Fence cluster.Generation `cbor:",omitempty"`
 	// Gone stands for the code NotFound.
 	Gone bool `cbor:",omitempty"`
+	// Early, from level 9, asks for the claim again: some gateway may still take a released client for the owner.
+	Early bool `cbor:",omitempty" json:",omitempty"`
 }
 
 // Leave ends a writer. The answer is an empty struct.

@@ -95,6 +95,9 @@ func (m *Manager) takeReport(now time.Duration, from cluster.Identity, shown clu
 		if report.Joined >= n.Joined { // a process that was replaced says nothing of what its successor has heard
 			m.applied.record(n.ID, report.Applied)
 		}
+		if n.Role == cluster.Gateway {
+			reply.Behind = !m.leases.renew(n.ID, now, &m.applied)
+		}
 		if n.Role == cluster.Server {
 			m.noteGeneration(s, report.Status.Generation)
 			reply.Logged = m.takeFloors(s, n.ID, report.Status.Floors)

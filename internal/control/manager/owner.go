@@ -9,6 +9,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/owners"
 	"causeway/internal/control/placement"
 )
 
@@ -25,6 +26,9 @@ func (l *leader) register(ctx context.Context, from cluster.Identity, q wire.Reg
 		if a.BesideFenced && mayBeHandshake || followsFenced {
 			a.Unfenced = l.unfencedUnits(ctx, q.Volume, a.Fence)
 		}
+	}
+	if err == nil && q.Lists == wire.ListProcesses && q.Process != 0 && result.Registered.Refusal == 0 {
+		l.awaitOwnersSaved(ctx, []cluster.VolumeID{q.Volume}, result.Epoch)
 	}
 	return result.Registered, err
 }
@@ -51,6 +55,11 @@ func (l *leader) own(ctx context.Context, from cluster.Identity, q []wire.Own) (
 	}
 	l.awaitOwnersSaved(ctx, owned, result.Epoch)
 	hearing.Wait()
+	for i, a := range result.Ownings {
+		if a.Refusal == 0 && !a.Gone && l.isEarly(q[i].Volume, result.Epoch) {
+			result.Ownings[i] = wire.Owning{Early: true}
+		}
+	}
 	return result.Ownings, err
 }
 
@@ -101,6 +110,9 @@ func (l *leader) forWriter(ctx context.Context, from cluster.Identity, c *placem
 			code = wire.Busy
 		} else if n, known := caller(s, from); known == wire.OK {
 			code = wire.OK
+			if s.Level() >= 9 {
+				c.ClientRules = owners.NewestRules
+			}
 			for _, w := range writers {
 				w.Gateway, w.Joined = n.ID, min(n.Joined, cmp.Or(w.Joined, n.Joined)) // a process that was replaced speaks only for itself
 			}

@@ -8,8 +8,8 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// awaitTenuresHeard gives the gateways a moment to hear of new owners, before those write. A gateway that has not heard
-// goes on sparing the last owner the guard against reverted servers, and no more than that: see gateway/informed.go.
+// awaitTenuresHeard gives the gateways a moment to hear of new owners, before those write. After a release
+// they must have heard, or lost their leases: see leases.go.
 func (m *Manager) awaitTenuresHeard(ctx context.Context, e cluster.Epoch) {
 	var gateways []cluster.NodeID
 	m.View(func(s *placement.State) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster/wire"
 )
 
@@ -29,6 +30,18 @@ type claim struct {
 // Own asks the leader to make a writer its volume's owner. A write waits for the answer.
 func (m *Member) Own(ctx context.Context, q wire.Own) (wire.Owning, error) {
 	q.Writer.Joined = m.joined.Epoch
+	for {
+		owning, err := m.claim(ctx, q)
+		if !owning.Early {
+			return owning, err
+		}
+		if !wait.Sleep(ctx, urgentRetry) {
+			return wire.Owning{}, ctx.Err()
+		}
+	}
+}
+
+func (m *Member) claim(ctx context.Context, q wire.Own) (wire.Owning, error) {
 	c := &claim{ctx: ctx, own: q, done: make(chan struct{})}
 	if m.claims.add(c) {
 		go m.sendClaims()

@@ -73,6 +73,7 @@ type Member struct {
 	admission   admission
 	// ledAt is when the leader last answered.
 	ledAt atomic.Pointer[time.Time]
+	lease lease
 	// granted is the leader's last wire.Reported.CopyRate.
 	granted atomic.Int64
 	// unsound is as of the last report. See UnsoundShare.

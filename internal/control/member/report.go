@@ -157,6 +157,7 @@ func (m *Member) deliver(ctx context.Context, name string, outbox <-chan *wire.R
 		case <-ctx.Done():
 			return
 		case r := <-outbox:
+			sentAt := time.Now()
 			call, cancel := context.WithTimeout(ctx, wire.ReportEvery)
 			a, err := link.Ask[*wire.Report, wire.Reported](call, m.peer(name), wire.KindReport, r)
 			cancel()
@@ -165,6 +166,7 @@ func (m *Member) deliver(ctx context.Context, name string, outbox <-chan *wire.R
 			}
 			if err == nil {
 				m.admission.noteTaken()
+				m.lease.note(name, &a, sentAt, len(m.View().Managers))
 			}
 			if err == nil && a.Leader == name {
 				m.heardLeader(name)

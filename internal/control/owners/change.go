@@ -20,6 +20,7 @@ type Clients struct {
 	HostProcesses processesByName `cbor:",omitempty" json:",omitempty"`
 	// SnapshotReaders has the oldest first.
 	SnapshotReaders []SnapshotReader `cbor:",omitempty" json:",omitempty"`
+	HashedReaders   []hashedReaders  `cbor:",omitempty" json:",omitempty"`
 	// Unlisted is sorted by name.
 	Unlisted []*Unlisted `cbor:",omitempty"`
 }
@@ -77,6 +78,8 @@ const (
 	NewOwner
 	// WritersEnded is for the attaches of a shared volume. See cluster.Delta.Ended.
 	WritersEnded
+	// NewProcess is for the catalogs. See host_processes.go.
+	NewProcess
 )
 
 // Log takes what a change means for the rest of the cluster.
@@ -87,10 +90,17 @@ type Log interface {
 	Decide(fact.Fact)
 }
 
+// Rules numbers the changes to these rules within a level. A gateway's call names those under which it was proposed.
+type Rules uint8
+
+// NewestRules has the catalogs learn of each process, and forgets no reader of a snapshot.
+const NewestRules Rules = 1
+
 // Entry is the log entry that a Change applies.
 type Entry struct {
 	// Format is the level at which it was written, and ReplayedBy that of the release which first replayed it.
 	Format, ReplayedBy byte
+	Rules              Rules
 	// Wall is the leader's time of day, in Unix nanoseconds. It is only shown to people.
 	Wall int64
 }
@@ -111,6 +121,9 @@ func NewChange(v View, e Entry, lastGeneration *cluster.Generation, log Log) Cha
 
 // before guards a rule that has changed, since what a released entry does never may.
 func (t Change) before(format byte) bool { return t.entry.Format < format }
+
+// amended guards a rule that has changed within level 9.
+func (t Change) amended() bool { return t.entry.Rules >= 1 }
 
 func (t Change) nextGeneration() cluster.Generation {
 	*t.generation++

@@ -88,6 +88,7 @@ func (t Change) forgetClients(v Volume, c *Release, from []string) {
 	if !inUse {
 		delete(t.clients.Hashed, v.Name)
 		t.makeRoomForProcesses(v.Name)
+		t.forgetHashedReaders(v.Name)
 	}
 	connected := t.mayBeConnected(v, c) // none is, before level 7
 	t.EditClientTable(v.Name, func(r ClientTable) ClientTable {

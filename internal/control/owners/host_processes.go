@@ -15,6 +15,10 @@ import (
 // judged it. Its entry moves only if it is let in, so an outdated process stays so everywhere until it exits.
 //
 // An attach sends its file with each handshake. It also does so when the level rises, when it starts and after a restore.
+// But it may have stopped by then. So a volume's description has the processes too, and each new one is saved in its handshake.
+
+// maxDescribed bounds those in a description, which all the volume's servers store.
+const maxDescribed = 256
 
 // hostProcess is a process's token, and the socket that keeps it.
 type hostProcess struct {
@@ -93,8 +97,53 @@ func (t Change) listProcesses(v Volume, q *wire.Register) wire.Refusal {
 	if len(kept) > MaxProcesses {
 		return wire.Crowded
 	}
+	if t.amended() && isNewsForCatalogs(v, t.clients.HostProcesses[v.Name], kept) {
+		t.log.Announce(v.ID, NewProcess)
+	}
 	t.setProcesses(v.Name, kept)
 	return 0
+}
+
+// isNewsForCatalogs reports whether a process has come to a socket. A shared volume's crowd would rewrite every catalog with each handshake.
+func isNewsForCatalogs(v Volume, old, next []hostProcess) bool {
+	if v.Shared && len(next) > maxDescribed {
+		return false
+	}
+	known := map[[2]cluster.Nonce]cluster.VolumeID{}
+	for _, p := range old {
+		known[[2]cluster.Nonce{p.Name, p.Listed.Place}] = p.Volume
+	}
+	return slices.ContainsFunc(next, func(p hostProcess) bool { return known[[2]cluster.Nonce{p.Name, p.Listed.Place}] != p.Volume })
+}
+
+// DescribeProcesses returns the latest that are listed under a name.
+func (s View) DescribeProcesses(name string) (described []cluster.SocketProcess) {
+	all := s.clients.HostProcesses[name]
+	for _, p := range all[max(len(all)-maxDescribed, 0):] {
+		described = append(described, cluster.SocketProcess{
+			Name: p.Name, Token: p.Token, Generation: p.Generation, Volume: p.Volume,
+			Place: p.Listed.Place, Attach: p.Listed.Attach, Number: p.Listed.Number,
+		})
+	}
+	return described
+}
+
+// RecallProcesses adds a description's processes to the backup's. Of two entries for one process, the later token stands.
+func (t Change) RecallProcesses(name string, described []cluster.SocketProcess) {
+	all := slices.Clone(t.clients.HostProcesses[name])
+	for _, d := range described {
+		p := hostProcess{
+			wire.HostProcess{Name: d.Name, Token: d.Token, Generation: d.Generation},
+			wire.FileCopy{Place: d.Place, Attach: d.Attach, Number: d.Number}, d.Volume,
+		}
+		switch at := slices.IndexFunc(all, func(listed hostProcess) bool { return listed.Name == p.Name }); {
+		case at < 0:
+			all = append(all, p)
+		case p.Generation > all[at].Generation:
+			all[at] = p
+		}
+	}
+	t.setProcesses(name, all)
 }
 
 func (t Change) setProcesses(name string, processes []hostProcess) {

@@ -28,7 +28,7 @@ func (t Change) Register(q *wire.Register) (a wire.Registered, err error) {
 	switch {
 	case q.Lists != 0 && t.before(7):
 	case q.Lists != 0:
-		a.Moves = t.listedElsewhere(v, q)
+		a.Moves, a.MovedFrom = t.listedElsewhere(v, q), t.movedReader(v, q)
 		a.Refusal, a.Listed = t.list(v, q), true
 	case o.bars(w.Identity):
 		a.Refusal = wire.Barred

@@ -12,7 +12,7 @@ import (
 //
 // An emulator disconnects cleanly as it saves its guest, so a tag stays listed past that. A reader that cannot take a new tag does not.
 
-// maxSnapshotReaders bounds the cluster's list. At the bound it forgets the oldest that has disconnected cleanly, or else the oldest.
+// maxSnapshotReaders bounds the cluster's list. At the bound one is kept only as a hash: see hashed_readers.go.
 const maxSnapshotReaders = 16_384
 
 // AnySnapshot, in Unlisted.Snapshots, stands for every name.
@@ -57,16 +57,33 @@ func (t Change) listSnapshotReader(v Volume, q *wire.Register) wire.Refusal {
 			return wire.Retaken
 		}
 	}
-	if t.UnlistedOn(v.Name).refusesReader(own.Identity, named) {
+	if t.UnlistedOn(v.Name).refusesReader(own.Identity, named) || t.hashedReadersRefuse(own) || t.movedReader(v, q) != "" {
 		return wire.Retaken
 	}
 	all := t.clients.SnapshotReaders
 	if len(all) >= maxSnapshotReaders {
 		oldest := max(slices.IndexFunc(all, func(e SnapshotReader) bool { return e.DisconnectedCleanly }), 0)
+		if t.amended() {
+			t.hashReader(all[oldest])
+		}
 		all = slices.Delete(all, oldest, oldest+1)
 	}
 	t.clients.SnapshotReaders = append(all, own)
 	return 0
+}
+
+// movedReader returns the address of a reader of another snapshot of the name, which may be this one at a new address.
+func (t Change) movedReader(v Volume, q *wire.Register) (address string) {
+	if q.Lists != wire.ListSnapshotReader || !t.amended() {
+		return ""
+	}
+	export := cluster.SnapshotExport(v.Name, q.Reads.Name)
+	for _, e := range t.clients.SnapshotReaders {
+		if e.Export == export && (e.Volume != v.ID || e.Snapshot != q.Reads.ID) && q.Writer.MayHaveMovedFrom(e.Identity) {
+			return e.Identity
+		}
+	}
+	return ""
 }
 
 // forgetSnapshotReaders reports whether there were any such.
@@ -102,7 +119,7 @@ func (t Change) readmitSnapshotReader(c *Readmit) bool {
 		volume, _, _ := cluster.SplitExport(e.Export)
 		return e.Identity == c.Identity && volume == c.Name
 	})
-	return listed || doubted
+	return t.unhashReader(c) || listed || doubted
 }
 
 // refusesReader reports whether an identity may have been reading another snapshot of a name before the restore.

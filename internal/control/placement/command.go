@@ -34,6 +34,8 @@ type Command struct {
 	Owns     []wire.Own     `cbor:",omitempty"`
 	Own      *wire.Own      `cbor:",omitempty"` // only logs before format 4 have it
 	Leave    *wire.Leave    `cbor:",omitempty"`
+	// ClientRules, from level 9, goes with those.
+	ClientRules owners.Rules `cbor:",omitempty"`
 	// Openings takes no epoch.
 	Openings *Openings `cbor:",omitempty"`
 	// Seen is an epoch that a server has seen, and that the leader has not.

@@ -29,7 +29,7 @@ type changed struct {
 	nodes                       []cluster.NodeID
 	volumes, fences, owners     []cluster.VolumeID
 	units                       []cluster.UnitID
-	// snapshots has the volumes whose snapshots changed.
+	// snapshots has the volumes whose snapshots changed, or that have a new process. Only their catalogs need that news.
 	snapshots []cluster.VolumeID
 	// vacated has the names that volumes gave up.
 	vacated []string
@@ -179,6 +179,7 @@ func (s *State) description(v *volume) cluster.Description {
 	d.FormerNames, d.Retired = v.FormerNames, v.Retired
 	d.LastWriter, d.GuestsOnly = s.LastWriterOf(v.owned())
 	d.Clients, d.Snapshots = s.DescribeClients(v.owned()), cluster.Snapshots(v.Snapshots)
+	d.Processes = s.DescribeProcesses(v.Name)
 	if v.Trash != nil {
 		d.InTrash, d.Trashed, d.TrashedAt = true, v.Trash.Epoch, v.Trash.Wall
 	}

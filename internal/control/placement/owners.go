@@ -54,7 +54,7 @@ func (s *State) runs(w cluster.Writer) bool {
 }
 
 func (t *txn) owners() owners.Change {
-	entry := owners.Entry{Format: t.cmd.format, ReplayedBy: t.cmd.replayedBy, Wall: t.cmd.Stamp.Wall}
+	entry := owners.Entry{Format: t.cmd.format, ReplayedBy: t.cmd.replayedBy, Rules: t.cmd.ClientRules, Wall: t.cmd.Stamp.Wall}
 	return owners.NewChange(t.View, entry, &t.p.Generation, ownersLog{t})
 }
 
@@ -67,6 +67,8 @@ func (l ownersLog) Announce(id cluster.VolumeID, news owners.News) {
 		open.fences = append(open.fences, id)
 	case owners.NewOwner:
 		open.owners = append(open.owners, id)
+	case owners.NewProcess:
+		open.snapshots = append(open.snapshots, id)
 	case owners.WritersEnded:
 		open.volumes = append(open.volumes, id)
 	}

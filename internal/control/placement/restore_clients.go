@@ -31,6 +31,11 @@ func (s *State) vacated() []string {
 			read = append(read, name)
 		}
 	}
+	for _, h := range s.p.HashedReaders {
+		if name, _, _ := cluster.SplitExport(h.Export); !hasVolume(name) {
+			read = append(read, name)
+		}
+	}
 	for _, name := range distinct(read) {
 		names = append(names, s.vacatedExports(name)...)
 	}
@@ -52,6 +57,7 @@ func (r *restoration) doubtClients() {
 	}
 	for _, v := range r.p.Volumes {
 		u := r.lastWriter(v)
+		r.owners().RecallProcesses(v.Name, r.sharing[v.ID].Processes)
 		if v.Trash != nil {
 			continue // if it leaves the trash, nobody is vouched for
 		}

@@ -59,6 +59,11 @@ func (s *State) retiredIDs(name string, bearer *volume) map[string]cluster.Snaps
 			add(wire.NamedSnapshot{Name: snapshot, ID: e.Snapshot})
 		}
 	}
+	for _, h := range s.p.HashedReaders {
+		if snapshot, ofName := strings.CutPrefix(h.Export, prefix); ofName {
+			add(wire.NamedSnapshot{Name: snapshot, ID: h.Snapshot})
+		}
+	}
 	if u := s.UnlistedOn(name); u != nil {
 		for _, was := range u.Snapshots {
 			add(was)

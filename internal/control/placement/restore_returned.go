@@ -167,7 +167,9 @@ func (r *restoration) disown(d wire.Described) {
 	}
 	v.Ownership.Owner, v.LastWriter, v.Dates.Handed = nil, "", r.p.Restored
 	v.Ownership.Barred = distinct(slices.Concat(v.Ownership.Barred, d.Barred))
-	r.sharing[v.ID] = owners.ClientsOfBoth(r.sharing[v.ID].Clients, d.Clients)
+	both := owners.ClientsOfBoth(r.sharing[v.ID].Clients, d.Clients)
+	both.Processes = slices.Concat(r.sharing[v.ID].Processes, d.Processes)
+	r.sharing[v.ID] = both
 }
 
 func (r *restoration) catchUpSize(v *volume, d wire.Described) {

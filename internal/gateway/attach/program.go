@@ -55,6 +55,9 @@ func (a *Attachment) watchExits(ctx context.Context) {
 				p.exited.Store(a.cfg.Exited(p.process))
 			}
 		}
+		for _, q := range a.takeExitedReaders() {
+			a.remote.Go(func() { _ = a.Leave(ctx, q) }) // it then stays listed, as after a lost connection
+		}
 	}
 }
 

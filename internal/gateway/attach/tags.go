@@ -28,7 +28,8 @@ func (a *Attachment) vetTag(ctx context.Context, w *gateway.Writer, name gateway
 	a.program(tagged.Token).addTag(tagged.Identity) // first, or a claim by its other connection would outdate the tag
 	connected, disconnect := context.WithCancel(a.running)
 	client.Session.AfterEnd(disconnect)
-	refusal, err := gateway.ListCache(ctx, connected, a, q)
+	answer, err := gateway.ListCache(ctx, connected, a, q)
+	refusal := answer.Refusal
 	if err == nil && refusal == 0 {
 		return w, nil
 	}

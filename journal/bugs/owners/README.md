@@ -18,6 +18,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A write that was given up landed on a fenced connection's](a-fenced-sibling-was-still-served.md)
 - [An iSCSI session's first write landed after the next login](a-first-write-outlived-the-next-login.md)
 - [A first write and its connection's reader waited for each other](a-first-write-waited-for-its-own-goodbye.md)
+- [A former owner read old data from reverted copies](a-former-owner-read-reverted-copies.md)
 - [A client with no tag, or a system's initiator, could return with its cache](a-goodbye-cleared-a-client-with-one-name.md)
 - [A goodbye cleared a tag that named its mount](a-goodbye-cleared-a-mount.md)
 - [A goodbye failed a write on a slow disk](a-goodbye-failed-a-write-on-a-slow-disk.md)

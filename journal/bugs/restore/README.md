@@ -83,6 +83,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A restore doubted units whose moves had not begun](restore-doubted-a-move-that-had-not-begun.md)
 - [A restore dropped one of two diverged copies in one rack](restore-dropped-a-diverged-copy.md)
 - [A restore forgot an owner from its last moment](restore-forgot-a-new-owner.md)
+- [A restore forgot the processes of a socket whose attach had stopped](restore-forgot-a-sockets-processes.md)
 - [A restore forgot maintenance, paused moves and a lost server's kept files](restore-forgot-maintenance.md)
 - [A restore forgot which managers had been removed](restore-forgot-removed-managers.md)
 - [A restore forgot snapshots' readers](restore-forgot-snapshots-readers.md)

@@ -22,4 +22,14 @@ That was the wrong way round. A third tester (a model) showed that `qemu-img inf
 **Cost.** Two log entries for each connection to a snapshot. A job with a fixed tag needs a new one for each snapshot of a name. While a reader with no tag stays connected, or after it is killed, its machine needs a tag or `readmit` for the next snapshot of that name.
 Over NBD the refused copy ends with an error. Over iSCSI, QEMU was still waiting after 200 s.
 
-**Left.** A reader is not known again if it has no tag, and has said goodbye or has a new address. It then sends the same bytes as a new run of a tool. Nor is it once 16,384 later readers are listed. A restore [needs a rule of its own](../restore/restore-forgot-snapshots-readers.md).
+**Three more cases** were closed later.
+
+| reader | fix | cost |
+| --- | --- | --- |
+| No tag, and a new address | While such a reader of an earlier snapshot is listed, every address is refused, as on a volume. | One killed tool stops other machines' readers with no tag, until `readmit`. |
+| A process on a socket that has said goodbye | `attach` tells the log of the goodbye only once the process has exited. Listing every process for good would have filled the list with tools' runs. | A daemon needs a new tag for each snapshot of a name. |
+| One that 16,384 later readers pushed out | It is kept as a hash. Past 65,536 of one name, that name stands for no other snapshot. A Bloom filter would have refused more and more strangers, and refusing at the bound would have closed a popular snapshot. | 8 bytes a reader, and a record for each snapshot, until an idle release. |
+
+Their tests are in `sim/snapshots/retaken_test.go` and `placement/hashed_readers_test.go`.
+
+**Left.** A reader with no tag that says goodbye over TCP sends the same bytes as the next run of a tool. To refuse it would stop every job that reads `v@nightly`. A restore [needs a rule of its own](../restore/restore-forgot-snapshots-readers.md).

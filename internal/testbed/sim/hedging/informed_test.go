@@ -11,7 +11,6 @@ import (
 	"causeway/internal/control/admin"
 	"causeway/internal/control/owners"
 	"causeway/internal/control/placement"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
@@ -273,7 +272,23 @@ func informedOwner(s *sim.Story) *nbdclient.Client {
 func TestAPairIsPutBackBehindAnOwnerThatHasMissedItsRelease(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
 		gaveEIO := readBehindANewOwner(s, informedOwner(s), func() { s.Command(placement.Command{Release: &owners.Release{Name: "v"}}) })
-		known.Bug(s, known.Always, !gaveEIO, "the former owner got old data")
+		if !gaveEIO {
+			s.Error("the former owner got old data")
+		}
+	})
+}
+
+func TestAFirstWriteAfterAReleaseWaitsOnlyForALease(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		informedOwner(s)
+		release := func() { s.Command(placement.Command{Release: &owners.Release{Name: "v", NoBar: true}}) }
+		release()
+		s.Within(sim.Prompt, "a write that every gateway has heard of", func() { s.Write(s.Connect("w2", "g2"), '2') })
+		s.Must(s.Pause("g2", true))
+		release()
+		s.Within(wire.Lease+time.Second/2, "a write behind a paused gateway", func() { s.Write(s.Connect("w3", "g3"), '3') })
+		release()
+		s.Within(sim.Prompt, "a write once its lease has ended", func() { s.Write(s.Connect("w4", "g3"), '4') })
 	})
 }
 
@@ -363,6 +378,7 @@ func TestAnAttachStaysItsOwnWitnessAcrossAChangeOfGateway(t *testing.T) {
 	}
 }
 
+// Only a snapshot's reader can be informed with no owner, so only its first read shows what the gateway has forgotten.
 func TestNoClientStaysInformedAcrossARollbackOrARestore(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -383,13 +399,15 @@ func TestNoClientStaysInformedAcrossARollbackOrARestore(t *testing.T) {
 				s.Write(c, '2')
 				c.Disconnect(s.Context())
 				time.Sleep(time.Second)
-				reader := openExport(s, s.Dial("w1", "g1"), "v/before")
-				s.Expect(reader, '2')
+				reader := openExport(s, s.Dial("w1", "g1"), "v@first/before")
+				expectInformed(s, reader, '1')
 				reader.Disconnect(s.Context())
 				time.Sleep(time.Second)
 				test.event(s)
-				reader = openExport(s, s.Dial("w1", "g1"), "v/after")
-				expectToAsk(s, reader, test.want)
+				reader = openExport(s, s.Dial("w1", "g1"), "v@first/before")
+				expectToAsk(s, reader, '1')
+				expectInformed(s, reader, '1')
+				s.Expect(openExport(s, s.Dial("w1", "g1"), "v/after"), test.want)
 				s.Release(true)
 				writer := openExport(s, s.Dial("w1", "g1"), "v/writer")
 				s.Write(writer, '3')

@@ -7,6 +7,8 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
@@ -115,6 +117,51 @@ func TestAProcessThatARestoreForgotIsOutdatedOnEverySocket(t *testing.T) {
 		s.CrashAndRestore(backup)
 		time.Sleep(5 * time.Second)
 		expectReadOnly(s, s.Untagged(second))
+	})
+}
+
+func TestAProcessIsOutdatedAfterARestoreThoughItsAttachHasStopped(t *testing.T) {
+	t.Parallel()
+	for name, writesFirst := range map[string]bool{"a write before the restore": true, "a write after it": false} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+				backup := s.BackUpManagers()
+				first, detach := s.Socket(firstAttach)
+				readAndLeave(s, first)
+				detach()
+				if writesFirst {
+					writeAsColleague(s)
+				}
+				s.CrashAndRestore(backup)
+				time.Sleep(5 * time.Second)
+				if !writesFirst {
+					writeAsColleague(s)
+				}
+				second, detach := s.Socket("w3+b@p")
+				defer detach()
+				expectReadOnly(s, s.Untagged(second))
+				fresh, detachFresh := s.Socket("w3+c@q")
+				defer detachFresh()
+				s.Write(s.Untagged(fresh), '2')
+			})
+		})
+	}
+}
+
+// No catalog describes a volume that has been destroyed.
+func TestAProcessOfADestroyedVolumeIsOutdatedAfterARestore(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		backup := s.BackUpManagers()
+		first, detach := s.Socket(firstAttach)
+		readAndLeave(s, first)
+		detach()
+		s.Command(placement.Command{DeleteVolume: "v"})
+		time.Sleep(5 * time.Second)
+		s.CrashAndRestore(backup)
+		s.Create(admin.NewVolume{Name: "v", Size: 4 << 20})
+		second, detach := s.Socket("w3+b@p")
+		defer detach()
+		known.Bug(s, known.Always, !s.Untagged(second).Info().ReadOnly, "it may write to the namesake from its cache")
 	})
 }
 

@@ -3,7 +3,9 @@ package snapshots
 import (
 	"regexp"
 	"testing"
+	"time"
 
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
@@ -27,6 +29,7 @@ func TestAReaderThatReconnectsIsNotGivenAnotherSnapshotOfTheName(t *testing.T) {
 		read("v@nightly/afresh", '1').Close()
 		read("v@nightly/afresh", '1').Disconnect(s.Context())
 		read("v@nightly", '1').Disconnect(s.Context())
+		exitProcesses(s)
 		o.delete("nightly")
 		take('2')
 		read("v@nightly", '2').Close()
@@ -83,6 +86,61 @@ func TestALookAtASnapshotUnlistsNoCopyWithItsTag(t *testing.T) {
 		s.Must(o.create("nightly", 0))
 		_, err = open()
 		s.ExpectRefusal(err, "an earlier snapshot of that name")
+	})
+}
+
+// exitProcesses lets each attach see that the processes on its socket have gone. The next ones have the same names.
+func exitProcesses(s *sim.Story) {
+	s.Exited.Store(true)
+	time.Sleep(time.Second)
+	s.Exited.Store(false)
+}
+
+// readAndRetake ends a reader with no tag, and gives its snapshot's name to another.
+func readAndRetake(s *sim.Story, dial load.Dialer, end func(*nbdclient.Client)) {
+	o := &operator{Story: s}
+	s.Must(o.create("nightly", 0))
+	c, err := s.OpenExport(dial, "v@nightly")
+	s.Must(err)
+	end(c)
+	o.delete("nightly")
+	s.Must(o.create("nightly", 0))
+}
+
+func TestAProcessThatHasDisconnectedIsNotGivenAnotherSnapshotOfTheName(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		dial, detach := s.Socket("w1")
+		defer detach()
+		readAndRetake(s, dial, func(c *nbdclient.Client) { c.Disconnect(s.Context()) })
+		_, err := s.OpenExport(dial, "v@nightly")
+		s.ExpectRefusal(err, "an earlier snapshot of that name")
+		exitProcesses(s)
+		_, err = s.OpenExport(dial, "v@nightly")
+		s.Must(err)
+	})
+}
+
+func TestAReaderAtANewAddressIsNotGivenAnotherSnapshotOfTheName(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		readAndRetake(s, s.Dial("w1", "g1"), func(c *nbdclient.Client) { c.Close() })
+		moved := s.Dial("w2", "g2")
+		_, err := s.OpenExport(moved, "v@nightly")
+		s.ExpectRefusal(err, "an earlier snapshot of that name")
+		_, tagged := s.OpenExport(moved, "v@nightly/job")
+		s.Must(tagged)
+		s.Readmit(refusedIdentity.FindStringSubmatch(err.Error())[1])
+		_, err = s.OpenExport(moved, "v@nightly")
+		s.Must(err)
+	})
+}
+
+// It sends the same bytes as the next night's run of a tool, which must be served.
+func TestAReaderWithNoTagThatHasDisconnectedFromAPortIsKnownAgain(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		dial := s.Dial("w1", "g1")
+		readAndRetake(s, dial, func(c *nbdclient.Client) { c.Disconnect(s.Context()) })
+		_, err := s.OpenExport(dial, "v@nightly")
+		known.Bug(s, known.Always, err == nil, "it is given the later snapshot")
 	})
 }
 
