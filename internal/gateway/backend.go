@@ -112,7 +112,7 @@ func (g *Gateway) turnsAway(who caller, s frontend.Session) error {
 	if g.retired.Load() {
 		return errRetired
 	}
-	if err := g.redirect(who.identity(), s); err != nil {
+	if err := g.redirect(s); err != nil {
 		return err
 	}
 	if g.self().Draining {

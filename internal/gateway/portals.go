@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"hash/fnv"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -73,8 +73,9 @@ func (g *Gateway) elsewhere() []netip.AddrPort {
 	return slices.DeleteFunc(portalsOf(g.member.View(), healthy), leadsHere)
 }
 
-// redirect returns the error that sends a new client to another gateway, or nil. One client always gets the same.
-func (g *Gateway) redirect(identity string, s frontend.Session) error {
+// redirect returns the error that sends a new client to another gateway, or nil. It chooses afresh each time: the view of a gateway
+// that is cut off is old, so that other may be dead, or cut off too and send the client back.
+func (g *Gateway) redirect(s frontend.Session) error {
 	if _, movable := s.(frontend.Movable); !movable {
 		return nil
 	}
@@ -82,9 +83,7 @@ func (g *Gateway) redirect(identity string, s frontend.Session) error {
 	if len(portals) == 0 {
 		return nil
 	}
-	hash := fnv.New32a()
-	_, _ = hash.Write([]byte(identity))
-	return frontend.Redirect{To: portals[hash.Sum32()%uint32(len(portals))]}
+	return frontend.Redirect{To: portals[rand.N(len(portals))]}
 }
 
 // cutOff reports whether the gateway hears no leader, and has lost its direct links to most servers.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -21,6 +22,8 @@ type process struct {
 	// twinned means that it may be connected to another socket too. asked counts the questions that have said so.
 	twinned bool
 	asked   uint64
+	// peekedAt is for PeekAtTwins.
+	peekedAt time.Time
 	// waiting has its writes that wait for the twins, in order. asking is set while a task
 	// sees to those, and rethink makes that task look at them again.
 	waiting []waiter
@@ -37,6 +40,7 @@ func (w *Writer) NoteProcess(s frontend.Session, local frontend.Process, name cl
 	}
 	p := w.processes[local]
 	p.twinned = p.twinned || len(p.sessions) == 0 // until the log has said otherwise
+	p.peekedAt = time.Now()
 	p.sessions[s] = true
 }
 

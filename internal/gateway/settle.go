@@ -27,11 +27,13 @@ func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registere
 	if q.EndsSiblings() && q.Writer.Untagged {
 		return wire.Registered{Refusal: wire.Nameless}, nil
 	}
+	peeks := q.Peeks
+	q.Peeks = false
 	granted, err := g.member.Register(ctx, q)
 	if err != nil {
 		return granted, err
 	}
-	granted, err = g.settleEarlier(ctx, q, granted)
+	granted, err = g.settleEarlier(ctx, q, granted, peeks)
 	if err == nil && q.EndsSiblings() {
 		granted, err = g.reinstate(ctx, q, granted)
 	}
@@ -43,8 +45,8 @@ func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registere
 
 // settleEarlier asks whether each earlier writer of the client is still connected,
 // and fences those that are not. A wrong guess costs that writer a new generation, and no data.
-// It returns the log's last answer, even with an error.
-func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.Registered) (wire.Registered, error) {
+// One that only peeks leaves them to its process's next write. It returns the log's last answer, even with an error.
+func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.Registered, peeks bool) (wire.Registered, error) {
 	settled, twinned := map[cluster.Generation]bool{}, false
 	for {
 		earlier := slices.DeleteFunc(toSettle(q, last), func(w cluster.Writer) bool { return settled[w.Generation] })
@@ -60,8 +62,8 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 		again := false
 		for i, w := range earlier {
 			settled[w.Generation] = true
-			if signs[i].Life == wire.Alive {
-				twinned = twinned || signs[i].Twinned
+			if alive := signs[i].Life == wire.Alive; alive || peeks {
+				twinned = twinned || signs[i].Twinned || !alive
 				continue
 			}
 			again = true

@@ -49,7 +49,7 @@ func (w *Writer) askForWrites(p *process) {
 		switch {
 		case needless:
 		case wanted:
-			_, err = w.askTwins(ctx, p, nil) // after a refusal, the claim refuses the writes
+			_, err = w.askTwins(ctx, p, nil, false) // after a refusal, the claim refuses the writes
 		default:
 			err = context.Canceled
 		}
@@ -92,5 +92,25 @@ func (w *Writer) failWaiting(p *process, hopeless bool, why error) {
 	}
 	for _, next := range ending {
 		next.release(code)
+	}
+}
+
+// peekEvery is how often an idle process's twins are asked whether it has left them. Each question is an entry in the log.
+const peekEvery = 2 * time.Second
+
+// PeekAtTwins finds the processes that have left their other sockets, so that their next writes need no leader. It does not block.
+func (w *Writer) PeekAtTwins() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, p := range w.processes {
+		if !w.writing || !p.twinned || p.asking || len(p.sessions) == 0 || time.Since(p.peekedAt) < peekEvery {
+			continue
+		}
+		p.peekedAt = time.Now()
+		w.tasks.Go(func() {
+			ctx, cancel := context.WithTimeout(w.ctx, peekEvery)
+			defer cancel()
+			_, _ = w.askTwins(ctx, p, nil, true) // its writes then ask for themselves
+		})
 	}
 }

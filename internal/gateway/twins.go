@@ -29,7 +29,7 @@ import (
 
 // SettleTwins ends the handshake of a connection that has joined a shared volume's writer. It withdraws the connection if that fails.
 func (w *Writer) SettleTwins(ctx context.Context, s frontend.Session) (*Writer, error) {
-	refusal, err := w.askTwins(ctx, w.processAt(s), s)
+	refusal, err := w.askTwins(ctx, w.processAt(s), s, false)
 	if err != nil {
 		w.Withdraw(s)
 		return nil, Unsettled(w.volume.Name)
@@ -41,9 +41,10 @@ func (w *Writer) SettleTwins(ctx context.Context, s frontend.Session) (*Writer, 
 }
 
 // askTwins registers again for a process. If it succeeds, no write that the process gave up before can land on a later one.
-func (w *Writer) askTwins(ctx context.Context, p *process, opening frontend.Session) (wire.Refusal, error) {
+// One that peeks may instead leave the process twinned.
+func (w *Writer) askTwins(ctx context.Context, p *process, opening frontend.Session, peeks bool) (wire.Refusal, error) {
 	q := w.request
-	q.Since, q.Fence = w.Identity().Generation, nil
+	q.Since, q.Fence, q.Peeks = w.Identity().Generation, nil, peeks
 	granted, err := w.register(ctx, q, p, opening)
 	if err == nil && granted.Generation != q.Since { // only the claim may take a new one
 		w.NoteFenced(q.Since)

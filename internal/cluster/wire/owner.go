@@ -33,6 +33,8 @@ type Register struct {
 	Processes []cluster.Nonce `cbor:",omitempty" json:",omitempty"`
 	Listing   uint64          `cbor:",omitempty" json:",omitempty"`
 	Process   cluster.Nonce   `cbor:",omitempty" json:",omitempty"`
+	// Peeks, from level 9, asks only whether Process is still Twinned. No write waits, so nobody is fenced for silence. The log never has it.
+	Peeks bool `cbor:",omitempty" json:",omitempty"`
 	// Lists, if set, asks for no generation, and only has a cache remembered. With ListTag the Token is that of the tag's process.
 	Lists Listing `cbor:",omitempty"`
 	// Reads goes with ListSnapshotReader.

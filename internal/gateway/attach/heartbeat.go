@@ -44,6 +44,9 @@ func (a *Attachment) beat(ctx context.Context) {
 			answered = time.Now().Round(0)
 			for _, p := range a.allPrograms() {
 				p.noteEnded(found.Volume.ID, found.Ended)
+				if found.ListsProcesses && found.HearsLeader { // the first shows level 9
+					p.PeekAtTwins()
+				}
 			}
 			a.keepRecorded(ctx, &recorded, from, found.Caller)
 			a.keepListed(ctx, &found)

@@ -8,6 +8,7 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A gateway that had missed a move found no route without the managers](a-gateway-that-missed-a-move.md)
 - [A higher count replaced the proof that a process was put back](a-higher-count-hid-a-snapshot.md)
 - [A lossy rack passed for one behind a queue](a-lossy-rack-passed-for-a-queue.md)
 - [A paused server was not given up in a sparse network](a-paused-server-in-a-sparse-network.md)
@@ -21,6 +22,7 @@
 - [`attach` stayed at a lossy gateway](attach-stayed-at-a-lossy-gateway.md)
 - [A rack that flapped briefly got verdicts on single links](brief-flaps-get-link-verdicts.md)
 - [Changes of route put off a deadline](changes-of-route-put-off-a-deadline.md)
+- [Gateways that were cut off sent initiators to each other](cut-off-gateways-redirected-to-each-other.md)
 - [A server that had just restarted was dropped as lossy](dead-process-counted-as-lossy.md)
 - [A dead rack with an empty server was rebuilt without approval](dead-rack-with-an-empty-server.md)
 - [`status` said that a dead server had just been heard from](dead-server-just-heard-from.md)

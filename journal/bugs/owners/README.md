@@ -32,6 +32,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A look that stayed, or more than eight, cost a silent sharer EIO](a-look-that-stayed-cost-an-error.md)
 - [A volume that took a new name forgot who was outdated](a-new-name-forgot-who-was-outdated.md)
 - [A given-up write undid an acknowledged one, past eight siblings on attach's port](a-ninth-sibling-on-attachs-port-was-never-asked.md)
+- [A process that had left a second socket needed the leader to write](a-process-that-had-left-a-socket-needed-the-leader.md)
 - [A write that a relay held past the fence undid a twin's](a-relay-held-a-write-past-the-fence.md)
 - [Releasing a colleague forgot a sleeping workstation's tag](a-release-forgot-a-sleeping-workstations-tag.md)
 - [`release --no-bar` forgot caches that were connected](a-release-forgot-connected-caches.md)

@@ -97,6 +97,26 @@ func TestAGatewayThatIsCutOffSendsAWaitingSessionAway(t *testing.T) {
 	})
 }
 
+func TestGatewaysThatAreCutOffKeepNoInitiatorBetweenThem(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		withPortals(s, s.Named("g")...)
+		cut := []string{"g1", "g2"}
+		s.CutBetween(true, cut, s.Besides("", cut...))
+		time.Sleep(10 * time.Second)
+		const logins = 40 // so that chance fails this once in 10^11 runs
+		for _, host := range []string{"w1", "w2", "w3", "w4"} {
+			sentOn := false
+			for range logins {
+				c, err := trySession(s, host, "g1", 0)
+				sentOn = sentOn || errors.Is(err, movedTemporarily) && c.Redirect == sim.PortalOf("g3").String()+",1"
+			}
+			if !sentOn {
+				s.Errorf("%s was never sent to the gateway that serves", host)
+			}
+		}
+	})
+}
+
 func TestASessionStaysIfItHasNowhereBetterToGo(t *testing.T) {
 	for name, trouble := range map[string]func(s *sim.Story){
 		"no other has a portal": func(s *sim.Story) { s.Portals.Store(false); s.Restart("g2", "g3"); s.Whole(); drain(s, "g1") },

@@ -71,3 +71,19 @@ func TestServersCarryAFencedGatewaysReportsToTheManagers(t *testing.T) {
 		s.Within(sim.Prompt, "a write", func() { s.Write(c, '2') })
 	})
 }
+
+func TestAGatewayThatMissedAMoveFindsItsUnitWithoutTheManagers(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.Isolate(true, "g1")
+		s.DrainAway(s.A)
+		s.DrainAway(s.B)
+		s.Whole()
+		time.Sleep(10 * time.Second)
+		s.EachManager(s.Kill)
+		s.Isolate(false, "g1")
+		time.Sleep(sim.Recovery)
+		s.Expect(c, '1')
+	})
+}

@@ -39,19 +39,3 @@ func TestStalledWritesHoldUpNoReadOfTheirConnection(t *testing.T) {
 		known.Bug(s, known.Always, !answered.Load(), "the read waits")
 	})
 }
-
-func TestAGatewayThatMissedAMoveFindsItsUnitWithoutTheManagers(t *testing.T) {
-	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		c := s.Connect("w1", "g1")
-		s.Write(c, '1')
-		s.Isolate(true, "g1")
-		s.DrainAway(s.A)
-		s.DrainAway(s.B)
-		s.Whole()
-		time.Sleep(10 * time.Second)
-		s.EachManager(s.Kill)
-		s.Isolate(false, "g1")
-		time.Sleep(sim.Recovery)
-		known.Bug(s, known.Always, s.ByteAt(c, 0) == sim.Failing, "the gateway reaches both copies, and gives EIO")
-	})
-}

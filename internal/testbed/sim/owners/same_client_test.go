@@ -168,7 +168,6 @@ func TestAProcessThatHasLeftASocketWaitsForItNoMore(t *testing.T) {
 	})
 }
 
-// Only a write finds out that it has left, and that asks the log.
 func TestAProcessThatHasLeftASocketWritesWithNoLeader(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		first, second, detach := twoSockets(s, "w2+b@p")
@@ -178,7 +177,34 @@ func TestAProcessThatHasLeftASocketWritesWithNoLeader(t *testing.T) {
 		s.Untagged(second).Disconnect(s.Context())
 		time.Sleep(5 * time.Second)
 		s.EachManager(s.Kill)
+		s.Write(c, '2')
+	})
+}
+
+func TestAProcessOnTwoSocketsWritesWithNoLeader(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		first, second, detach := twoSockets(s, "w2+b@p")
+		defer detach()
+		c := s.Untagged(first)
+		s.Write(c, '1')
+		s.Untagged(second)
+		time.Sleep(5 * time.Second)
+		s.EachManager(s.Kill)
 		known.Bug(s, known.Always, c.Write(sim.BlockOf('2'), 0) != nil, "the connected client's write failed")
+	})
+}
+
+func TestAnIdleProcessKeepsASocketThatWasSilent(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		first, second, detach := twoSockets(s, "w2+b@p")
+		defer detach()
+		s.Write(s.Untagged(first), '1')
+		c := s.Untagged(second)
+		s.CutBetween(true, []string{"w2+b@p"}, s.Named("g"))
+		time.Sleep(8 * time.Second)
+		s.CutBetween(false, []string{"w2+b@p"}, s.Named("g"))
+		time.Sleep(5 * time.Second)
+		s.Write(c, '2')
 	})
 }
 
