@@ -31,6 +31,8 @@ type deputyState struct {
 	mayBeRelieved bool
 	// unfit is set once the deputy can take no more changes.
 	unfit bool
+	// isUseless is set once the dropped copy has shown that it cannot take the log.
+	isUseless bool
 	// shutIn is the last epoch in which it has shut this primary out, and unrelieved is as in its last wire.LogOpened.
 	shutIn, unrelieved cluster.Epoch
 }
@@ -158,7 +160,7 @@ func (p *primary) awaitsEntry() bool {
 func (p *primary) isUnfit(deputy *follower) bool {
 	node := p.Host.Node(deputy.id)
 	dropped := p.Host.Node(p.rec.lastDropped())
-	isUseless := dropped.Diskless && !dropped.Failed // it was declared lost, so no copy could take the log
+	isUseless := deputy.deputy.isUseless || dropped.Diskless && !dropped.Failed // no copy could take the log of one that was declared lost
 	return deputy.deputy.unfit || node.Joined > p.rec.Deputy.Joined || node.Removed || p.rec.Deputy.GivenUp || isUseless
 }
 

@@ -78,6 +78,9 @@ func (p *primary) followReturn(id cluster.NodeID, tailFrom cluster.Head, code wi
 	switch {
 	case code == wire.OK && (isHalfFilled || reply.Trusted && !tailHasMoved):
 		p.chase = chase{needsRefill: true}
+		if f := p.deputy(); f != nil { // writes then have one disk that counts, which takes an approval
+			f.deputy.isUseless = true
+		}
 		return
 	case code == wire.OK || reply.TakesLog:
 		p.chase.note(p.now, reply.Head, p.local.head)

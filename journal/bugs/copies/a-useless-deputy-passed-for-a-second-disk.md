@@ -1,15 +1,19 @@
-# A useless deputy passed for a second disk
+# A deputy passed for a second disk during a refill
 
-**Found by** a design review (a model) in the simulation, and then a tester (a model) on the programs.
+**Found by** the model that built the table of duties, by reading. It left a failing test.
 
-**How it showed.** After `disk-lost` of the absent copy, no copy could ever take the log. Yet no approval was logged, and `degraded_writes_total` stayed 0. Servers also chose deputies whose disks had been declared lost, which the log then refused.
+**How it showed.** A dropped copy returns on an empty disk, and is refilled. Its unit keeps its deputy meanwhile. The loss of the primary's disk would lose every write, yet none has an approval, or counts as on one disk.
 
-**Cause.** Servers were never told of a declaration.
+**Cause.** A primary dismissed a deputy whose log no copy could take only after `node disk-lost`. An empty disk, an old one and an unreadable log make it just as useless.
 
-**Fix.** From level 9 they are, as `Node.Diskless`. A primary dismisses a deputy whose dropped copy was declared lost, and chooses no such server. The declaration itself does not end the term: the primary may have died a moment before, and a wrong declaration would then have ended the last log.
+**Fix.** The primary dismisses its deputy on the answer that makes it decide on a refill, which covers all three. The log is closed, and still repairs blocks.
 
-**Tests.** `TestADeputyIsDismissedOnceNoCopyCouldTakeItsLog` and `TestNoServerThatWasDeclaredLostIsChosenAsADeputy`.
+| option | why not |
+| --- | --- |
+| End the term in the entry in which the server joins on another disk. | The primary may have died just before, and the right disk may yet return. It also misses a copy that is only too old for the log. |
+| Keep the deputy, and only count the writes. | They would still have no approval. |
+| Hold the refill until the dismissal has committed. | That saves only the writes of one commit's time from going uncounted, and delays the second copy while there is no leader. |
 
-**What failed on the way.** The leader knew an unfinished rebuild by units that had not changed since the declaration, and the dismissals change them all. `TestABriefRestartStopsNoRebuildOfALostDisk` caught that, and the node's record now says it.
+**Cost.** One more entry for each such unit. Writes during that refill are no longer logged, so rot on the only copy cannot be repaired from a log.
 
-**What remains.** A copy that returns on an empty disk is refilled beside the deputy, and writes are not counted as on one disk meanwhile. The term is kept, since the right disk may yet be mounted.
+**Test.** `TestWritesCountAsOnOneDiskWhileAnEmptyCopyIsRefilled`, and the transcript `return`.
