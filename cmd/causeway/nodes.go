@@ -121,6 +121,10 @@ func drainProgress(ctx context.Context, c *admin.Client, name string) (progress 
 		if n.Logs > 0 {
 			return fmt.Sprintf("%s is the deputy of %s until each has two current copies: see `causeway status`", name, words.Count(n.Logs, "unit")), false, nil
 		}
+		if n.ClosedLogs > 0 {
+			return fmt.Sprintf("%s was the deputy of %s, and keeps their logs until two copies have those writes: see `causeway status`",
+				name, words.Count(n.ClosedLogs, "unit")), false, nil
+		}
 		kept, err := c.Sources(ctx, name)
 		if err == nil && len(kept) == 0 {
 			return givenUpProgress(n)
@@ -246,7 +250,7 @@ func asOneNode(servers []admin.Node, machine string) admin.Node {
 	}
 	sum := admin.Node{Name: machine}
 	for _, n := range servers {
-		sum.Shards, sum.Logs = sum.Shards+n.Shards, sum.Logs+n.Logs
+		sum.Shards, sum.Logs, sum.ClosedLogs = sum.Shards+n.Shards, sum.Logs+n.Logs, sum.ClosedLogs+n.ClosedLogs
 		sum.Copies, sum.Aside, sum.Unheard = sum.Copies+n.Copies, sum.Aside+n.Aside, sum.Unheard || n.Unheard
 	}
 	return sum
@@ -263,6 +267,10 @@ func diskLoss(n admin.Node, onlyCopies []admin.Risk) string {
 	}
 	if n.Logs > 0 {
 		loss += fmt.Sprintf(". It also gives up its log as the deputy of %s, whose latest writes are then on one disk at most", words.Count(n.Logs, "unit"))
+	}
+	if n.ClosedLogs > 0 {
+		loss += fmt.Sprintf(". It also gives up its log as the former deputy of %s, which may be the only second copy of some writes",
+			words.Count(n.ClosedLogs, "unit"))
 	}
 	if n.Aside > 0 {
 		loss += fmt.Sprintf(". Its disk also has quarantined copies of %s, which may have writes and snapshots that no other copy has", words.Count(n.Aside, "unit"))

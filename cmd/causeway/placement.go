@@ -75,6 +75,9 @@ func unitState(u admin.Unit) string {
 	case u.Degraded:
 		states = append(states, "one copy")
 	}
+	if u.OfferedLog != "" {
+		states = append(states, "a closed log on "+u.OfferedLog)
+	}
 	if u.InheritedCurrent == 1 {
 		states = append(states, "inherited data on one copy")
 	} else if u.InheritedCurrent > 1 {

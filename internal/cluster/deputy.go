@@ -61,7 +61,7 @@ func (s *Settings) DeputyLogSize() int64 { return max(cmp.Or(s.DeputyLog, defaul
 
 func (s *Settings) deputyLog() field {
 	format := func(n int64) string { return humanize.IBytes(uint64(n)) }
-	f := bounded("deputy-log", &s.DeputyLog, 1<<20, 16<<30, "the most that one server logs for other servers' absent copies; "+
+	f := bounded("deputy-log", &s.DeputyLog, 1<<20, 16<<30, "the most that one server logs for other servers' absent copies, besides as much again of closed logs; "+
 		"when off, one of two copies is dropped only after suspect-after, and writes then go to one disk",
 		"a size", quantity.ParseSize, quantity.ParseSize, format)
 	return orOff(-1, &s.DeputyLog, zeroMeans(defaultDeputyLog, &s.DeputyLog, f, format))

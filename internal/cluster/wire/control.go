@@ -154,6 +154,8 @@ type Status struct {
 	Lost []Floor `cbor:",omitempty"`
 	// LogsTaken, from level 9, lists in order the units whose copies here can take no more from their deputies' logs.
 	LogsTaken []cluster.UnitID `cbor:",omitempty"`
+	// From level 9, HasLogs is set while it keeps any deputy's log, live or closed, and LogsCramped while it has little room for more.
+	HasLogs, LogsCramped bool `cbor:",omitempty"`
 	// Generation is the highest that a server's units have known.
 	Generation cluster.Generation `cbor:",omitempty"`
 }

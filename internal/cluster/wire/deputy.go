@@ -97,7 +97,7 @@ type LogNeed uint8
 const (
 	// LogNeeded means that the log may be the last to have some write.
 	LogNeeded LogNeed = iota
-	// LogYields means that one current copy serves, and lacks no block. The log may go if a live one needs its space.
+	// LogYields means that the managers know no such unit. The log may go if a live one needs its space.
 	LogYields
 	// LogNeedless means that two current copies serve, and have every block that the log could give.
 	LogNeedless

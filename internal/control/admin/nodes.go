@@ -67,6 +67,7 @@ func describeNode(e evidence, n *placement.Node) Node {
 		State: cmp.Or(strings.Join(states, ","), stateUp), Reporting: reporting, Draining: n.Draining,
 		Shards: e.State.ShardsOn(n.ID), Copies: load.Copies, Primaries: load.Primaries, Spares: spares, Aside: len(e.State.UnitsWith(n.ID, placement.QuarantinedCopy)), KeptFiles: said.Kept || n.KeptFiles,
 		Logs:        len(e.State.NeededLogs(n.ID)),
+		ClosedLogs:  len(e.State.KeptLogs(n.ID)),
 		Undecided:   e.State.Undecided(n.ID),
 		Connections: max(said.Traffic.Connections, said.Clients) * one(reporting),
 		UseUnknown:  useUnknown(e.Evidence, n),

@@ -33,7 +33,7 @@ func (c *Client) UnreadyPartners(ctx context.Context, servers []string) ([]Unrea
 }
 
 // hasLatestWrites are the duties for which another current copy must stand in. A deputy's log counts for less once it has restarted.
-const hasLatestWrites = placement.CurrentCopy | placement.DeputyLog
+const hasLatestWrites = placement.CurrentCopy | placement.DeputyLog | placement.ClosedLog
 
 func (s *Service) unreadyPartners(ctx context.Context, c Call, d departure) ([]UnreadyPartner, error) {
 	var leaving []cluster.NodeID

@@ -166,11 +166,14 @@ func describeUnits(e evidence, n named, all bool) ([]Unit, error) {
 
 func describeUnit(state *placement.State, u *cluster.Unit) Unit {
 	copies := state.Names(u.Copies())
-	var deputy string
-	if u.HasDeputy() {
+	var deputy, offered string
+	if u.HasDeputy() && u.Deputy.MayBeShort {
+		offered = state.Name(u.Deputy.Server)
+	} else if u.HasDeputy() {
 		deputy = state.Name(u.Deputy.Server)
 	}
-	return Unit{Deputy: deputy, Volume: volumeName(state, u.ID), Index: u.ID.Index(), Epoch: u.Epoch, Copies: copies, Current: u.CurrentCount(),
+	return Unit{Volume: volumeName(state, u.ID), Index: u.ID.Index(), Epoch: u.Epoch, Copies: copies, Current: u.CurrentCount(),
+		Deputy: deputy, OfferedLog: offered,
 		Degraded: !u.AllCurrent(), Lost: u.Lost, MovingTo: state.Name(u.Target), Leaving: state.Name(u.Leaving), Paused: u.Paused,
 		Incomplete: u.Incomplete, Aside: each(u.Quarantined, func(a cluster.QuarantinedCopy) string { return state.Name(a.Server) })}
 }
@@ -196,7 +199,7 @@ func describeDecision(state *placement.State, d *placement.Decision, changes boo
 			u := cluster.Unit{ID: t.Unit, Epoch: d.Epoch, Primary: t.Primary, Secondary: t.Secondary, Further: t.Further, FurtherCurrent: t.FurtherCurrent,
 				Degraded: t.Degraded, Lost: t.Lost, Target: t.Target, Paused: t.Paused}
 			if t.Deputy != 0 {
-				u.Deputy = &cluster.Deputy{Server: t.Deputy}
+				u.Deputy = &cluster.Deputy{Server: t.Deputy, MayBeShort: t.LogOffered}
 			}
 			return Change{describeUnit(state, &u), t.Unit, string(t.Started), string(t.Finished)}
 		})

@@ -47,6 +47,8 @@ type relief struct {
 	deputyAway, copyIsMute bool
 	// awaited means that the copy is a restarted primary, which has itself said that it waits for the log.
 	awaited bool
+	// unoffered means that the log is closed, and that the copy has yet to be told of it.
+	unoffered bool
 }
 
 // withoutReliefs leaves out the units for which accepting a server's copy may give up writes that a log can still supply.
@@ -68,15 +70,17 @@ func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Ris
 				reliefs[u.ID] = relief{copy: accepted.Name, deputy: e.State.Name(u.Deputy.Server), deputyAway: true, awaited: true}
 				continue
 			}
-			if !e.State.LogMayServe(u) || !u.MayLackLog(accepted.ID) {
+			log := e.State.LogToTake(u)
+			if log == nil || !u.MayLackLogged(accepted.ID) {
 				continue
 			}
 			primaryServes := u.LeftWithout(e.State.NotWorking()) == placement.CurrentCopyLeft && !e.Planner.Absent(e.State.Node(u.Primary))
 			if primaryServes && u.QuarantinedOn(accepted.ID) != nil {
 				continue // going back sets the primary's copy aside, with every write
 			}
-			dropped, deputy := e.State.Node(u.Secondary), e.State.Node(u.Deputy.Server)
-			reliefs[u.ID] = relief{dropped.ID, dropped.Name, deputy.Name, e.Planner.Absent(deputy), dropped.Release.Newest < 9, false}
+			dropped, deputy := e.State.Node(u.Secondary), e.State.Node(log.Server)
+			reliefs[u.ID] = relief{by: dropped.ID, copy: dropped.Name, deputy: deputy.Name, deputyAway: e.Planner.Absent(deputy),
+				copyIsMute: dropped.Release.Newest < 9, unoffered: log != u.Deputy}
 			units[u.Secondary] = append(units[u.Secondary], u.ID)
 		}
 	})
@@ -87,7 +91,7 @@ func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Ris
 	rest = slices.DeleteFunc(slices.Clone(risks), func(r Risk) bool {
 		of, asked := reliefs[r.Unit]
 		held, answered := copies[of.by][r.Unit]
-		mayGain := held.TakesLog || asked && (!answered || of.copyIsMute)
+		mayGain := held.TakesLog || of.unoffered || asked && (!answered || of.copyIsMute)
 		if mayGain {
 			refusal = of.refusal(r.Unit, answered || of.awaited)
 		}

@@ -84,11 +84,7 @@ func (s *Service) remove(ctx context.Context, c Call, r removal) (Done, error) {
 		}
 	}
 	result, err := s.commitInTurn(ctx, c, placement.Command{Remove: r.Name}, func() (err error) {
-		s.manager.View(func(state *placement.State) {
-			if state.Level() < 9 { // the log then lets a deputy go
-				err = state.CheckRemoval(r.Name)
-			}
-		})
+		s.manager.View(func(state *placement.State) { err = state.CheckRemoval(r.Name) })
 		return err
 	})
 	return Done{result.Epoch}, err

@@ -37,6 +37,8 @@ type Node struct {
 	Spares int `json:"spares"`
 	// Logs counts the units whose deputy a server is, and whose absent copies may need its log.
 	Logs int `json:"logs,omitempty"`
+	// ClosedLogs counts the units whose deputy it was, and whose logs it keeps until two copies have those writes.
+	ClosedLogs int `json:"closed_logs,omitempty"`
 	// Aside counts the quarantined copies on a server, other than spares.
 	Aside int `json:"aside,omitempty"`
 	// Undecided counts those of them that keep the server from being removed.

@@ -17,6 +17,8 @@ type Unit struct {
 	Lost     bool `json:"lost,omitempty"`
 	// Deputy names the server that logs the writes of a unit with one current copy. With none, those are on one disk.
 	Deputy string `json:"deputy,omitempty"`
+	// OfferedLog names a former deputy whose closed log the stale copy may take, while the only current copy is gone. It logs no writes.
+	OfferedLog string `json:"offered_log,omitempty"`
 	// InheritedCurrent is set if a clone's unit inherits from one with fewer current copies, and too few. It counts those.
 	InheritedCurrent int `json:"inherited_current,omitempty"`
 	// Incomplete is set once a copy that lacked data has been accepted. Aside names the servers whose copies were passed over.

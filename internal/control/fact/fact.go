@@ -80,6 +80,7 @@ const (
 	CopyStale               Kind = "copy-stale"
 	CopyNeedsLog            Kind = "copy-needs-log"
 	RisksLastLog            Kind = "risks-last-log"
+	RisksClosedLog          Kind = "risks-closed-log"
 	RisksLogsCopy           Kind = "risks-logs-copy"
 	RisksEndsLog            Kind = "risks-ends-log"
 	RisksBypassedLog        Kind = "risks-bypassed-log"

@@ -22,7 +22,7 @@ func (l *leader) showLogs(ctx context.Context, from cluster.Identity, logs []wir
 			return nil, err
 		}
 	}
-	l.offerLogs(ctx, from, logs)
+	l.listLogs(ctx, from, logs)
 	questions, fates, err := l.sortLogs(from, logs)
 	ctx, cancel := context.WithTimeout(ctx, weighWait)
 	defer cancel()
@@ -40,23 +40,23 @@ func (l *leader) showLogs(ctx context.Context, from cluster.Identity, logs []wir
 	return fates, err
 }
 
-// offerLogs gives stale copies the logs of the units whose only current copies are gone.
-func (l *leader) offerLogs(ctx context.Context, from cluster.Identity, logs []wire.ClosedLog) {
-	var offer placement.Change
+// listLogs adds to the units' records the closed logs that they miss.
+func (l *leader) listLogs(ctx context.Context, from cluster.Identity, logs []wire.ClosedLog) {
+	var shown []placement.UnitLog
 	l.View(func(s *placement.State) {
 		keeper, code := caller(s, from)
-		if code != wire.OK || s.Restoring() {
+		if code != wire.OK || s.Restoring() || s.Level() < cluster.ClosedLogsLevel {
 			return
 		}
-		offer = placement.Change{From: keeper.ID, Change: wire.Change{Joined: keeper.Joined, Kind: wire.OfferLog}}
-		for _, log := range slices.Backward(logs) { // a unit's newest wins its epoch
-			if u := s.Unit(log.Unit); u != nil && log.End.Head.Epoch >= log.Named && s.MayOfferLog(u, keeper.ID, log.Named) {
-				offer.Claims = append(offer.Claims, wire.Claim{Unit: u.ID, Epoch: u.Epoch, Since: log.Named})
+		for _, log := range logs {
+			if u := s.Unit(log.Unit); u != nil && u.MissesLog(log.Named) {
+				hasNoNews := log.End.Head.Epoch < log.Named // it begins with changes that were ordered before the drop
+				shown = append(shown, placement.UnitLog{Ref: u.Ref(), KeptLog: placement.KeptLog{Server: keeper.ID, Named: log.Named, OnlyRepairs: hasNoNews}})
 			}
 		}
 	})
-	if len(offer.Claims) > 0 {
-		_, _ = l.commit(ctx, admitted{Change: offer}) // the logs are shown again
+	if len(shown) > 0 {
+		_, _ = l.propose(ctx, &placement.Command{Reactions: []placement.Reaction{{LogsShown: shown}}}) // the logs are shown again
 	}
 }
 

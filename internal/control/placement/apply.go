@@ -333,14 +333,16 @@ func (t *txn) edit(u *Unit, change func()) *Touched {
 	change()
 	u.reviewDropped(&was)
 	u.reviewDeputy(&was)
+	t.reviewLogs(u, &was)
 	t.place(u, before)
 	t.open.noteUnsettled(&was.Unit, &u.Unit, before)
 	t.touched = append(t.touched, Touched{Unit: u.ID, Primary: u.Primary, Secondary: u.Secondary, Further: u.Further, FurtherCurrent: u.FurtherCurrent,
 		Degraded: u.Degraded, Lost: u.Lost, Target: u.Target, Leaving: u.Leaving, Paused: u.Paused})
+	touched := &t.touched[len(t.touched)-1]
 	if u.HasDeputy() {
-		t.touched[len(t.touched)-1].Deputy = u.Deputy.Server
+		touched.Deputy, touched.LogOffered = u.Deputy.Server, u.Deputy.MayBeShort
 	}
-	return &t.touched[len(t.touched)-1]
+	return touched
 }
 
 // place stamps a unit that is not in the index, and enters it.

@@ -52,6 +52,8 @@ func (s *State) fault(u *Unit) string {
 	switch {
 	case slices.ContainsFunc(u.Dropped, func(id cluster.NodeID) bool { return s.Node(id) == nil || u.Holds(id) }):
 		return "lets a server delete that is unknown, or has a copy that is wanted"
+	case slices.ContainsFunc(u.Closed, func(l KeptLog) bool { return s.Node(l.Server) == nil }):
+		return "has a closed log on an unknown server"
 	case u.Epoch > s.p.Epoch:
 		return "is from the future"
 	case u.CopyCount() > cluster.MaxCopies || u.FurtherCurrent < 0 || u.FurtherCurrent > len(u.Further) || u.Degraded && u.FurtherCurrent > 0:

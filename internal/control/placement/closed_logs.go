@@ -1,23 +1,166 @@
 package placement
 
-import "causeway/internal/cluster"
+import (
+	"cmp"
+	"slices"
 
-// A closed log has acknowledged writes that the stale copy lacks, and accepting that copy would give them up. So while the only current
-// copy is gone, the record names the log again. That approves nothing: the log gives no relief, and a primary that returns dismisses it.
+	"causeway/internal/cluster"
+)
 
-// MayOfferLog reports whether a unit's stale copy should be given the closed log that a server has kept since some epoch.
+// A closed log has acknowledged writes that only one copy may have. So the unit's record lists it from the entry that ends its
+// deputy's term until two current copies lack no block, and the table of duties has it even while its keeper is away.
+//
+// Accepting the stale copy would give those writes up. So while the only current copy is gone, the record names the keeper as
+// the deputy again. That approves nothing: the log gives no relief, and a primary that returns dismisses it.
+//
+// Only the leader's guards and advice read the list. No entry's outcome depends on it, since a stored state may be from before it was kept.
+
+// keptClosed bounds Unit.Closed. The oldest go first: each relief since has put their writes on another copy.
+const keptClosed = 8
+
+// KeptLog is a log whose deputy's term is over. Its keeper may never have begun it.
+type KeptLog struct {
+	Server cluster.NodeID
+	// Named is the epoch at which the term began.
+	Named cluster.Epoch
+	// OnlyRepairs is set once no stale copy could gain from the log.
+	OnlyRepairs bool `cbor:",omitempty" json:",omitempty"`
+}
+
+// UnitLog is one unit's KeptLog.
+type UnitLog struct {
+	Ref
+	KeptLog
+}
+
+func (l KeptLog) duty() Duty {
+	if l.OnlyRepairs {
+		return RepairLog
+	}
+	return ClosedLog
+}
+
+// ListsLog reports whether the record has the log of a term, live or closed.
+func (u *Unit) ListsLog(named cluster.Epoch) bool {
+	return u.HasDeputy() && u.Deputy.Named == named || slices.ContainsFunc(u.Closed, func(l KeptLog) bool { return l.Named == named })
+}
+
+// listLog keeps the list in the order of the terms. Like unlistLog and settleLogs, it runs while the unit is out of the index.
+func (u *Unit) listLog(log KeptLog) {
+	u.unlistLog(log.Named)
+	u.Closed = append(u.Closed, log)
+	slices.SortFunc(u.Closed, func(a, b KeptLog) int { return cmp.Compare(a.Named, b.Named) })
+	u.Closed = u.Closed[max(0, len(u.Closed)-keptClosed):]
+}
+
+func (u *Unit) unlistLog(named cluster.Epoch) {
+	if u.Closed = slices.DeleteFunc(slices.Clone(u.Closed), func(l KeptLog) bool { return l.Named == named }); len(u.Closed) == 0 {
+		u.Closed = nil
+	}
+}
+
+// settleLogs notes that the copy which lacked the logs' writes has been made current.
+func (u *Unit) settleLogs() {
+	u.Closed = slices.Clone(u.Closed)
+	for i := range u.Closed {
+		u.Closed[i].OnlyRepairs = true
+	}
+}
+
+// reviewLogs ends every edit. A term that ends in a second current copy is left to freeLogs.
+func (t *txn) reviewLogs(u, before *Unit) {
+	if t.before(9) {
+		return
+	}
+	if d := before.Deputy; d != nil && u.Degraded && !u.ListsLog(d.Named) {
+		u.listLog(KeptLog{Server: d.Server, Named: d.Named})
+	}
+	if u.Primary == before.Secondary || u.Accepted != before.Accepted {
+		u.settleLogs()
+	}
+}
+
+// freeLogs runs inside the edit that makes a second copy current. If that lacks blocks, a log may be the last to have them.
+func (t *txn) freeLogs(u *Unit, lacks bool) {
+	if !lacks || t.before(9) {
+		u.Closed = nil
+		return
+	}
+	if u.HasDeputy() {
+		u.listLog(KeptLog{Server: u.Deputy.Server, Named: u.Deputy.Named})
+	}
+	u.settleLogs()
+}
+
+// correctLogs takes the keepers' word on their logs. No server is sent the list, so this takes no epoch.
+func (t *txn) correctLogs(shown, gone []UnitLog) {
+	each := func(logs []UnitLog, correct func(*Unit, KeptLog)) {
+		for _, log := range logs {
+			if u := t.at(log.Ref); u != nil && t.Node(log.Server) != nil {
+				t.index.count(u, -1)
+				correct(u, log.KeptLog)
+				t.index.count(u, 1)
+			}
+		}
+	}
+	each(shown, (*Unit).listLog)
+	each(gone, func(u *Unit, log KeptLog) { u.unlistLog(log.Named) })
+}
+
+// MissesLog reports whether a unit on one copy should list a log that its keeper shows. A restore or an upgrade leaves such logs.
+func (u *Unit) MissesLog(named cluster.Epoch) bool {
+	isTooOld := len(u.Closed) == keptClosed && named < u.Closed[0].Named
+	return u.Degraded && u.Born < named && named < u.Epoch && !u.ListsLog(named) && !isTooOld
+}
+
+// primaryIsGone reports whether the log knows that a unit's only current copy cannot serve, or may lack what a closed log has.
+func (s *State) primaryIsGone(u *Unit) bool {
+	return u.Degraded && (s.Node(u.Primary).Down || u.MayLackLogged(u.Primary))
+}
+
+// isNewestLog reports whether no later log, and no accepted loss, has outdated the log of a term.
+func (u *Unit) isNewestLog(named cluster.Epoch) bool {
+	return named > max(u.Born, u.Accepted) && (!u.HasDeputy() || u.Deputy.MayBeShort && u.Deputy.Named < named)
+}
+
+// AwaitedLog returns the closed log that a unit's stale copy must be offered before a loss is accepted, as an offer would name it.
+// It is nil if there is none.
+func (s *State) AwaitedLog(u *Unit) *cluster.Deputy {
+	if len(u.Closed) == 0 || !s.primaryIsGone(u) || u.QuarantinedOn(u.Secondary) != nil {
+		return nil
+	}
+	givenUp := s.GivenUp()
+	for _, log := range slices.Backward(u.Closed) {
+		isOwn := log.Server == u.Primary || log.Server == u.Secondary
+		if !log.OnlyRepairs && u.isNewestLog(log.Named) && !isOwn && !givenUp(log.Server) && !givenUp(u.Secondary) {
+			return &cluster.Deputy{Server: log.Server, Named: log.Named, MayBeShort: true}
+		}
+	}
+	return nil
+}
+
+// MayOfferLog reports whether a unit's stale copy can now be given the closed log that a server has kept since some epoch.
 func (s *State) MayOfferLog(u *Unit, keeper cluster.NodeID, named cluster.Epoch) bool {
-	isNewest := !u.HasDeputy() || u.Deputy.MayBeShort && u.Deputy.Named < named
-	if !u.Degraded || !isNewest || named <= max(u.Born, u.Accepted) || named >= u.Epoch || s.Level() < cluster.ClosedLogsLevel {
+	if !s.primaryIsGone(u) || !u.isNewestLog(named) || named >= u.Epoch || s.Level() < cluster.ClosedLogsLevel {
 		return false
 	}
-	primaryIsGone := u.Lost || s.Node(u.Primary).Down
 	copyIsThere := !s.NotWorking()(u.Secondary) && u.QuarantinedOn(u.Secondary) == nil
-	return primaryIsGone && copyIsThere && keeper != u.Primary && keeper != u.Secondary && !s.NotWorking()(keeper)
+	return copyIsThere && keeper != u.Primary && keeper != u.Secondary && !s.NotWorking()(keeper)
 }
 
 func (t *txn) offerLog(u *Unit, keeper cluster.NodeID, named cluster.Epoch) {
 	if !t.before(9) && t.MayOfferLog(u, keeper, named) {
-		t.edit(u, func() { u.Deputy = &cluster.Deputy{Server: keeper, Named: named, MayBeShort: true} })
+		t.edit(u, func() {
+			u.Deputy = &cluster.Deputy{Server: keeper, Named: named, MayBeShort: true}
+			u.unlistLog(named)
+		})
 	}
+}
+
+// KeptLogs returns the units whose closed logs a server keeps, unless an operator has given that server up.
+func (s *State) KeptLogs(server cluster.NodeID) []*Unit {
+	if s.GivenUp()(server) {
+		return nil
+	}
+	return s.UnitsWith(server, AnyClosedLog)
 }

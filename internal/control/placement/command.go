@@ -238,6 +238,9 @@ type Reaction struct {
 	KeptFiles []Switch `cbor:",omitempty"`
 	// Bare names the servers whose Node.GivenUp ends.
 	Bare []string `cbor:",omitempty"`
+	// From level 9, LogsShown and LogsGone correct the units' lists of closed logs, and LogsCramped replaces those servers' Node.LogsCramped.
+	LogsShown, LogsGone []UnitLog `cbor:",omitempty" json:",omitempty"`
+	LogsCramped         []Switch  `cbor:",omitempty" json:",omitempty"`
 	// Balanced ends a rebalance.
 	Balanced bool `cbor:",omitempty"`
 

@@ -110,6 +110,8 @@ type Touched struct {
 	Target, Leaving    cluster.NodeID   `cbor:",omitempty"`
 	Paused             bool             `cbor:",omitempty"`
 	Deputy             cluster.NodeID   `cbor:",omitempty" json:",omitempty"`
+	// LogOffered is that deputy's MayBeShort.
+	LogOffered bool `cbor:",omitempty" json:",omitempty"`
 	// Started is set if a move started here, and Finished if one finished.
 	Started, Finished MoveCause `cbor:",omitempty"`
 }

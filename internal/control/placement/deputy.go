@@ -112,11 +112,10 @@ func (u *Unit) reviewDeputy(before *Unit) {
 	}
 }
 
-// MayLackLog reports whether accepting a server's copy would end a deputy's term, and may leave out writes that its log has.
+// MayLackLogged reports whether accepting a server's copy may leave out writes that a log has.
 // A primary has them all, unless its disk is known to be old. A floor from another history does not show that.
-func (u *Unit) MayLackLog(server cluster.NodeID) bool {
-	hasAll := server == u.Primary && !u.Lost && (!u.Lacking || u.Outrun() != 0 || u.Forked())
-	return u.HasDeputy() && !hasAll
+func (u *Unit) MayLackLogged(server cluster.NodeID) bool {
+	return server != u.Primary || u.Lost || u.Lacking && u.Outrun() == 0 && !u.Forked()
 }
 
 // MoveAwaitsDeputy reports whether the unit's move may not end yet. Its target would become the only current copy (lastcopy.go).

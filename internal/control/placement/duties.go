@@ -32,6 +32,9 @@ const (
 	DroppedCopy
 	// DeputyLog has the writes that the unit's Secondary lacks (deputy.go).
 	DeputyLog
+	// ClosedLog has some of those writes, from a term that is over. RepairLog may have blocks that the copies cannot read (closed_logs.go).
+	ClosedLog
+	RepairLog
 	// KeptShard is one of a set's shards, and ShardTarget is building one.
 	KeptShard
 	ShardTarget
@@ -44,7 +47,9 @@ const (
 	// SetAside are the copies that nothing overwrites.
 	SetAside = QuarantinedCopy | SpareCopy
 	// MayHaveLastWrites are the duties whose disks can be the last with a unit's latest writes.
-	MayHaveLastWrites = Holding | SetAside | DeputyLog
+	MayHaveLastWrites = Holding | SetAside | DeputyLog | ClosedLog
+	// AnyClosedLog are the duties of a former deputy.
+	AnyClosedLog = ClosedLog | RepairLog
 	// AnyShard are the duties for an archive.
 	AnyShard = KeptShard | ShardTarget
 )
@@ -94,6 +99,9 @@ func (u *Unit) Duties() iter.Seq2[cluster.NodeID, Duty] {
 		if u.HasDeputy() {
 			add(u.Deputy.Server, DeputyLog)
 		}
+		for _, log := range u.Closed {
+			add(log.Server, log.duty())
+		}
 	}
 }
 
@@ -131,7 +139,7 @@ func (s *State) UnitsWith(server cluster.NodeID, duties Duty) []*Unit {
 	for _, part := range []struct {
 		duties Duty
 		units  unitSet
-	}{{Holding, x.held}, {SetAside | SourceCopy, x.retained}, {DroppedCopy, x.dropped}, {DeputyLog, x.deputyFor}} {
+	}{{Holding, x.held}, {SetAside | SourceCopy, x.retained}, {DroppedCopy, x.dropped}, {DeputyLog, x.deputyFor}, {AnyClosedLog, x.keeperFor}} {
 		switch wanted := duties & part.duties; wanted {
 		case 0:
 		case part.duties:

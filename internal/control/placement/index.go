@@ -45,6 +45,8 @@ type serverIndex struct {
 	dropped unitSet
 	// deputyFor has the units whose Deputy it is.
 	deputyFor unitSet
+	// keeperFor has the units whose Closed names it.
+	keeperFor unitSet
 	// partners counts the units shared with each other server. No count is zero.
 	partners map[cluster.NodeID]int
 }
@@ -65,7 +67,7 @@ func (x *index) lastAccepted() (last cluster.Epoch) {
 
 func (x *index) addNode() {
 	x.servers = append(x.servers, serverIndex{held: unitSet{}, retained: unitSet{}, dropped: unitSet{}, deputyFor: unitSet{},
-		partners: map[cluster.NodeID]int{}})
+		keeperFor: unitSet{}, partners: map[cluster.NodeID]int{}})
 }
 
 // count enters a unit (by = 1) or withdraws it (by = -1). A unit is withdrawn
@@ -107,6 +109,9 @@ func (x *index) count(u *Unit, by int) {
 	}
 	if u.HasDeputy() {
 		x.servers[u.Deputy.Server].deputyFor.count(u, by)
+	}
+	for _, log := range u.Closed {
+		x.servers[log.Server].keeperFor.count(u, by)
 	}
 	x.servers[u.Primary].Primaries += by
 	x.servers[u.Primary].Surplus += by * u.CopyCount()

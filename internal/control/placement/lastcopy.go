@@ -38,6 +38,7 @@ func (t *txn) replaceLeaving(u *Unit, lacks bool) {
 // lacks blocks that the primary could not read, a spare may be the last to have them.
 func (t *txn) freeSpares(u *Unit, lacks bool) {
 	u.noteLacks(lacks)
+	t.freeLogs(u, lacks)
 	var rest []cluster.QuarantinedCopy
 	for _, a := range u.Quarantined {
 		if !a.Spare {

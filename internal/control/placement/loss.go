@@ -86,6 +86,8 @@ func (s *State) lossWithout(u *Unit, server cluster.NodeID, copies Copies) fact.
 		loss.Kind, loss.Other = fact.RisksLastLog, s.Name(u.Primary)
 	case server == u.Secondary && logMayServe:
 		loss.Kind, loss.Other = fact.RisksLogsCopy, s.Name(u.Deputy.Server)
+	case !u.DutyOf(server).Has(MayHaveLastWrites &^ ClosedLog):
+		loss.Kind, loss.Other = fact.RisksClosedLog, s.Name(u.Primary)
 	default:
 		loss.Kind, loss.Other = fact.RisksLastAtHand, s.Name(u.Other(server))
 	}
@@ -152,7 +154,7 @@ func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 		default:
 			loss.Kind = fact.RisksEverything
 		}
-		if u.MayLackLog(server) && format >= 9 {
+		if u.HasDeputy() && u.MayLackLogged(server) && format >= 9 {
 			loss = fact.Fact{Kind: fact.RisksEndsLog, Name: s.Name(server), Other: s.Name(u.Deputy.Server), Cause: new(loss)}
 		}
 		if asked && !h.Empty && s.needsFormerParent(u, server, h) && !s.isReadable(s.Volume(id.Volume()).Flattened.From) {
@@ -306,8 +308,8 @@ func (t *txn) declareDiskLost(name string) error {
 	for _, r := range t.OnlyCopies(n.ID, nil) {
 		if u := t.Unit(r.Unit); u.onlyOn(n.ID) {
 			only++
-		} else if t.before(4) || t.before(9) && !u.DutyOf(n.ID).Has(Holding|SetAside) {
-			continue // its dry run did not list this one
+		} else if duty := u.DutyOf(n.ID); t.before(4) || !duty.Has(Holding|SetAside) && (t.before(9) || !duty.Has(DeputyLog)) {
+			continue // its dry run did not list this one, or only the leader checks it
 		}
 		if t.cmd.Confirmed != nil && !confirmed[r.Ref] {
 			return errChanged(r.Unit)

@@ -44,6 +44,8 @@ func (t *txn) react(r *Reaction) {
 	}
 	t.decide(d)
 	t.noteKeptFiles(r.KeptFiles)
+	t.correctLogs(r.LogsShown, r.LogsGone)
+	t.noteCrampedLogs(r.LogsCramped)
 }
 
 // swap is safe because any current copy may order the writes.

@@ -50,6 +50,8 @@ type Node struct {
 	Unheard, Contests bool `cbor:",omitempty"`
 	// KeptFiles is what the server last reported of its kept-* files, for the leaders that never hear from it.
 	KeptFiles bool `cbor:",omitempty"`
+	// LogsCramped, from level 9, is what it last reported of the room for its logs as a deputy.
+	LogsCramped bool `cbor:",omitempty" json:",omitempty"`
 	// GivenUp is set from a GiveUp until the server has reported a bare disk (sources.go).
 	GivenUp bool `cbor:",omitempty"`
 	// Absence is explained in absence.go.
@@ -78,6 +80,8 @@ type Unit struct {
 	StandIns []cluster.NodeID `cbor:",omitempty"`
 	// SparedRollback is the epoch of a rollback that the unit's record leaves out, since a copy that had missed it was brought back.
 	SparedRollback cluster.Epoch `cbor:",omitempty" json:",omitempty"`
+	// Closed, from level 9, lists its former deputies' logs, oldest first (closed_logs.go).
+	Closed []KeptLog `cbor:",omitempty" json:",omitempty"`
 	// promised is derived from the volume's size.
 	promised int64
 }

@@ -9,13 +9,21 @@ import (
 	"causeway/internal/control/fact"
 )
 
-// CheckRemoval says which duty keeps a node in the cluster, if any does. The log knows of a deputy's only from level 9.
+// CheckRemoval says which duty keeps a node in the cluster, if any does. The log knows of a deputy's only from level 9, and of no closed log.
 func (s *State) CheckRemoval(name string) error {
 	n, err := s.node(name)
+	if err == nil {
+		err = s.checkDuties(n, Format)
+	}
 	if err != nil {
 		return err
 	}
-	return s.checkDuties(n, Format)
+	if kept := s.KeptLogs(n.ID); len(kept) > 0 {
+		return fmt.Errorf("%s was the deputy of %s, and its log may have the only second copy of some writes: "+
+			"run `causeway node drain %[1]s`, which waits until two copies have them; if its disk is gone, run `causeway node disk-lost %[1]s`",
+			n.Name, words.Count(len(kept), "unit"))
+	}
+	return nil
 }
 
 // checkDuties goes by the rules of a format. A move's target is no obstacle, since its move can end.

@@ -18,6 +18,9 @@ func (s *State) upkeep() *cluster.Upkeep {
 		if n.KeptFiles {
 			u.WithKeptFiles = append(u.WithKeptFiles, n.Name)
 		}
+		if n.LogsCramped {
+			u.WithCrampedLogs = append(u.WithCrampedLogs, n.Name)
+		}
 	}
 	return u
 }
@@ -34,6 +37,17 @@ func (t *txn) noteKeptFiles(reports []Switch) {
 		}
 		n.KeptFiles = kept.On
 		if !t.before(7) {
+			t.touchUpkeep()
+		}
+	}
+	t.close()
+}
+
+// noteCrampedLogs takes the servers' word on the room for their logs, and tells those that choose deputies.
+func (t *txn) noteCrampedLogs(reports []Switch) {
+	for _, cramped := range reports {
+		if n := t.named[cramped.Name]; n != nil && n.LogsCramped != cramped.On {
+			n.LogsCramped = cramped.On
 			t.touchUpkeep()
 		}
 	}

@@ -162,6 +162,7 @@ func (b *Planner) Step(now time.Duration) *placement.Command {
 	if len(reactions) == 0 {
 		reactions = slices.Concat(b.settle(standing), b.lift(standing), b.readmitNeeded(standing))
 	}
+	var offers []placement.Change
 	rested := now-b.planned >= time.Duration(b.state.Counts().Behind/behindPerTick)*Tick
 	if len(reactions) == 0 && rested && (now-b.planned >= replanEvery || b.plannedEpoch != b.state.Epoch()) {
 		b.planned, b.plannedEpoch = now, b.state.Epoch()
@@ -169,13 +170,16 @@ func (b *Planner) Step(now time.Duration) *placement.Command {
 		if reactions = b.swaps(); len(reactions) == 0 {
 			reactions = b.moves()
 		}
+		var ofLogs []placement.Reaction
+		ofLogs, offers = b.tendLogs()
+		reactions = append(reactions, ofLogs...)
 	}
 	reactions = append(reactions, b.tellStalls()...)
 	reactions = append(reactions, b.tellKeptFiles()...)
-	if len(reactions) == 0 && !b.state.WantsStamp(b.stamp(now)) {
+	if len(reactions)+len(offers) == 0 && !b.state.WantsStamp(b.stamp(now)) {
 		return nil
 	}
-	return &placement.Command{Reactions: reactions}
+	return &placement.Command{Reactions: reactions, Changes: offers}
 }
 
 // Sweeps returns the links that the last Step wants probed: send each key a wire.Sweep of its value.

@@ -21,25 +21,30 @@ type reliefAdvice struct {
 
 // add reports false, and adds nothing, unless the unit's log may serve. trouble says why the primary does not, and remedy what would mend that.
 func (a reliefAdvice) add(u *placement.Unit, trouble, remedy string) bool {
-	if !a.state.LogMayServe(u) {
+	log := a.state.LogToTake(u)
+	if log == nil {
 		return false
 	}
-	primary, dropped, deputy := a.state.Node(u.Primary), a.state.Node(u.Secondary), a.state.Node(u.Deputy.Server)
+	primary, dropped, deputy := a.state.Node(u.Primary), a.state.Node(u.Secondary), a.state.Node(log.Server)
 	add := func(w Wait, advice string) {
 		w.Server, w.Relief = dropped.ID, true
 		a.groups.add(u, w, "%[4]s. "+advice, primary.Name, dropped.Name, deputy.Name, trouble, remedy)
 	}
 	_, tookAll := slices.BinarySearch(a.said(dropped).LogsTaken, u.ID)
 	isReadOnly := deputy.Failed && a.said(deputy).DiskFailed // its log may still be read, and counts as if it had restarted
-	switch hasRestarted := deputy.Joined != u.Deputy.Joined || isReadOnly; {
+	logged := "Its deputy %[3]s has logged the writes that %[2]s lacks"
+	if log.MayBeShort {
+		logged = "Its former deputy %[3]s may have logged writes that %[2]s lacks"
+	}
+	switch hasRestarted := deputy.Joined != log.Joined || isReadOnly; {
 	case !a.atHand(dropped.ID):
-		add(Wait{For: dropped.ID}, "Its deputy %[3]s has logged the writes that %[2]s lacks: %[5]s, or bring back %[2]s and keep %[3]s running.")
+		add(Wait{For: dropped.ID}, logged+": %[5]s, or bring back %[2]s and keep %[3]s running.")
 	case !a.inTouch(deputy, dropped.ID) && !isReadOnly:
-		add(Wait{For: deputy.ID}, "Its deputy %[3]s has logged the writes that %[2]s lacks, and is out of reach: %[5]s, or bring back %[3]s. "+
+		add(Wait{For: deputy.ID}, logged+", and is out of reach: %[5]s, or bring back %[3]s. "+
 			"Only if %[3]s's disk is gone for good, `causeway node disk-lost %[3]s` gives those writes up.")
-	case u.Deputy.MayBeShort || u.LostInRestore():
+	case log.MayBeShort || u.LostInRestore():
 		return false // such a log gives no relief, and `accept-loss` waits for the copy to take it
-	case hasRestarted && !u.Deputy.PrimaryGivenUp:
+	case hasRestarted && !log.PrimaryGivenUp:
 		add(Wait{For: primary.ID, Absent: a.Absent(primary), GiveUp: true}, "Its deputy %[3]s has restarted, or its disk has stopped: %[5]s, "+
 			"or run `causeway node disk-lost %[1]s`, and %[2]s takes the writes that it lacks from the deputy's log.")
 	case tookAll:

@@ -42,6 +42,7 @@ var sentences = map[fact.Kind]string{
 	fact.CopyStale:               "{{.Name}}'s lacks what was written since it fell behind",
 	fact.CopyNeedsLog:            "nothing is lost if {{.Name}} can take the writes that it lacks from the log of the deputy {{.Other}}",
 	fact.RisksLastLog:            "{{.Name}} is its deputy, and {{.Other}} is down, or its disk has failed or lacks writes, so {{.Name}}'s log may be the last with the latest writes.",
+	fact.RisksClosedLog:          "{{.Name}} was its deputy, and {{.Other}} is down, or its disk has failed or lacks writes, so {{.Name}}'s log may be the last with some writes.",
 	fact.RisksLogsCopy:           "No current copy works, and only {{.Name}}'s can take the latest writes from the log of the deputy {{.Other}}.",
 	fact.RisksEndsLog:            "{{word .Cause}} Only what {{.Name}} has taken from the log of the deputy {{.Other}} is kept.",
 	fact.RisksBypassedLog:        "No acknowledged write is lost unless a disk was reverted to an earlier state, or a machine was cloned; then the writes that {{.Name}}'s disk lacks are lost.",

@@ -21,7 +21,7 @@ const segmentSize = 4 << 20
 type Config struct {
 	FS  disk.FS
 	Log *slog.Logger
-	// Room returns the most that the files may take, and whether the disk has space for some more bytes.
+	// Room returns the most that live logs may take, and whether the disk has space for some more bytes.
 	Room func(more int64) (limit int64, onDisk bool)
 	// Resized is told of each change in what the files take.
 	Resized func(bytes int64)
@@ -46,6 +46,8 @@ type Files struct {
 	nextNumber uint64
 	// bytes is what the files take, and reclaimable what the removals and packing that are due will free.
 	bytes, reclaimable int64
+	// closedBytes counts the entries of the logs that take no more.
+	closedBytes int64
 	// sparse has the files to be packed. yielding has the logs that give way to others, oldest first.
 	sparse   []*segment
 	yielding list.List

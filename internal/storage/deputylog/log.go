@@ -13,6 +13,8 @@ type Log struct {
 	// places has the beginning, and then each change. The heads of those count up by one, to end.
 	places []place
 	end    wire.Receipt
+	// bytes is the sum of their sizes.
+	bytes int64
 	// So many of them are durable, up to durableEnd.
 	durable    int
 	durableEnd wire.Receipt
@@ -39,6 +41,9 @@ func (l *Log) add(p place, mark wire.Receipt) {
 		p.segment.logs = append(p.segment.logs, l)
 	}
 	p.segment.live += int64(p.size)
+	if l.bytes += int64(p.size); l.closed {
+		l.files.closedBytes += int64(p.size)
+	}
 	l.places, l.end = append(l.places, p), mark
 }
 
@@ -66,7 +71,14 @@ func (l *Log) Closed() bool {
 func (l *Log) Close() {
 	l.files.mu.Lock()
 	defer l.files.mu.Unlock()
-	l.closed = true
+	l.close()
+}
+
+func (l *Log) close() {
+	if !l.closed {
+		l.closed = true
+		l.files.closedBytes += l.bytes
+	}
 }
 
 // Append queues a change, and the mark after it. The first entry has no change, and begins the log.
@@ -81,7 +93,8 @@ func (l *Log) Append(mark wire.Receipt, change *wire.LoggedChange) bool {
 	f, size := l.files, headerSize+len(header)+len(data)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if l.closed = l.closed || !f.makeRoom(int64(size)); l.closed {
+	if l.closed || !f.makeRoom(int64(size)) {
+		l.close()
 		return false
 	}
 	w := f.nextWrite()
@@ -123,5 +136,7 @@ func (l *Log) drop() {
 		l.files.release(s)
 	}
 	l.setYields(false)
-	l.places, l.causes, l.durable, l.closed = nil, nil, 0, true
+	l.close()
+	l.files.closedBytes -= l.bytes
+	l.places, l.causes, l.durable, l.bytes = nil, nil, 0, 0
 }

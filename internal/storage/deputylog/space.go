@@ -7,6 +7,9 @@ package deputylog
 // overdraft is the share of their limit by which the files may pass it, while space that is due is being freed.
 const overdraft = 4
 
+// crampedShare is the share of their limit that the files must have left, or else other servers are better deputies.
+const crampedShare = 8
+
 // SetYields says whether a log that takes no more changes may be dropped when another needs its space.
 func (l *Log) SetYields(yields bool) {
 	l.files.mu.Lock()
@@ -24,9 +27,24 @@ func (l *Log) setYields(yields bool) {
 	}
 }
 
+// room is Config.Room for all the files. Closed logs are kept for as long as their units have one copy, so they may take as much
+// again as live ones. Otherwise one busy unit's log, once it had filled the space and been closed, would cost every other unit its deputy.
+func (f *Files) room(more int64) (limit int64, onDisk bool) {
+	limit, onDisk = f.cfg.Room(more)
+	return limit + min(limit, f.closedBytes), onDisk
+}
+
+// Cramped reports whether a new log would soon be refused.
+func (f *Files) Cramped() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	limit, _ := f.room(0)
+	return f.bytes-f.reclaimable > limit-limit/crampedShare
+}
+
 // makeRoom reports whether the files may grow by so many bytes. It never waits, since a refusal costs a unit its deputy.
 func (f *Files) makeRoom(more int64) bool {
-	limit, onDisk := f.cfg.Room(more)
+	limit, onDisk := f.room(more)
 	if onDisk && f.bytes+more <= limit {
 		return true
 	}

@@ -136,7 +136,8 @@ func (w *writer) settle(each *write, err error) {
 	for _, e := range each.entries {
 		switch l := e.log; {
 		case err != nil:
-			l.closed, l.failed = true, true
+			l.close()
+			l.failed = true
 		case !l.failed && l.durable < len(l.places):
 			l.durable, l.durableEnd = l.durable+1, e.mark
 		}

@@ -14,6 +14,7 @@ import (
 )
 
 // The logs of all the units that a server is the deputy of take at most what the setting allows, and a logsShare of its capacity.
+// Closed logs may take as much again.
 const logsShare = 16
 
 // deputies is this server's part in the units whose records name it as their deputy. replica/deputy.go has the rules.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -60,12 +61,13 @@ func (p *partner) hasSpaceToLog() bool {
 	return !p.Space().Full && (fullAt == nil || time.Since(*fullAt) >= fullLasts)
 }
 
-// chooseDeputy prefers a server that is not in maintenance, and then a third rack, since the absent server's may be going too.
-// It then prefers one that is not late, and one that needs no handshake. The leader pings the choice, so a late one costs nothing.
+// chooseDeputy prefers a server with room for a log, then one that is not in maintenance, and then a third rack, since the
+// absent server's may be going too. It then prefers one that is not late, and one that needs no handshake.
+// The leader pings the choice, so a late one costs nothing.
 func (s *Server) chooseDeputy(absent cluster.NodeID) *partner {
 	view := s.member.View()
 	ownRack, absentRack := view.Node(s.id).Rack, view.Node(absent).Rack
-	resting := s.deputies.inMaintenance()
+	upkeep := cmp.Or(s.deputies.upkeep.Load(), &cluster.Upkeep{})
 	var best cluster.NodeID
 	var bestScore float64
 	for _, n := range view.Nodes() {
@@ -76,7 +78,10 @@ func (s *Server) chooseDeputy(absent cluster.NodeID) *partner {
 		if p != nil && (!p.hasSpaceToLog() || p.SaysSlow() || p.Gone()) || n.Down && (p == nil || !p.Back()) {
 			continue
 		}
-		if !slices.Contains(resting, n.Name) {
+		if !slices.Contains(upkeep.WithCrampedLogs, n.Name) {
+			score += 16
+		}
+		if !slices.Contains(upkeep.InMaintenance, n.Name) {
 			score += 8
 		}
 		if n.Rack != absentRack {
@@ -96,14 +101,6 @@ func (s *Server) chooseDeputy(absent cluster.NodeID) *partner {
 		return nil
 	}
 	return s.partner(best)
-}
-
-// inMaintenance names the servers that an operator is about to take away.
-func (ds *deputies) inMaintenance() []string {
-	if upkeep := ds.upkeep.Load(); upkeep != nil {
-		return upkeep.InMaintenance
-	}
-	return nil
 }
 
 // knownPartner returns nil unless this server has had to do with the other.

@@ -84,7 +84,7 @@ func (s *Server) showClosedLogs() {
 	logs, yielded := ds.dueToBeShown()
 	if yielded > 0 {
 		s.counts.yieldedLogs.Add(uint64(yielded))
-		s.log.Warn("closed logs have given their space to live ones, so their units' recent writes are on one disk", "units", yielded)
+		s.log.Warn("logs of units that no restore found have given their space to live ones", "units", yielded)
 	}
 	for some := range slices.Chunk(logs, straysTogether) {
 		ds.settle(some, s.askFates(some))
@@ -114,11 +114,8 @@ func (s *Server) askFates(logs []wire.ClosedLog) (fates []wire.LogFate) {
 }
 
 func needByRecord(rec *replica.Record, named cluster.Epoch) wire.LogNeed {
-	switch {
-	case !hasEnded(rec, named) || rec.Lost || rec.Lacking:
+	if !hasEnded(rec, named) || rec.Lost || rec.Lacking || rec.Alone() {
 		return wire.LogNeeded
-	case rec.Alone():
-		return wire.LogYields
 	}
 	return wire.LogNeedless
 }
@@ -151,7 +148,7 @@ func (ds *deputies) dueToBeShown() (logs []wire.ClosedLog, yielded int) {
 	return logs, yielded
 }
 
-// settle takes the answer about some logs. One that it leaves out no longer yields, since its primary may have died.
+// settle takes the answer about some logs. One that it leaves out no longer yields, since a restore may have found its unit.
 func (ds *deputies) settle(shown []wire.ClosedLog, answer []wire.LogFate) {
 	fates := map[deputylog.Name]wire.LogFate{}
 	for _, fate := range answer {

@@ -100,10 +100,8 @@ func (u *unit) needOf(keeper cluster.NodeID, log *wire.ClosedLog) wire.LogNeed {
 		serves, alone, lacks = r.Serving() && hasEnded(r.Record(), log.Named), r.Record().Alone(), r.LacksBlocks()
 	})
 	switch {
-	case !serves || u.s.Healthy() != nil || alone && lacks:
+	case !serves || u.s.Healthy() != nil || alone:
 		return wire.LogNeeded
-	case alone:
-		return wire.LogYields
 	case lacks:
 		u.s.keepers.note(u.id, keptLog{keeper, log.Named}, true) // before the vetting's first read
 		if !u.s.vettings.ask(replacedCopy{unit: u.id, on: keeper, covered: log.Named, isLog: true}) {

@@ -69,7 +69,7 @@ func (s *Server) Collector() prometheus.Collector {
 	counter("copied_bytes", "Bytes sent for moves and resyncs, or taken from deputies' logs.", &c.copiedBytes)
 	counter("replayed_bytes", "Of those, recent writes sent from memory to a copy that was briefly away.", &c.replayedBytes)
 	counter("deputy_bytes", "Bytes of writes logged as a deputy, while a copy was away.", &c.deputyBytes)
-	counter("deputy_logs_yielded", "Closed logs that gave their space to live ones, before their units had two copies again.", &c.yieldedLogs)
+	counter("deputy_logs_yielded", "Logs that gave their space to live ones, since a restore of the managers had found no copy of their units.", &c.yieldedLogs)
 	counter("scrubbed_bytes", "Bytes checked by the scrub.", &c.scrubbedBytes)
 	counter("repaired_blocks", "Bad blocks here that were rewritten from the other copy.", &c.repaired)
 	counter("unreadable_blocks", "Bad blocks found for which no current copy had good data.", &c.unreadable)

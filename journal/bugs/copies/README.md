@@ -43,7 +43,7 @@
 - [A second relief failed after a power cut](a-second-relief-failed-after-a-power-cut.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [A volume's short last block, once lost, could never be written](a-short-last-block-could-never-be-written.md)
-- [A useless deputy passed for a second disk](a-useless-deputy-passed-for-a-second-disk.md)
+- [A deputy passed for a second disk during a refill](a-useless-deputy-passed-for-a-second-disk.md)
 - [A write hid that its copies were reverted with their memory](a-write-hid-a-revert.md)
 - [An absence was counted after the server had caught up](absence-counted-after-catching-up.md)
 - [A manager that was away hid a write](absent-manager-hid-a-write.md)
@@ -78,6 +78,7 @@
 - [The runbook's way to change back after a comparison lost writes](changing-back-lost-writes.md)
 - [Checks of chunks took a resync's budget](checks-took-a-resyncs-budget.md)
 - [A server's clone passed for a reboot](clone-passed-for-a-reboot.md)
+- [Closed logs had no duty](closed-logs-had-no-duty.md)
 - [A copy with no catalog showed that its unit had not moved](copy-with-no-catalog-vouched-for-its-unit.md)
 - [A move to a server with a bad port held up a sound unit's writers](crawling-target-held-writers.md)
 - [A primary whose disk had died let the last copy be deleted](dead-disk-let-the-last-copy-go.md)

@@ -6,7 +6,6 @@ import (
 
 	"causeway/internal/base/disk"
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -175,7 +174,10 @@ func TestAPrimaryThatReturnsDoesNotWaitForALogThatWasOffered(t *testing.T) {
 				s.Isolate(false, deputy)
 				s.Isolate(true, s.A)
 				s.Must(s.Start(s.B))
-				s.Await("the offer", func() bool { return s.Unit().Deputy == deputy })
+				s.Await("the offer", func() bool { return s.Unit().OfferedLog == deputy })
+				if u := s.Unit(); u.Deputy != "" {
+					s.Errorf("a log that takes no writes passes for a second disk: %+v", u)
+				}
 				time.Sleep(verdictTime)
 				s.Must(s.Stop(deputy, true))
 				if s.Isolate(false, s.A); restarts {
@@ -190,12 +192,3 @@ func TestAPrimaryThatReturnsDoesNotWaitForALogThatWasOffered(t *testing.T) {
 	}
 }
 
-func TestAcceptLossWaitsForAClosedLogWhoseKeeperIsAway(t *testing.T) {
-	tellOfADismissal(t, func(s *sim.Story, _ *nbdclient.Client, _ string) {
-		s.ChangeDisk(s.A, nil)
-		s.Must(s.Start(s.B))
-		time.Sleep(verdictTime)
-		risks, err := s.Admin().Stuck(s.Context(), s.B)
-		known.Bug(t, known.Always, err == nil && len(risks) > 0, "the stale copy is offered, though a server that may return has logged later writes")
-	})
-}

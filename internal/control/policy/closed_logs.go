@@ -1,0 +1,58 @@
+package policy
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+)
+
+// reviewClosedLogs offers stale copies the logs that they await (placement/closed_logs.go). It also returns the logs that are gone:
+// their units have two current copies, and their keepers report that they have none. Any other stays listed, since its disk may yet turn up.
+func (b *Planner) reviewClosedLogs() (offers []placement.Change, gone []placement.UnitLog) {
+	for _, keeper := range b.nodes(cluster.Server) {
+		said, fresh := b.report(keeper)
+		if !fresh {
+			continue
+		}
+		offer := placement.Change{From: keeper.ID, Change: wire.Change{Joined: keeper.Joined, Kind: wire.OfferLog}}
+		for _, u := range b.state.KeptLogs(keeper.ID) {
+			if log := b.state.AwaitedLog(u); log != nil && log.Server == keeper.ID && b.mayOffer(u, log) {
+				offer.Claims = append(offer.Claims, wire.Claim{Unit: u.ID, Epoch: u.Epoch, Since: log.Named})
+			} else if !u.Degraded && !said.HasLogs {
+				at := slices.IndexFunc(u.Closed, func(l placement.KeptLog) bool { return l.Server == keeper.ID })
+				gone = append(gone, placement.UnitLog{Ref: u.Ref(), KeptLog: u.Closed[at]})
+			}
+		}
+		if len(offer.Claims) > 0 {
+			offers = append(offers, offer)
+		}
+	}
+	return offers, gone
+}
+
+// mayOffer spares a primary that is back, though its verdict still stands. Its writes would wait until it had dismissed the keeper again.
+func (b *Planner) mayOffer(u *placement.Unit, log *cluster.Deputy) bool {
+	isBack := !u.MayLackLogged(u.Primary) && b.heardSinceDown(u.Primary)
+	return !isBack && b.state.MayOfferLog(u, log.Server, log.Named)
+}
+
+// tellCrampedLogs returns what the log lacks of the servers' reports on the room for their logs.
+func (b *Planner) tellCrampedLogs() (news []placement.Switch) {
+	for _, n := range b.nodes(cluster.Server) {
+		if said, fresh := b.report(n); fresh && said.LogsCramped != n.LogsCramped && b.state.Level() >= cluster.ClosedLogsLevel {
+			news = append(news, placement.Switch{Name: n.Name, On: said.LogsCramped})
+		}
+	}
+	return news
+}
+
+// tendLogs returns the entry's parts that concern deputies' logs.
+func (b *Planner) tendLogs() (reactions []placement.Reaction, offers []placement.Change) {
+	offers, gone := b.reviewClosedLogs()
+	if cramped := b.tellCrampedLogs(); len(gone)+len(cramped) > 0 {
+		reactions = []placement.Reaction{{LogsGone: gone, LogsCramped: cramped}}
+	}
+	return reactions, offers
+}
