@@ -35,6 +35,9 @@ type Deputy struct {
 	// MayBeShort is set if the primary may have dismissed the deputy and gone on, so that the log gives no relief. A restore or an
 	// OfferLog names such a deputy while the primary is gone. The stale copy applies the log, and an operator may then accept that copy.
 	MayBeShort bool `cbor:",omitempty" json:",omitempty"`
+	// OnlyRepairs, from level 9, is set before the dropped copy is refilled. No copy can take the log then, so the unit has an approval
+	// to write on one disk. The deputy is still required, since its log repairs blocks, and shows an old disk.
+	OnlyRepairs bool `cbor:",omitempty" json:",omitempty"`
 	// GivenUp is set from an operator's word that this server's disk is lost, until that disk turns up.
 	// A restarted primary then does not wait for it.
 	GivenUp bool `cbor:",omitempty" json:",omitempty"`

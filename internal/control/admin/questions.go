@@ -173,7 +173,7 @@ func describeUnit(state *placement.State, u *cluster.Unit) Unit {
 		deputy = state.Name(u.Deputy.Server)
 	}
 	return Unit{Volume: volumeName(state, u.ID), Index: u.ID.Index(), Epoch: u.Epoch, Copies: copies, Current: u.CurrentCount(),
-		Deputy: deputy, OfferedLog: offered,
+		Deputy: deputy, DeputyOnlyRepairs: u.HasDeputy() && u.Deputy.OnlyRepairs, OfferedLog: offered,
 		Degraded: !u.AllCurrent(), Lost: u.Lost, MovingTo: state.Name(u.Target), Leaving: state.Name(u.Leaving), Paused: u.Paused,
 		Incomplete: u.Incomplete, Aside: each(u.Quarantined, func(a cluster.QuarantinedCopy) string { return state.Name(a.Server) })}
 }

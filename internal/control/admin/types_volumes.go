@@ -17,6 +17,8 @@ type Unit struct {
 	Lost     bool `json:"lost,omitempty"`
 	// Deputy names the server that logs the writes of a unit with one current copy. With none, those are on one disk.
 	Deputy string `json:"deputy,omitempty"`
+	// DeputyOnlyRepairs means that the other copy cannot take that log, and is being refilled. The writes then count as on one disk.
+	DeputyOnlyRepairs bool `json:"deputy_only_repairs,omitempty"`
 	// OfferedLog names a former deputy whose closed log the stale copy may take, while the only current copy is gone. It logs no writes.
 	OfferedLog string `json:"offered_log,omitempty"`
 	// InheritedCurrent is set if a clone's unit inherits from one with fewer current copies, and too few. It counts those.

@@ -88,7 +88,7 @@ func (t *txn) splitByEffect(c *Change) (claims [effects][]wire.Claim) {
 
 func (t *txn) effectOf(c *Change, claim *wire.Claim) effect {
 	switch u := t.Unit(claim.Unit); {
-	case u == nil:
+	case u == nil, u.refillsBy(c):
 	case u.changesSpare(c.Kind):
 		return onSpare
 	case u.relievedBy(c):

@@ -34,6 +34,8 @@ func (s *State) MayGrant(u *Unit, c *Change, claim *wire.Claim) bool {
 	case u.relievedBy(c):
 		// A release waits only for the current copies to hear of its fence.
 		return !u.Deputy.MayBeShort && !s.reliefWaitsForPrimary(u) && claim.Fence >= s.Ownership(u.ID.Volume()).Required
+	case u.refillsBy(c):
+		return !u.Lost && !u.Deputy.OnlyRepairs && s.Level() >= cluster.ClosedLogsLevel
 	case c.From == u.Primary && u.DeputyIs(c.Partner):
 		return !u.Lost && (!s.Node(u.Secondary).MayBeAhead || claim.Unrelieved >= s.GapEnd())
 	}
@@ -52,6 +54,11 @@ func (u *Unit) relievedBy(c *Change) bool {
 	return c.Kind == wire.Degrade && c.Partner == u.Primary && u.MayRelieve(c.From)
 }
 
+// refillsBy reports whether a change is the primary's word that the dropped copy cannot take the log.
+func (u *Unit) refillsBy(c *Change) bool {
+	return c.Kind == wire.Degrade && c.Cause == wire.Differs && c.From == u.Primary && u.MayRelieve(c.Partner)
+}
+
 // NamesDeputy reports whether a claim of a Degrade would leave one current copy, and name its deputy.
 func (s *State) NamesDeputy(u *Unit, c *Change, claim *wire.Claim) bool {
 	n, asker := s.Node(claim.Deputy), s.Node(c.From)
@@ -63,8 +70,12 @@ func (s *State) NamesDeputy(u *Unit, c *Change, claim *wire.Claim) bool {
 	return leavesOne && works && n.ID != c.Partner && n.Rack != asker.Rack
 }
 
-// degrade grants a claim: it drops a copy, dismisses a deputy or relieves a primary.
+// degrade grants a claim: it drops a copy, dismisses a deputy, relieves a primary, or approves one disk for the time of a refill.
 func (t *txn) degrade(u *Unit, c *Change, claim *wire.Claim) {
+	if u.refillsBy(c) {
+		t.editDeputy(u, func(d *cluster.Deputy) { d.OnlyRepairs = true })
+		return
+	}
 	names := t.NamesDeputy(u, c, claim)
 	t.edit(u, func() {
 		switch {

@@ -31,8 +31,6 @@ type deputyState struct {
 	mayBeRelieved bool
 	// unfit is set once the deputy can take no more changes.
 	unfit bool
-	// isUseless is set once the dropped copy has shown that it cannot take the log.
-	isUseless bool
 	// shutIn is the last epoch in which it has shut this primary out, and unrelieved is as in its last wire.LogOpened.
 	shutIn, unrelieved cluster.Epoch
 }
@@ -160,7 +158,7 @@ func (p *primary) awaitsEntry() bool {
 func (p *primary) isUnfit(deputy *follower) bool {
 	node := p.Host.Node(deputy.id)
 	dropped := p.Host.Node(p.rec.lastDropped())
-	isUseless := deputy.deputy.isUseless || dropped.Diskless && !dropped.Failed // no copy could take the log of one that was declared lost
+	isUseless := dropped.Diskless && !dropped.Failed // it was declared lost, so no copy could take the log
 	return deputy.deputy.unfit || node.Joined > p.rec.Deputy.Joined || node.Removed || p.rec.Deputy.GivenUp || isUseless
 }
 
@@ -193,6 +191,9 @@ func (v *failover) watchDeputy() {
 	f := v.primary.deputy()
 	if f == nil || !v.trust.trusted {
 		return
+	}
+	if v.primary.awaitsApproval() {
+		v.log.propose(Topic{wire.Degrade, wire.Differs, v.rec.lastDropped()}, wire.Claim{})
 	}
 	cause := wire.Differs
 	if !v.primary.isUnfit(f) {

@@ -215,7 +215,7 @@ func (m *managers) nameDeputy(r *replica.Record, claim wire.Claim) {
 	}
 }
 
-// decideForDeputy grants a dismissal or a relief, and reports whether the request was one.
+// decideForDeputy grants a dismissal, a relief or the approval before a refill, and reports whether the request was one.
 func (m *managers) decideForDeputy(from cluster.NodeID, p replica.Propose) bool {
 	r := m.record
 	switch {
@@ -223,6 +223,11 @@ func (m *managers) decideForDeputy(from cluster.NodeID, p replica.Propose) bool 
 		return false
 	case from == r.Primary && r.DeputyIs(p.Partner):
 		m.commit(names[from]+" dismisses its deputy", func(r *replica.Record) { r.Deputy, r.Floor = nil, cluster.MaxHead(r.Floor, p.Claim.Head) })
+	case from == r.Primary && r.MayRelieve(p.Partner) && p.Cause == wire.Differs:
+		m.commit(names[from]+" may write on one disk during a refill", func(r *replica.Record) {
+			r.Deputy = new(*r.Deputy)
+			r.Deputy.OnlyRepairs = true
+		})
 	case p.Partner == r.Primary && r.MayRelieve(from):
 		m.commit(names[from]+" relieves "+names[p.Partner], func(r *replica.Record) {
 			r.InSync, r.Stale[0], r.Lacking, r.Lost = []cluster.NodeID{from}, p.Partner, false, false

@@ -71,6 +71,11 @@ func (p *primary) returnsThroughLog(id cluster.NodeID) bool {
 	return p.rec.MayRelieve(id) && p.Host.Level() >= returnLevel
 }
 
+// awaitsApproval reports whether the refill of the dropped copy must wait until the log has approved writes on one disk.
+func (p *primary) awaitsApproval() bool {
+	return p.chase.needsRefill && p.rec.HasDeputy() && !p.rec.Deputy.OnlyRepairs
+}
+
 // followReturn takes an answer that has begun no catch-up, to an Open in which the tail began at tailFrom.
 func (p *primary) followReturn(id cluster.NodeID, tailFrom cluster.Head, code wire.Code, reply *wire.Opened) {
 	tailHasMoved := tailFrom.Seq <= reply.Head.Seq && reply.Head.Seq < p.local.tailStart().Head.Seq
@@ -78,9 +83,7 @@ func (p *primary) followReturn(id cluster.NodeID, tailFrom cluster.Head, code wi
 	switch {
 	case code == wire.OK && (isHalfFilled || reply.Trusted && !tailHasMoved):
 		p.chase = chase{needsRefill: true}
-		if f := p.deputy(); f != nil { // writes then have one disk that counts, which takes an approval
-			f.deputy.isUseless = true
-		}
+		p.wantTick()
 		return
 	case code == wire.OK || reply.TakesLog:
 		p.chase.note(p.now, reply.Head, p.local.head)

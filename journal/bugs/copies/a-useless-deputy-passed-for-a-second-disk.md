@@ -4,16 +4,19 @@
 
 **How it showed.** A dropped copy returns on an empty disk, and is refilled. Its unit keeps its deputy meanwhile. The loss of the primary's disk would lose every write, yet none has an approval, or counts as on one disk.
 
-**Cause.** A primary dismissed a deputy whose log no copy could take only after `node disk-lost`. An empty disk, an old one and an unreadable log make it just as useless.
+**Cause.** Only `node disk-lost` told the log that no copy could take a deputy's log. An empty disk, an old one and an unreadable log have the same effect.
 
-**Fix.** The primary dismisses its deputy on the answer that makes it decide on a refill, which covers all three. The log is closed, and still repairs blocks.
+**Fix.** A primary that has decided on a refill first asks for the approval to write on one disk, which covers all three. The record marks the deputy as one that only repairs, and the writes are counted. The deputy goes on logging.
 
 | option | why not |
 | --- | --- |
-| End the term in the entry in which the server joins on another disk. | The primary may have died just before, and the right disk may yet return. It also misses a copy that is only too old for the log. |
-| Keep the deputy, and only count the writes. | They would still have no approval. |
-| Hold the refill until the dismissal has committed. | That saves only the writes of one commit's time from going uncounted, and delays the second copy while there is no leader. |
+| Dismiss the deputy, as after `disk-lost`. | Built first, and it looked like the honest fix. But the log is a real second disk against rot: without it, `TestADeputysLogRepairsBlocksWhileTheirChunkIsWritten` lost 8 blocks. |
+| Begin the refill at once, beside the request. | The session that had seen a new epoch was begun again just as it ended. A refill under heavy writes took 10.3 s, against 7.9 s with no deputy, and `TestResyncEndsThoughWritersOutrunTheLink` failed. |
+| Mark the deputy in the entry in which the server joins on another disk. | An old disk may still take the log, and that entry misses a log which cannot be read. |
+| Only count the writes. | They would still have no approval. |
 
-**Cost.** One more entry for each such unit. Writes during that refill are no longer logged, so rot on the only copy cannot be repaired from a log.
+**Cost.** One more entry and one more question to the copy, before each such refill.
+
+**Also seen.** With three copies, two of the four cases of `TestSurvivorsWithUnequalHeadsBothStay` end in such a refill. It was silent before, and now has its approval.
 
 **Test.** `TestWritesCountAsOnOneDiskWhileAnEmptyCopyIsRefilled`, and the transcript `return`.

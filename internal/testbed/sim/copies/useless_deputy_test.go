@@ -22,7 +22,7 @@ func TestWritesCountAsOnOneDiskWhileAnEmptyCopyIsRefilled(t *testing.T) {
 		if u := s.Unit(); u.Current != 1 {
 			s.Fatalf("the refill has already ended: %+v", u)
 		}
-		if counted := s.Total("causeway_server_degraded_writes_total"); counted != 1 || s.Decided("degrade") == 0 || s.Unit().Deputy != "" {
+		if counted := s.Total("causeway_server_degraded_writes_total"); counted != 1 || s.Decided("degrade") == 0 || !s.Unit().DeputyOnlyRepairs {
 			s.Errorf("%d writes count as on one disk, after %d approvals, and the unit is %+v", counted, s.Decided("degrade"), s.Unit())
 		}
 		s.Whole()
