@@ -49,7 +49,7 @@ func (l *leader) listLogs(ctx context.Context, from cluster.Identity, logs []wir
 			return
 		}
 		for _, log := range logs {
-			if u := s.Unit(log.Unit); u != nil && u.MissesLog(log.Named) {
+			if u := s.Unit(log.Unit); u != nil && s.MissesLog(u, log.Named) {
 				hasNoNews := log.End.Head.Epoch < log.Named // it begins with changes that were ordered before the drop
 				shown = append(shown, placement.UnitLog{Ref: u.Ref(), KeptLog: placement.KeptLog{Server: keeper.ID, Named: log.Named, OnlyRepairs: hasNoNews}})
 			}

@@ -107,10 +107,20 @@ func (t *txn) correctLogs(shown, gone []UnitLog) {
 	each(gone, func(u *Unit, log KeptLog) { u.unlistLog(log.Named) })
 }
 
+// createdIn returns the epoch that created a unit, or zero if it is not known. A log from before then is of a namesake.
+// A restore gives its own epoch to the units that its backup lacks, though they and their logs are older.
+func (s *State) createdIn(u *Unit) cluster.Epoch {
+	isBorn := func(h cluster.RestoreHistory) bool { return h.First == u.Born }
+	if u.Born == s.p.Restored || slices.ContainsFunc(s.p.RestoreHistories, isBorn) {
+		return 0
+	}
+	return u.Born
+}
+
 // MissesLog reports whether a unit on one copy should list a log that its keeper shows. A restore or an upgrade leaves such logs.
-func (u *Unit) MissesLog(named cluster.Epoch) bool {
+func (s *State) MissesLog(u *Unit, named cluster.Epoch) bool {
 	isTooOld := len(u.Closed) == keptClosed && named < u.Closed[0].Named
-	return u.Degraded && u.Born < named && named < u.Epoch && !u.ListsLog(named) && !isTooOld
+	return u.Degraded && s.createdIn(u) < named && named < u.Epoch && !u.ListsLog(named) && !isTooOld
 }
 
 // primaryIsGone reports whether the log knows that a unit's only current copy cannot serve, or may lack what a closed log has.
@@ -119,8 +129,8 @@ func (s *State) primaryIsGone(u *Unit) bool {
 }
 
 // isNewestLog reports whether no later log, and no accepted loss, has outdated the log of a term.
-func (u *Unit) isNewestLog(named cluster.Epoch) bool {
-	return named > max(u.Born, u.Accepted) && (!u.HasDeputy() || u.Deputy.MayBeShort && u.Deputy.Named < named)
+func (s *State) isNewestLog(u *Unit, named cluster.Epoch) bool {
+	return named > max(s.createdIn(u), u.Accepted) && (!u.HasDeputy() || u.Deputy.MayBeShort && u.Deputy.Named < named)
 }
 
 // AwaitedLog returns the closed log that a unit's stale copy must be offered before a loss is accepted, as an offer would name it.
@@ -132,7 +142,7 @@ func (s *State) AwaitedLog(u *Unit) *cluster.Deputy {
 	givenUp := s.GivenUp()
 	for _, log := range slices.Backward(u.Closed) {
 		isOwn := log.Server == u.Primary || log.Server == u.Secondary
-		if !log.OnlyRepairs && u.isNewestLog(log.Named) && !isOwn && !givenUp(log.Server) && !givenUp(u.Secondary) {
+		if !log.OnlyRepairs && s.isNewestLog(u, log.Named) && !isOwn && !givenUp(log.Server) && !givenUp(u.Secondary) {
 			return &cluster.Deputy{Server: log.Server, Named: log.Named, MayBeShort: true}
 		}
 	}
@@ -141,7 +151,7 @@ func (s *State) AwaitedLog(u *Unit) *cluster.Deputy {
 
 // MayOfferLog reports whether a unit's stale copy can now be given the closed log that a server has kept since some epoch.
 func (s *State) MayOfferLog(u *Unit, keeper cluster.NodeID, named cluster.Epoch) bool {
-	if !s.primaryIsGone(u) || !u.isNewestLog(named) || named >= u.Epoch || s.Level() < cluster.ClosedLogsLevel {
+	if !s.primaryIsGone(u) || !s.isNewestLog(u, named) || named >= u.Epoch || s.Level() < cluster.ClosedLogsLevel {
 		return false
 	}
 	copyIsThere := !s.NotWorking()(u.Secondary) && u.QuarantinedOn(u.Secondary) == nil

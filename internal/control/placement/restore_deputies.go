@@ -33,7 +33,7 @@ func (r *restoration) listLogs(n *Node, in Inventory) {
 // logAhead returns a log that has changes which a unit's newest copy lacks, unless an operator has accepted their loss.
 func (r *restoration) logAhead(u *Unit, newest found) (_ foundLog, isAhead bool) {
 	l := r.logs[u.ID]
-	return l, l.Named > max(u.Born, u.Accepted) && l.End.Head.Compare(newest.Head) > 0
+	return l, l.Named > max(r.createdIn(u), u.Accepted) && l.End.Head.Compare(newest.Head) > 0
 }
 
 // isBehindOwnLog reports whether a copy lacks changes that it cannot be given: a server is never its own deputy.

@@ -17,6 +17,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [After opposite restores, a read counted as a write](a-read-counted-as-a-sides-write.md)
 - [A restore forgets the removed managers](a-restore-forgets-removed-managers.md)
 - [A restore ignored a deputy's log](a-restore-ignored-a-deputys-log.md)
+- [A restore ignored the logs of units that were newer than its backup](a-restore-ignored-the-logs-of-new-units.md)
 - [A restore without a unit's primary deleted its deputy's log](a-restore-without-the-primary-deleted-its-log.md)
 - [After opposite restores, `status` offered a mix of the two sides](advice-mixed-two-sides-of-a-volume.md)
 - [Advice that named the wrong cause](advice-named-the-wrong-cause.md)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/control/admin"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -117,6 +118,39 @@ func TestARestoreWithoutThePrimaryKeepsWhatItsDeputyLogged(t *testing.T) {
 				s.ExpectIn("v", map[int64]byte{0: sim.Failing})
 				s.AcceptLoss(s.B)
 				s.ExpectIn("v", map[int64]byte{0: '3', 4096: 0})
+			})
+		})
+	}
+}
+
+// A restore cannot tell when such a unit was made, so it must not take the log for an earlier namesake's.
+func TestARestoreUsesTheLogOfAUnitThatIsNewerThanItsBackup(t *testing.T) {
+	t.Parallel()
+	for name, gone := range map[string]bool{"the primary is gone": true, "its disk is old": false} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+				restore := s.BackUp()
+				s.Create(admin.NewVolume{Name: "late", Size: sim.MiB, UnitSize: sim.MiB})
+				s.WriteTo("late", map[int64]byte{0: '1'})
+				units, err := s.Admin().Placement(s.Context(), "late")
+				s.Must(err)
+				primary, absent := units[0].Copies[0], units[0].Copies[1]
+				s.Must(s.Stop(absent, true))
+				s.WriteTo("late", map[int64]byte{0: '2'})
+				time.Sleep(3 * time.Second)
+				revert, err := s.CopyDisk(primary)
+				s.Must(err)
+				s.WriteTo("late", map[int64]byte{0: '3'})
+				if s.Must(s.Stop(primary, true)); gone {
+					restore(true, primary)
+					s.FinishRestore(primary)
+					s.AcceptLoss(absent)
+				} else {
+					s.Must(revert())
+					restore(true)
+					s.FinishRestore()
+				}
+				s.ExpectIn("late", map[int64]byte{0: '3'})
 			})
 		})
 	}
