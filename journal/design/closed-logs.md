@@ -60,6 +60,7 @@ The keeper's showing still says when a log may go. The record now says who may h
 
 The three objections in the first table turned out small. A hiccup ends in a rejoin, which lists nothing. A restore and an upgrade rebuild nothing: the leader lists whatever a keeper shows and a degraded unit's record misses.
 A dismissed deputy may never have begun its log, and then shows nothing. So the leader now makes the offer from the list, and the stale copy finds the log empty. Waiting for a showing would have held `accept-loss` up for ever.
+At first such an entry also made `accept-loss` wait for an absent stale copy, which could have gained nothing. A keeper that reports no log, or shows one with no acknowledged write, now corrects the list.
 
 No entry's outcome depends on the list. Logs of level 9 were stored before it existed, and a `remove` that had succeeded there would have been refused on replay.
 

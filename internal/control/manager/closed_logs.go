@@ -40,7 +40,7 @@ func (l *leader) showLogs(ctx context.Context, from cluster.Identity, logs []wir
 	return fates, err
 }
 
-// listLogs adds to the units' records the closed logs that they miss.
+// listLogs corrects the units' lists of closed logs.
 func (l *leader) listLogs(ctx context.Context, from cluster.Identity, logs []wire.ClosedLog) {
 	var shown []placement.UnitLog
 	l.View(func(s *placement.State) {
@@ -49,9 +49,10 @@ func (l *leader) listLogs(ctx context.Context, from cluster.Identity, logs []wir
 			return
 		}
 		for _, log := range logs {
-			if u := s.Unit(log.Unit); u != nil && s.MissesLog(u, log.Named) {
-				hasNoNews := log.End.Head.Epoch < log.Named // it begins with changes that were ordered before the drop
-				shown = append(shown, placement.UnitLog{Ref: u.Ref(), KeptLog: placement.KeptLog{Server: keeper.ID, Named: log.Named, OnlyRepairs: hasNoNews}})
+			hasNoNews := log.End.Head.Epoch < log.Named // it begins with changes that were ordered before the drop
+			kept := placement.KeptLog{Server: keeper.ID, Named: log.Named, OnlyRepairs: hasNoNews}
+			if u := s.Unit(log.Unit); u != nil && s.IsNewsOfLog(u, kept) {
+				shown = append(shown, placement.UnitLog{Ref: u.Ref(), KeptLog: kept})
 			}
 		}
 	})

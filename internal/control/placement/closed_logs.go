@@ -117,10 +117,14 @@ func (s *State) createdIn(u *Unit) cluster.Epoch {
 	return u.Born
 }
 
-// MissesLog reports whether a unit on one copy should list a log that its keeper shows. A restore or an upgrade leaves such logs.
-func (s *State) MissesLog(u *Unit, named cluster.Epoch) bool {
-	isTooOld := len(u.Closed) == keptClosed && named < u.Closed[0].Named
-	return u.Degraded && s.createdIn(u) < named && named < u.Epoch && !u.ListsLog(named) && !isTooOld
+// IsNewsOfLog reports whether the record of a unit on one copy should take a keeper's word on a log.
+// A restore or an upgrade leaves logs that it misses, and only the keeper knows that a log has no acknowledged write.
+func (s *State) IsNewsOfLog(u *Unit, shown KeptLog) bool {
+	if u.ListsLog(shown.Named) {
+		return shown.OnlyRepairs && slices.Contains(u.Closed, KeptLog{Server: shown.Server, Named: shown.Named})
+	}
+	isTooOld := len(u.Closed) == keptClosed && shown.Named < u.Closed[0].Named
+	return u.Degraded && s.createdIn(u) < shown.Named && shown.Named < u.Epoch && !isTooOld
 }
 
 // primaryIsGone reports whether the log knows that a unit's only current copy cannot serve, or may lack what a closed log has.

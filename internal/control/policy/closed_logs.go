@@ -8,21 +8,22 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// reviewClosedLogs offers stale copies the logs that they await (placement/closed_logs.go). It also returns the logs that are gone:
-// their units have two current copies, and their keepers report that they have none. Any other stays listed, since its disk may yet turn up.
+// reviewClosedLogs offers stale copies the logs that they await (placement/closed_logs.go). It also returns the logs that are gone,
+// since their keepers report a working disk with none. One that turns up on another disk is listed again when it is shown.
 func (b *Planner) reviewClosedLogs() (offers []placement.Change, gone []placement.UnitLog) {
 	for _, keeper := range b.nodes(cluster.Server) {
 		said, fresh := b.report(keeper)
 		if !fresh {
 			continue
 		}
+		isBare := !said.HasLogs && !said.DiskFailed
 		offer := placement.Change{From: keeper.ID, Change: wire.Change{Joined: keeper.Joined, Kind: wire.OfferLog}}
 		for _, u := range b.state.KeptLogs(keeper.ID) {
-			if log := b.state.AwaitedLog(u); log != nil && log.Server == keeper.ID && b.mayOffer(u, log) {
-				offer.Claims = append(offer.Claims, wire.Claim{Unit: u.ID, Epoch: u.Epoch, Since: log.Named})
-			} else if !u.Degraded && !said.HasLogs {
+			if isBare && b.Applied(keeper) >= u.Epoch {
 				at := slices.IndexFunc(u.Closed, func(l placement.KeptLog) bool { return l.Server == keeper.ID })
 				gone = append(gone, placement.UnitLog{Ref: u.Ref(), KeptLog: u.Closed[at]})
+			} else if log := b.state.AwaitedLog(u); log != nil && log.Server == keeper.ID && b.mayOffer(u, log) {
+				offer.Claims = append(offer.Claims, wire.Claim{Unit: u.ID, Epoch: u.Epoch, Since: log.Named})
 			}
 		}
 		if len(offer.Claims) > 0 {

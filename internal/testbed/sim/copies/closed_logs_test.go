@@ -191,4 +191,3 @@ func TestAPrimaryThatReturnsDoesNotWaitForALogThatWasOffered(t *testing.T) {
 		})
 	}
 }
-
