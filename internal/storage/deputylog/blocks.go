@@ -2,6 +2,7 @@ package deputylog
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -43,6 +44,26 @@ func (e extent) within(chunk int64) (from, to int64) {
 func (e extent) relinksTo(chunk int64) bool {
 	_, inUnit := cluster.SplitOffset(e.first * cluster.BlockSize)
 	return e.op == wire.ApplyRelink && e.to.At(inUnit) == chunk*cluster.ChunkSize
+}
+
+// InAnyLayer returns the chunks, one for each layer, in which the durable changes may leave data of a chunk's place in the unit.
+func (l *Log) InAnyLayer(chunk int64) []int64 {
+	places, _, endRead := l.beginRead()
+	defer endRead()
+	_, inUnit := cluster.SplitOffset(chunk * cluster.ChunkSize)
+	in := func(layer cluster.LayerNumber) int64 { return layer.At(inUnit) / cluster.ChunkSize }
+	found := map[int64]bool{}
+	for _, p := range places {
+		layer, _ := cluster.SplitOffset(p.first * cluster.BlockSize)
+		switch from, to := p.within(in(layer)); {
+		case from >= to:
+		case p.op == wire.ApplyWrite:
+			found[in(layer)] = true
+		case p.op == wire.ApplyRelink:
+			found[in(p.to)] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(found))
 }
 
 // Written is what a log knows of some blocks of one chunk.

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"errors"
+	"math"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -20,6 +22,8 @@ import (
 //   - It fits the primary's checksum.
 //   - The log's last change to the chunk has the version that the primary's chunk has. A version names one change, and a log
 //     has no gaps, so the log has every change to the chunk since that write. The primary's Hold keeps later ones from the block.
+//
+// A closed log misses later merges, as a stale copy does. So it is asked in its other layers too, where only a checksum counts.
 //
 // journal/design/repair-from-the-deputy.md has the choices.
 
@@ -47,7 +51,7 @@ func (m *readRepair) askLogs() {
 func (m *readRepair) askLog(log keptLog, isClosed bool) error {
 	s := m.u.s
 	version, _, _ := s.store.Chunk(m.u.id, m.chunk()) // the index outlives a failed disk
-	q := wire.Inspect{Session: wire.Session{Unit: m.u.id}, Op: wire.InspectLog, Named: log.named, Index: m.chunk(), Want: m.bad.Blocks}
+	q := wire.Inspect{Session: wire.Session{Unit: m.u.id}, Op: wire.InspectLog, Named: log.named, Index: m.chunk(), Want: m.bad.Blocks, EveryLayer: true}
 	theirs, given, err := m.fetch(s.ctx, s.partner(log.on), q)
 	if err != nil {
 		return err
@@ -56,15 +60,17 @@ func (m *readRepair) askLog(log keptLog, isClosed bool) error {
 		for _, b := range given {
 			m.take(b.number, b.data)
 		}
-		return nil
+		given = nil
 	}
+	others := len(m.unproven)
 	m.unproven = append(m.unproven, given...)
 	m.takeWhatFits(given)
+	failed, err := m.askOtherLayers(s.ctx, s.partner(log.on), q, theirs.Stored)
 	if isClosed {
-		m.logged = append(m.logged, given...)
-		m.unasked = m.unasked || !store.Mask(theirs.Failed).And(m.bad.Blocks).Empty()
+		m.logged = append(m.logged, m.unproven[others:]...)
+		m.unasked = m.unasked || !failed.Or(theirs.Failed).And(m.bad.Blocks).Empty()
 	}
-	return nil
+	return err
 }
 
 // logFor returns a log if a server is its unit's primary, as far as this one knows. isKept is false if it has no such log.
@@ -82,6 +88,9 @@ func (ds *deputies) logFor(reader cluster.NodeID, name deputylog.Name) (log *dep
 	}
 	return log, isKept || c != nil || name.Named > ds.applied
 }
+
+// unknownVersion is that of no chunk, not even of an absent one, so the primary asks for the blocks.
+const unknownVersion = math.MaxUint64
 
 // inspectLog answers askLog.
 func (s *Server) inspectLog(from cluster.Identity, q *wire.Inspect) (a wire.Inspected, _ wire.Code) {
@@ -103,6 +112,14 @@ func (s *Server) inspectLog(from cluster.Identity, q *wire.Inspect) (a wire.Insp
 		}
 	}
 	a.Bad, a.Stored = store.Mask(q.Want).Without(given), map[int64]uint64{q.Index: written.Version}
+	if q.EveryLayer {
+		for _, chunk := range log.InAnyLayer(q.Index) {
+			if chunk != q.Index {
+				last, _ := log.LastWritten(chunk, wire.Blocks{}) // the request for its blocks meets the same error
+				a.Stored[chunk] = cmp.Or(last.Version, unknownVersion)
+			}
+		}
+	}
 	if err != nil {
 		s.log.Warn("cannot read some blocks from a deputy's log", "unit", q.Session.Unit, "error", err)
 		if !errors.Is(err, deputylog.ErrDamaged) {

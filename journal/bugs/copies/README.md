@@ -29,6 +29,7 @@
 - [A hole passed for a proven block, and zeros replaced sound data](a-hole-passed-for-a-proven-block.md)
 - [A write of a unit's last sector zeroed the rest of a clone's block](a-last-sector-zeroed-a-clones-block.md)
 - [A manager that was behind the log dropped floors](a-manager-that-was-behind-dropped-floors.md)
+- [A merge hid a block from a closed log](a-merge-hid-a-block-from-a-closed-log.md)
 - [A copy that had just been counted kept no tail](a-new-secondary-kept-no-tail.md)
 - [A page of a deputy's log did not fit into one answer](a-page-of-a-deputys-log-did-not-fit.md)
 - [A page of a deputy's log outlasts its wait](a-page-outlasts-its-wait.md)

@@ -1,9 +1,12 @@
 package snapshots
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	"causeway/internal/testbed/chaos"
+	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
 
@@ -27,4 +30,66 @@ func TestADeputysLogRepairsEachLayerWithItsOwnWrite(t *testing.T) {
 		s.Expect(c, '3')
 		o.expect(snapshot, want)
 	})
+}
+
+// tellOfAClosedLogAway begins with b and a former deputy stopped. a and the deputy's log have '2', in the layer above a snapshot.
+func tellOfAClosedLogAway(t *testing.T, blocks int, script func(o *operator, c *nbdclient.Client, snapshot, deputy string)) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		o, c := &operator{Story: s}, s.Connect("w1", "g1")
+		s.Must(c.Write(bytes.Repeat([]byte{'1'}, 8*4096), 0))
+		snapshot := o.snapshot()
+		s.Must(s.Stop(s.B, true))
+		s.Must(c.Write(append(sim.BlockOf('2'), bytes.Repeat([]byte{'y'}, (blocks-1)*4096)...), 0))
+		deputy := s.Deputy()
+		s.Must(s.Stop(deputy, true))
+		s.Must(c.Write(sim.BlockOf('x'), 2*sim.MiB))
+		time.Sleep(time.Minute) // so that the store's journal no longer has the writes
+		script(o, c, snapshot, deputy)
+	})
+}
+
+func TestAClosedLogRepairsABlockThatAMergeHasMoved(t *testing.T) {
+	t.Parallel()
+	for name, blocks := range map[string]int{"copied down": 1, "relinked": 256} {
+		t.Run(name, func(t *testing.T) {
+			tellOfAClosedLogAway(t, blocks, func(o *operator, c *nbdclient.Client, snapshot, deputy string) {
+				for _, other := range o.Besides("s", o.A, o.B, deputy) { // so that no copy is rebuilt
+					o.Must(o.Stop(other, true))
+				}
+				time.Sleep(10 * time.Second)
+				o.Isolate(true, o.A)
+				o.Must(o.Start(o.B))
+				time.Sleep(time.Second)
+				o.Must(o.BreakDisk(o.B, chaos.FailDisk, true)) // so that the merge waits for no stale copy
+				o.Isolate(false, o.A)
+				o.delete(snapshot)
+				time.Sleep(time.Minute)
+				o.Rot(o.A, sim.BlockOf('2'))
+				o.Disk(o.A).DropCache()
+				o.Must(o.Start(deputy))
+				time.Sleep(10 * time.Second)
+				o.Expect(c, '2')
+			})
+		})
+	}
+}
+
+func TestASnapshotsDeletionLosesNoMissingBlockThatAClosedLogHas(t *testing.T) {
+	t.Parallel()
+	for name, blocks := range map[string]int{"one block": 1, "a whole chunk": 256} {
+		t.Run(name, func(t *testing.T) {
+			tellOfAClosedLogAway(t, blocks, func(o *operator, c *nbdclient.Client, snapshot, deputy string) {
+				o.Rot(o.A, sim.BlockOf('2'))
+				o.Disk(o.A).DropCache()
+				o.Must(o.Start(o.B))
+				o.AwaitMissing(4096)
+				o.Must(o.beginDelete(snapshot))
+				time.Sleep(20 * time.Second)
+				o.Must(o.Start(deputy))
+				o.AwaitNothingMissing()
+				o.Expect(c, '2')
+				o.Await("the merge", o.pruned)
+			})
+		})
+	}
 }
