@@ -37,6 +37,11 @@ type Unit struct {
 	// acknowledged write, and none does while Degraded. The list is never changed in place. See copies.go.
 	Further        []NodeID `cbor:",omitempty" json:",omitempty"`
 	FurtherCurrent int      `cbor:",omitempty" json:",omitempty"`
+	// Lent, from level 9, marks the record that follows a deferred drop. Only the drop's holder is given it, so any other node
+	// may get it long after its epoch, and must take it only from a holder that has used it.
+	Lent bool `cbor:",omitempty" json:",omitempty"`
+	// Unconfirmed, from level 9, has the current copies wait for the dropped one while that is MayBeAhead.
+	Unconfirmed *UnconfirmedDrop `cbor:",omitempty" json:",omitempty"`
 	// Floor is a head that each current copy is known to have reached, so a
 	// restarted one that is below it is on an old disk. It alone can rise within an Epoch.
 	Floor Head

@@ -61,6 +61,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [CPU for each request](cpu-per-request.md)
 - [How soon a silent server is given up](deaths.md)
 - [Reading a deep clone](deep-clones.md)
+- [Deferred drops](deferred-drops.md)
 - [The demo judges every decision, not just the verdict that it shows](demo.md)
 - [Deputies on many machines](deputies-on-many-machines.md)
 - [Detours: time out, then switch](detours.md)

@@ -18,7 +18,7 @@ and a fleet's pairs share fewer.
 
 All but a client's go 256 at a time for each pair, 100 ms apart.
 
-**The price.** A survivor that crashes within that minute cannot show that its disk is not old, so its idle units wait for
+**The price,** which [deferred drops](deferred-drops.md) have since removed. A survivor that crashes within that minute cannot show that its disk is not old, so its idle units wait for
 the absent server, or for `disk-lost`. [That was once fixed](../bugs/copies/idle-units-went-alone-late.md), when the
 window was 2 s. They also wait if most managers are lost in that minute, which an independent tester (a model) pointed out. Small clusters keep that fix: up to about 500 units, failing all over costs the log milliseconds, so
 nothing is held. One approval for each survivor would remove the price, but hedged reads rest on what it would change.

@@ -271,6 +271,8 @@ type Claim struct {
 	Deputy cluster.NodeID `cbor:",omitempty" json:",omitempty"`
 	// Patient, from level 9, is set if no client waits. The leader then leaves the claim out rather than its Deputy. The log never has it.
 	Patient bool `cbor:",omitempty" json:",omitempty"`
+	// Defer, from level 9, asks that the drop be granted, and take effect only once the asker uses it.
+	Defer bool `cbor:",omitempty" json:",omitempty"`
 	// Fence, with a relief, is the newest that the asker knows of the volume. Unrelieved, with a dismissal, is as in LogOpened.
 	Fence      cluster.Generation `cbor:",omitempty" json:",omitempty"`
 	Unrelieved cluster.Epoch      `cbor:",omitempty" json:",omitempty"`
@@ -283,4 +285,7 @@ type Changed struct {
 	// GapEnd and Signatures are as in a cluster.Delta.
 	GapEnd     cluster.Epoch `cbor:"Leap,omitempty"`
 	Signatures [][]byte      `cbor:",omitempty"`
+	// Lent has the records that follow the deferred drops which the asker holds. Units leaves those units out.
+	Lent           []cluster.Unit `cbor:",omitempty" json:",omitempty"`
+	LentSignatures [][]byte       `cbor:",omitempty" json:",omitempty"`
 }

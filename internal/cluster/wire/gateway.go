@@ -33,6 +33,8 @@ const HintHold = 150 * time.Millisecond
 // TakenOver answers a FailoverHint as soon as the server leads any of its units. So the gateway needs no delta to go on.
 type TakenOver struct {
 	Records []*Signed
+	// Used lists the units whose Lent records the server has used. Others share their signatures, and may yet be waived.
+	Used []cluster.UnitID `cbor:",omitempty"`
 }
 
 // Seen asks a gateway for the highest Receipt that it has for each unit.

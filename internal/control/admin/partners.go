@@ -74,6 +74,8 @@ func (s *Service) unreadyPartners(ctx context.Context, c Call, d departure) ([]U
 				return "is cut off from the gateways without it, or none of them reports"
 			case !hasManagers[partner]:
 				return "is cut off from most managers without it"
+			case u.Deferred != nil && u.Deferred.Partner == partner:
+				return "has been away, and may have missed writes"
 			case uncompared[partner] == nil || uncompared[partner](u.ID):
 				return "has restarted, and has yet to compare its copies"
 			}

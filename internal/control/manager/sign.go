@@ -29,10 +29,11 @@ func (l *leader) signedChange(ctx context.Context, from cluster.Identity, q wire
 	var key ed25519.PrivateKey
 	l.View(func(s *placement.State) {
 		if n := s.Named(from.Name); n == nil || n.Joined != q.Joined {
-			changed.Units = nil
+			changed.Units, changed.Lent = nil, nil
 		}
 		key, changed.GapEnd = s.Key(), s.GapEnd()
 	})
 	changed.Signatures = wire.Sign(key, changed.GapEnd, changed.Units)
+	changed.LentSignatures = wire.Sign(key, changed.GapEnd, changed.Lent)
 	return changed, err
 }

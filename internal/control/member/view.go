@@ -26,8 +26,10 @@ type View struct {
 	gapEnd cluster.Epoch
 	key    []byte
 	nodes  []*cluster.Node // in order of ID
-	byID   []*cluster.Node
-	byName map[string]cluster.NodeID // views share it until a name changes hands
+	// servers counts those of the nodes.
+	servers int
+	byID    []*cluster.Node
+	byName  map[string]cluster.NodeID // views share it until a name changes hands
 }
 
 // Node returns a node's record, even a removed one, or nil if it is unknown.
@@ -43,6 +45,9 @@ func (v *View) Named(name string) *cluster.Node { return v.Node(v.byName[name]) 
 
 // Nodes returns the servers and gateways that have not been removed, in order of ID.
 func (v *View) Nodes() []*cluster.Node { return v.nodes }
+
+// Servers counts the servers among Nodes.
+func (v *View) Servers() int { return v.servers }
 
 // after returns the view that a delta leads to. It shares the records that it can with another view, which may be nil.
 func (v *View) after(d *cluster.Delta, other *View) *View {
@@ -91,6 +96,12 @@ func (v *View) putNodes(records []cluster.Node, other *View) {
 		maps.Copy(v.byName, newNames)
 	}
 	v.nodes = slices.DeleteFunc(slices.Clone(v.byID), func(n *cluster.Node) bool { return n == nil || n.Removed })
+	v.servers = 0
+	for _, n := range v.nodes {
+		if n.Role == cluster.Server {
+			v.servers++
+		}
+	}
 }
 
 // Neighbours returns the servers on a server's machine, with itself.

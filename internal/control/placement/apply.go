@@ -103,6 +103,9 @@ type txn struct {
 
 func (t *txn) run() error {
 	c := t.cmd
+	if !t.p.Restoring {
+		t.enactConcerned()
+	}
 	if c.KeepGateway != nil && !t.p.Restoring {
 		if err := t.checkGatewayRemains(c); err != nil {
 			return err
@@ -330,10 +333,12 @@ func (t *txn) edit(u *Unit, change func()) *Touched {
 	before := audienceOf(&u.Unit)
 	was := *u
 	t.index.count(u, -1)
+	if t.applyDeferral(u); u.HasDeputy() && u.Deputy != was.Deputy { // that deputy must hear of its term, even if this edit ends it
+		before = append(before, u.Deputy.Server)
+	}
+	enacted := *u
 	change()
-	u.reviewDropped(&was)
-	u.reviewDeputy(&was)
-	t.reviewLogs(u, &was)
+	t.review(u, &enacted)
 	t.place(u, before)
 	t.open.noteUnsettled(&was.Unit, &u.Unit, before)
 	t.touched = append(t.touched, Touched{Unit: u.ID, Primary: u.Primary, Secondary: u.Secondary, Further: u.Further, FurtherCurrent: u.FurtherCurrent,
@@ -343,6 +348,14 @@ func (t *txn) edit(u *Unit, change func()) *Touched {
 		touched.Deputy, touched.LogOffered = u.Deputy.Server, u.Deputy.MayBeShort
 	}
 	return touched
+}
+
+// review brings the rest of a record into line with a change.
+func (t *txn) review(u, before *Unit) {
+	u.reviewDropped(before)
+	u.reviewDeputy(before)
+	t.reviewLogs(u, before)
+	t.reviewUnconfirmed(u, before)
 }
 
 // place stamps a unit that is not in the index, and enters it.

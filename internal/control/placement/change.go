@@ -24,8 +24,36 @@ import (
 // Every current copy has every acknowledged write, so any of them may lead, and any may be dropped while another
 // stays. How many copies there are matters only to the evidence, and to the floor: two that stay may have unequal heads.
 
-// changes applies Changes, with one decision for each kind and partner.
+// changes applies Changes, and answers them.
 func (t *txn) changes(changes []Change) {
+	t.changeInGroups(changes)
+	t.deferDrops(changes)
+	for _, c := range changes {
+		t.result.Changed = append(t.result.Changed, t.answerChange(&c))
+	}
+}
+
+func (t *txn) answerChange(c *Change) (answer wire.Changed) {
+	for _, claim := range c.Claims {
+		switch u := t.Unit(claim.Unit); {
+		case u == nil || c.Kind == wire.Waive:
+		case t.isDeferred(c, &claim) && t.holdsDeferral(u, c, &claim):
+			answer.Lent = append(slices.Grow(answer.Lent, len(c.Claims)-len(answer.Lent)), u.lent())
+		default:
+			answer.Units = append(answer.Units, u.Unit)
+		}
+	}
+	return answer
+}
+
+// isLatestProcess reports whether a Change comes from the last process that has joined in its server's name.
+func (s *State) isLatestProcess(c *Change) bool {
+	n := s.Node(c.From)
+	return n != nil && !n.Removed && n.Joined == c.Joined
+}
+
+// changeInGroups makes one decision for each kind and partner.
+func (t *txn) changeInGroups(changes []Change) {
 	type key struct {
 		kind    wire.ChangeKind
 		cause   wire.Cause
@@ -52,16 +80,6 @@ func (t *txn) changes(changes []Change) {
 	for _, k := range order {
 		t.changeGroup(groups[k], k.effect)
 	}
-
-	for _, c := range changes {
-		var answer wire.Changed
-		for _, claim := range c.Claims {
-			if u := t.Unit(claim.Unit); u != nil {
-				answer.Units = append(answer.Units, u.Unit)
-			}
-		}
-		t.result.Changed = append(t.result.Changed, answer)
-	}
 }
 
 // effect sorts out the claims that are no plain approval to write alone, nor the end of one. Each kind gets decisions of its own.
@@ -80,8 +98,10 @@ const (
 
 func (t *txn) splitByEffect(c *Change) (claims [effects][]wire.Claim) {
 	for _, claim := range c.Claims {
-		e := t.effectOf(c, &claim)
-		claims[e] = append(claims[e], claim)
+		if !t.isDeferred(c, &claim) && !c.Kind.EndsDeferral() {
+			e := t.effectOf(c, &claim)
+			claims[e] = append(claims[e], claim)
+		}
 	}
 	return claims
 }
@@ -122,7 +142,7 @@ func (t *txn) changeGroup(group []*Change, e effect) {
 	var evidence []string
 	var blame cluster.VerdictKind
 	for _, c := range group {
-		if n := t.Node(c.From); n == nil || n.Removed || n.Joined != c.Joined {
+		if !t.isLatestProcess(c) {
 			continue
 		}
 		before := len(t.touched)
@@ -213,6 +233,8 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 		partner = partner5(c, u)
 	}
 	switch primary := c.From == u.Primary; {
+	case u.Deferred != nil: // the claim is enact's, since any other is outdated by then
+		t.edit(u, func() {})
 	case c.Kind == wire.Degrade:
 		named := *c
 		named.Partner = partner

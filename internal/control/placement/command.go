@@ -24,6 +24,8 @@ type Command struct {
 	Join      *Join      `cbor:",omitempty"`
 	Reactions []Reaction `cbor:",omitempty"`
 	Changes   []Change   `cbor:",omitempty"`
+	// Enact, from level 9, has some units' deferred drops take effect.
+	Enact []Ref `cbor:",omitempty" json:",omitempty"`
 	// Floors raises units' floors. It takes no epoch.
 	Floors []wire.Floor `cbor:",omitempty"`
 	// Generation asks for a new writer's generation on the volume. It takes no epoch.

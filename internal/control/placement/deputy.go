@@ -76,22 +76,34 @@ func (t *txn) degrade(u *Unit, c *Change, claim *wire.Claim) {
 		t.editDeputy(u, func(d *cluster.Deputy) { d.OnlyRepairs = true })
 		return
 	}
-	names := t.NamesDeputy(u, c, claim)
+	deputy := t.deputyNamedBy(u, c, claim)
 	t.edit(u, func() {
-		switch {
-		case u.relievedBy(c):
+		if u.relievedBy(c) {
 			t.relieve(u)
-		case !u.HasDeputy():
-			u.Promote(c.From)
-			u.Drop(c.Partner)
 		}
-		u.Deputy = nil
-		if names { // the claim's head may have writes that the dropped copy will never get, so it is no floor for that one
-			u.Deputy = &cluster.Deputy{Server: claim.Deputy, Joined: t.Node(claim.Deputy).Joined, Named: t.p.Epoch, PrimaryFloor: claim.Head}
-		} else if u.Degraded {
-			u.Floor = cluster.MaxHead(u.Floor, claim.Head)
-		}
+		u.dropFor(c.From, c.Partner, claim.Head, deputy)
 	})
+}
+
+// deputyNamedBy returns the deputy for a claim that is being granted, or nil. The claim's head may have writes
+// that the dropped copy will never get, so it is no floor for that one.
+func (t *txn) deputyNamedBy(u *Unit, c *Change, claim *wire.Claim) *cluster.Deputy {
+	if !t.NamesDeputy(u, c, claim) {
+		return nil
+	}
+	t.epoch()
+	return &cluster.Deputy{Server: claim.Deputy, Joined: t.Node(claim.Deputy).Joined, Named: t.p.Epoch, PrimaryFloor: claim.Head}
+}
+
+// dropFor has a current copy go on without its partner, which is another copy or the deputy. The new deputy may be nil.
+func (u *Unit) dropFor(asker, partner cluster.NodeID, head cluster.Head, deputy *cluster.Deputy) {
+	if !u.HasDeputy() {
+		u.Promote(asker)
+		u.Drop(partner)
+	}
+	if u.Deputy = deputy; deputy == nil && u.Degraded {
+		u.Floor = cluster.MaxHead(u.Floor, head)
+	}
 }
 
 // actionWithDeputy tells a drop on a missed ping from one that has the evidence for an approval.

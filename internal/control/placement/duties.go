@@ -35,6 +35,8 @@ const (
 	// ClosedLog has some of those writes, from a term that is over. RepairLog may have blocks that the copies cannot read (closed_logs.go).
 	ClosedLog
 	RepairLog
+	// DeferredLog becomes that once the holder of a deferred drop uses it, which the log may not have heard (deferred.go).
+	DeferredLog
 	// KeptShard is one of a set's shards, and ShardTarget is building one.
 	KeptShard
 	ShardTarget
@@ -102,6 +104,9 @@ func (u *Unit) Duties() iter.Seq2[cluster.NodeID, Duty] {
 		for _, log := range u.Closed {
 			add(log.Server, log.duty())
 		}
+		if id := u.deferredDeputy(); id != 0 {
+			add(id, DeferredLog)
+		}
 	}
 }
 
@@ -139,7 +144,8 @@ func (s *State) UnitsWith(server cluster.NodeID, duties Duty) []*Unit {
 	for _, part := range []struct {
 		duties Duty
 		units  unitSet
-	}{{Holding, x.held}, {SetAside | SourceCopy, x.retained}, {DroppedCopy, x.dropped}, {DeputyLog, x.deputyFor}, {AnyClosedLog, x.keeperFor}} {
+	}{{Holding, x.held}, {SetAside | SourceCopy, x.retained}, {DroppedCopy, x.dropped}, {DeputyLog, x.deputyFor}, {AnyClosedLog, x.keeperFor},
+		{DeferredLog, x.deferredFor}} {
 		switch wanted := duties & part.duties; wanted {
 		case 0:
 		case part.duties:

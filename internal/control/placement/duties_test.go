@@ -40,10 +40,12 @@ func TestEveryServerInAUnitsRecordHasADuty(t *testing.T) {
 	var u Unit
 	var last cluster.NodeID
 	fields := map[cluster.NodeID]string{}
+	// These name some of the copies, or the deputy, again.
+	namedAgain := []string{".Unit.Leaving", ".StandIns", ".Unit.Unconfirmed.Dropped", ".Deferred.Holder", ".Deferred.Partner"}
 	var fill func(v reflect.Value, path string)
 	fill = func(v reflect.Value, path string) {
 		switch {
-		case !v.CanSet(), path == ".Unit.Leaving", path == ".StandIns": // these two name some of the copies again
+		case !v.CanSet(), slices.Contains(namedAgain, path):
 		case v.Type() == reflect.TypeFor[cluster.NodeID]():
 			last++
 			v.SetUint(uint64(last))

@@ -34,6 +34,7 @@ type index struct {
 	further map[cluster.VolumeID]int
 	// accepted has the units for which a loss has ever been accepted.
 	accepted unitSet
+	deferred unitSet
 }
 
 type serverIndex struct {
@@ -47,6 +48,8 @@ type serverIndex struct {
 	deputyFor unitSet
 	// keeperFor has the units whose Closed names it.
 	keeperFor unitSet
+	// deferredFor has the units whose deferred drop names it as the deputy.
+	deferredFor unitSet
 	// partners counts the units shared with each other server. No count is zero.
 	partners map[cluster.NodeID]int
 }
@@ -67,7 +70,7 @@ func (x *index) lastAccepted() (last cluster.Epoch) {
 
 func (x *index) addNode() {
 	x.servers = append(x.servers, serverIndex{held: unitSet{}, retained: unitSet{}, dropped: unitSet{}, deputyFor: unitSet{},
-		keeperFor: unitSet{}, partners: map[cluster.NodeID]int{}})
+		keeperFor: unitSet{}, deferredFor: unitSet{}, partners: map[cluster.NodeID]int{}})
 }
 
 // count enters a unit (by = 1) or withdraws it (by = -1). A unit is withdrawn
@@ -77,6 +80,7 @@ func (x *index) count(u *Unit, by int) {
 	if u.Accepted != 0 {
 		x.accepted.count(u, by)
 	}
+	x.countDeferral(u, by)
 	if u.Degraded {
 		x.degraded.count(u, by)
 	}

@@ -82,6 +82,8 @@ type Unit struct {
 	SparedRollback cluster.Epoch `cbor:",omitempty" json:",omitempty"`
 	// Closed, from level 9, lists its former deputies' logs, oldest first (closed_logs.go).
 	Closed []KeptLog `cbor:",omitempty" json:",omitempty"`
+	// Deferred, from level 9, is a drop that the record does not show yet. See deferred.go.
+	Deferred *Deferral `cbor:",omitempty" json:",omitempty"`
 	// promised is derived from the volume's size.
 	promised int64
 }

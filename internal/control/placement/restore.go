@@ -57,6 +57,7 @@ func (in *Inventory) Blank() bool {
 func (s *State) BeginRestore() {
 	s.p.Restoring = true
 	s.forgetOpenings()
+	s.forgetDeferrals()
 	s.p.Clock.Term, s.p.Clock.Elapsed = 0, 0 // the new log's terms start again
 }
 
@@ -66,6 +67,7 @@ func (s *State) BeginRestore() {
 func (t *txn) seen(e cluster.Epoch, on cluster.UnitID) error {
 	if !t.Knows(e) || on != 0 && t.Lacks(on, e) {
 		t.p.Restoring = true
+		t.forgetDeferrals()
 		t.epoch()
 		t.p.Forked = t.fork(e)
 		t.decide(Decision{Action: ActionRestore,
@@ -83,7 +85,7 @@ func (s *State) Lacks(id cluster.UnitID, e cluster.Epoch) bool {
 	case !s.Knows(e):
 		return true
 	case u != nil:
-		return u.Epoch < e
+		return u.lastEpoch() < e
 	}
 	return id.Volume() > s.p.LastVolume || s.volumes[id.Volume()] != nil // or else it was deleted
 }

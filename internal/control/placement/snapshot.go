@@ -66,7 +66,7 @@ func (s *State) derive() {
 	s.volumes = map[cluster.VolumeID]*volume{}
 	s.volumeNames, s.trash = map[string]*volume{}, nil
 	s.index = index{servers: make([]serverIndex, 1), degraded: unitSet{}, behind: unitSet{}, further: map[cluster.VolumeID]int{}, moves: unitSet{}, incomplete: unitSet{},
-		accepted: unitSet{}}
+		accepted: unitSet{}, deferred: unitSet{}}
 	s.history = history{after: s.p.Epoch}
 	for _, n := range s.p.Nodes {
 		s.index.addNode()

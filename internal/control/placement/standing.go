@@ -13,7 +13,7 @@ import (
 // record. It has the doubts of MayDrop: a server that is Unheard may have gone on alone in a lost end of the log.
 func (s *State) Stands(at wire.UnitAt) bool {
 	u := s.Unit(at.Unit)
-	return u != nil && u.Epoch == at.Epoch && !slices.ContainsFunc(u.CurrentCopies(), s.isUnheard)
+	return u != nil && u.Epoch == at.Epoch && u.Deferred == nil && !slices.ContainsFunc(u.CurrentCopies(), s.isUnheard)
 }
 
 // OnlyRaisesFloors reports whether an entry of the log is of the kind that a busy cluster

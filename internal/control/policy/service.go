@@ -22,7 +22,7 @@ type Service struct {
 	Unavailable, Unknown int
 	// Outages divides them by cause. Those in a Wait are left out, since it explains them.
 	Outages []Outage
-	// OneInReach counts the units that have several current copies, and only one on a server that is not down.
+	// OneInReach counts the units that have several current copies, and only one on a server that is not down and that no deferred drop names.
 	OneInReach int
 	// Comparing counts those of the Unknown with a restarted copy that has yet to compare itself. It could not serve alone.
 	Comparing int
@@ -144,7 +144,7 @@ func (e *serviceEvidence) hasOneInReach(u *placement.Unit) bool {
 			inReach++
 		}
 	}
-	return inReach == 1 && !u.Degraded
+	return inReach == 1 && !u.Degraded || u.MayBeOnOneCopy()
 }
 
 // Service is that part of Status alone.
@@ -163,16 +163,21 @@ func (b *Planner) service(waits []Wait) Service {
 		return everyUnit(b.state, restoring)
 	}
 	e := b.gatherEvidence(waits)
+	var oneInReach int
+	for u := range b.state.EachDeferred() {
+		if u.MayBeOnOneCopy() {
+			oneInReach++
+		}
+	}
 	if e.findUnsized(); !e.troubled {
-		return Service{}
+		return Service{OneInReach: oneInReach}
 	}
 	var units [causes]int
-	var oneInReach int
 	var copiesOf [causes]map[cluster.NodeID]bool
 	others := b.state.Counts().Units
 	for u := range e.concerned() {
 		others--
-		if e.hasOneInReach(u) {
+		if e.hasOneInReach(u) && !u.MayBeOnOneCopy() {
 			oneInReach++
 		}
 		c := e.cause(u)

@@ -83,10 +83,14 @@ func (r *Replica) PendingReplicasAhead(node func(cluster.NodeID) *cluster.Node) 
 }
 
 func (l *local) pendingReplicasAhead(node func(cluster.NodeID) *cluster.Node) (ahead []cluster.NodeID) {
+	servers := l.pendingReplicas.Servers
 	if !l.rec.Covers(l.pendingReplicas.Epoch) { // an operator has chosen a copy since
-		return nil
+		servers = nil
 	}
-	for _, id := range l.pendingReplicas.Servers {
+	if drop := l.rec.Unconfirmed; drop != nil { // a waiver counts a copy again too, and no disk has a record of that
+		servers = append(slices.Clip(servers), drop.Dropped)
+	}
+	for _, id := range servers {
 		if n := node(id); n != nil && n.MayBeAhead && !l.rec.Current(id) {
 			ahead = append(ahead, id)
 		}

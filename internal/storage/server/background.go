@@ -29,6 +29,7 @@ func (s *Server) startChores() {
 		k := &s.receiptHolders.each[i]
 		add(&k.storing, plan{Every: reviewHolders}, k.store)
 	}
+	add(&s.settlements.sending, plan{Gather: settleGather}, s.sendSettlements)
 	add(&s.deputies.showing, plan{Gather: showGather}, s.showClosedLogs)
 	add(&s.scrubber.repairing, plan{}, s.scrubber.repairSuspects)
 	add(&s.scrubber.passing, plan{Every: scrubNap}, s.scrubber.pass)

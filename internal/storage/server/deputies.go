@@ -25,10 +25,11 @@ type deputies struct {
 
 	mu     sync.Mutex // taken before a deputy's
 	byUnit map[cluster.UnitID]*deputy
-	// No record up to applied is news. ended has the later epochs of those that have ended a deputy's term.
-	// Without these, a late call could bring a deputy back that had forgotten whom it shut out.
-	applied cluster.Epoch
-	ended   map[cluster.UnitID]cluster.Epoch
+	// Without these three, a late call could bring a deputy back that had forgotten whom it shut out: see isNews.
+	// applied is the epoch of the last delta, and appliedFull that of the last full one.
+	applied, appliedFull cluster.Epoch
+	// ended has each unit's last record that ended a term here, or named none.
+	ended map[cluster.UnitID]cluster.Epoch
 	// closed has the logs whose terms are over. showing asks about them, and about them all at showAllAt: see deputy_closed.go.
 	closed               map[deputylog.Name]*closedLog
 	showing              chores.Chore
@@ -45,10 +46,14 @@ type deputy struct {
 	epoch cluster.Epoch
 }
 
-func (s *Server) openDeputyLogs() (err error) {
-	ds := &s.deputies
+func (ds *deputies) init() {
 	ds.byUnit, ds.ended = map[cluster.UnitID]*deputy{}, map[cluster.UnitID]cluster.Epoch{}
 	ds.closed = map[deputylog.Name]*closedLog{}
+}
+
+func (s *Server) openDeputyLogs() (err error) {
+	ds := &s.deputies
+	ds.init()
 	ds.files, err = deputylog.Open(deputylog.Config{FS: s.fs, Log: s.log, Room: s.roomForLogs, Resized: s.store.CountBeside})
 	if err == nil {
 		s.spawn(func() { ds.files.Run(s.ctx) })
@@ -69,7 +74,10 @@ func (s *Server) adoptAsDeputy(rec *replica.Record) {
 	defer ds.mu.Unlock()
 	d, named := ds.byUnit[rec.ID], rec.DeputyIs(s.id)
 	switch {
-	case d == nil && (!named || rec.Epoch <= max(ds.applied, ds.ended[rec.ID])):
+	case d == nil && !named:
+		ds.ended[rec.ID] = max(ds.ended[rec.ID], rec.Epoch)
+		return
+	case d == nil && !ds.isNews(rec):
 		return
 	case d == nil:
 	case rec.Epoch <= d.epoch:
@@ -88,6 +96,16 @@ func (s *Server) adoptAsDeputy(rec *replica.Record) {
 		log := ds.claim(deputylog.Name{Unit: rec.ID, Named: rec.Deputy.Named})
 		ds.byUnit[rec.ID] = &deputy{log: log, rules: replica.NewDeputy(s.joined, host{s}.Node, log, rec), epoch: rec.Epoch}
 	}
+}
+
+// isNews reports whether a record that names this server cannot be of a term that has ended. The deltas tell of all records but
+// a lent one. They do tell of any record that follows it, unless a full delta has taken their place. ds.mu is held.
+func (ds *deputies) isNews(rec *replica.Record) bool {
+	toldUpTo := ds.applied
+	if rec.Lent {
+		toldUpTo = ds.appliedFull
+	}
+	return rec.Epoch > max(toldUpTo, ds.ended[rec.ID])
 }
 
 // end closes a log that the managers' log no longer counts on. primary is zero if it is not known. ds.mu is held.
@@ -115,7 +133,9 @@ func (ds *deputies) apply(delta *cluster.Delta) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	ds.applied = max(ds.applied, delta.Epoch)
-	maps.DeleteFunc(ds.ended, func(_ cluster.UnitID, e cluster.Epoch) bool { return e <= delta.Epoch })
+	if delta.Full {
+		ds.appliedFull = max(ds.appliedFull, delta.Epoch)
+	}
 	if len(delta.Nodes) > 0 {
 		ds.showSoon()
 	}
@@ -129,6 +149,7 @@ func (ds *deputies) apply(delta *cluster.Delta) {
 	for _, id := range delta.DeletedVolumes {
 		deleted[id] = true
 	}
+	maps.DeleteFunc(ds.ended, func(id cluster.UnitID, e cluster.Epoch) bool { return e <= ds.appliedFull || deleted[id.Volume()] })
 	for id, d := range ds.byUnit {
 		if deleted[id.Volume()] || delta.Full && !listed[id] && d.epoch <= delta.Epoch {
 			ds.end(id, 0)
@@ -153,7 +174,7 @@ func (ds *deputies) retire() {
 	}
 	clear(ds.byUnit)
 	clear(ds.closed)
-	ds.applied = math.MaxUint64
+	ds.applied, ds.appliedFull = math.MaxUint64, math.MaxUint64
 }
 
 // with calls f, which must not wait, with a unit's deputy locked. It reports false if this server is not that.

@@ -53,7 +53,7 @@ func (u *unit) begin(q *request) {
 		q.Wakes = u.s.countWakes()
 	}
 	u.replica.Request(&q.Request)
-	u.s.hurry(u.id)
+	u.hurry()
 }
 
 // finish takes the replica's answer. A refusal shows no data, and so needs no guard.

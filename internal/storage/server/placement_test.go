@@ -17,6 +17,7 @@ func TestLateRecordDoesNotReviveADroppedUnit(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = st.Close() })
 	s := &Server{id: 1, applied: 5, store: st, units: map[cluster.UnitID]*unit{}, strays: map[cluster.UnitID]stray{}, droppedIn: map[cluster.UnitID]cluster.Epoch{}}
+	s.deputies.init()
 	id := cluster.UnitOf(1, 0)
 	newUnit(s, replica.RecordOf(cluster.Unit{ID: id, Epoch: 7, Primary: 3, Secondary: 2, Degraded: true}, nil)).do((*replica.Replica).Remove)
 	if s.adopt(replica.RecordOf(cluster.Unit{ID: id, Epoch: 6, Primary: 1, Secondary: 2, Degraded: true, Target: 3, Leaving: 1}, nil)); s.unit(id) != nil {

@@ -39,6 +39,8 @@ type unit struct {
 	pages   unitPages
 	usedAt  time.Duration // on the adviser's clock: when it last had a part in a client's request, or zero
 
+	// waived is the epoch of the last deferred drop that the copy will never use.
+	waived cluster.Epoch
 	// told is a receipt that most managers are known to have.
 	told wire.Receipt
 	// changedBefore is the first round with the managers to begin after the head last moved, or zero.
@@ -79,7 +81,7 @@ func (u *unit) flush() {
 
 func (u *unit) leaveLines() {
 	u.inLine = false
-	u.s.hurry(u.id)
+	u.hurry()
 	u.hurryPage()
 	if u.watched.idle {
 		u.watch()

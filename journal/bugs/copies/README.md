@@ -108,6 +108,7 @@
 - [A new primary with a hung disk could have the old one dropped](hung-successor-had-the-old-primary-dropped.md)
 - [An idle server with a hung disk failed reads once its partner was dead](hung-survivor-fails-reads.md)
 - [An idle server with a hung disk was approved as the only copy](idle-hung-disk-went-on-alone.md)
+- [Idle units needed the managers for a minute](idle-units-needed-the-managers-for-a-minute.md)
 - [Idle units went on alone late](idle-units-went-alone-late.md)
 - [`accept-loss` called an incomplete unit's copy whole](incomplete-copy-was-called-whole.md)
 - [A server joined before a returned manager's floors were read](join-came-before-a-managers-floors.md)

@@ -42,6 +42,7 @@ func TestIdleUnitsKeepBothCopiesThroughABriefAbsence(t *testing.T) {
 		s.Write(c, '1')
 		loseServer(s, s.A)
 		s.Within(100*time.Millisecond, "a write to a unit that was idle", func() { s.Write(c, '2') })
+		s.AwaitWithin(100*time.Millisecond, "the log to hear of that", func() bool { return s.Unit().Degraded })
 
 		if u := unitCounts(s); u.Degraded != 1 || u.OnOneCopy() != idleUnits || u.Unavailable != 0 {
 			s.Errorf("the cluster's units are %+v", u)
@@ -170,7 +171,6 @@ func TestASnapshotIsListedWholeWhileIdleUnitsKeepADeadPrimary(t *testing.T) {
 	})
 }
 
-// That is the bound on the time in which an idle unit needs the managers.
 func TestIdleUnitsAreServedWithoutManagersOnceTheAbsenceHasLasted(t *testing.T) {
 	withIdleUnits(t, func(s *sim.Story) {
 		c := s.Connect("w1", "g1")
@@ -193,9 +193,23 @@ func TestIdleUnitsAreServedWithoutManagersSoonAfterAServerIsLost(t *testing.T) {
 		for _, manager := range s.Named("m") {
 			s.Must(s.Stop(manager, true))
 		}
-		known.Bug(s, known.Always, s.GaveEIO(c.Write(sim.BlockOf('2'), 0)), "a write to an idle unit got EIO")
+		s.Write(c, '2')
+		s.Expect(c, '2')
 		s.Restart(append(s.Named("m"), s.A)...) // managers that have all restarted must hear the server too
 		s.Write(c, '3')
 		s.Expect(c, '3')
+	})
+}
+
+// The log defers no drop at that level.
+func TestAtLevel8IdleUnitsAreServedWithoutManagersSoonAfterAServerIsLost(t *testing.T) {
+	shape := sim.TwoServers.AtLevel(8)
+	shape.AsIfLarge = true
+	sim.TellOn(t, shape, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		loseServer(s, s.A)
+		s.EachManager(s.Kill)
+		known.Bug(s, known.Always, s.GaveEIO(c.Write(sim.BlockOf('2'), 0)), "a write to an idle unit got EIO")
 	})
 }

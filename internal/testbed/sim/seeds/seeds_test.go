@@ -14,22 +14,36 @@ import (
 //	go test ./internal/testbed/sim/seeds -run TestSeeds -timeout 0 -seed 1000 -seeds 10000
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, *sim.FirstSeed, *sim.Seeds, false)
+	runSeeds(t, *sim.FirstSeed, *sim.Seeds, plain)
+}
+
+// The same schedules, while the log defers the drops of units that no client waits for. It runs a quarter of -seeds.
+func TestSeedsAsIfLarge(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, *sim.FirstSeed, *sim.Seeds/4, asIfLarge)
 }
 
 // The same schedules, while some links lose half of their packets. It runs a quarter of -seeds.
 func TestLossySeeds(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, *sim.FirstSeed, *sim.Seeds/4, true)
+	runSeeds(t, *sim.FirstSeed, *sim.Seeds/4, lossy)
 }
 
 // In this schedule a detour's answer waits out a cut, and requests then lose every route.
 func TestADetourThatWasCutPutsOffNoError(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, 493, 1, false)
+	runSeeds(t, 493, 1, plain)
 }
 
-func runSeeds(t *testing.T, first, count uint64, lossy bool) {
+type variant int
+
+const (
+	plain variant = iota
+	lossy
+	asIfLarge
+)
+
+func runSeeds(t *testing.T, first, count uint64, v variant) {
 	var rescued, played atomic.Int64
 	t.Cleanup(func() {
 		const enough = 8 // one schedule may slow no copy
@@ -40,9 +54,11 @@ func runSeeds(t *testing.T, first, count uint64, lossy bool) {
 	for seed := first; seed < first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			sim.Simulate(t, seed, sim.Shapes[seed%uint64(len(sim.Shapes))], func(t *testing.T, c *sim.Cluster) {
+			shape := sim.Shapes[seed%uint64(len(sim.Shapes))]
+			shape.AsIfLarge = v == asIfLarge
+			sim.Simulate(t, seed, shape, func(t *testing.T, c *sim.Cluster) {
 				schedule := chaos.Draw(seed, c.Fleet(), *sim.FaultsFor).WithLostCaches(seed, c.Fleet(), *sim.FaultsFor)
-				if lossy {
+				if v == lossy {
 					schedule = schedule.WithLossyLinks(seed, c.Fleet(), *sim.FaultsFor)
 				}
 				sim.RunSchedule(t, c, chaos.Config{
