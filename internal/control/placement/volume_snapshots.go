@@ -69,14 +69,16 @@ func (s *State) MayPrune(id cluster.VolumeID) bool {
 	return !s.p.Restoring && !slices.ContainsFunc(s.UnitsOf(id), unheard)
 }
 
-// NoFormerCopies reports whether a volume has no source, nor one that was given up and may have blocks yet to be kept in files.
+// NoFormerCopies reports whether a volume has no source and no closed log, nor a source that was given up and may have blocks yet to be kept in files.
 func (s *State) NoFormerCopies(id cluster.VolumeID) bool {
 	unsaved := func(server cluster.NodeID) bool {
 		n := s.Node(server)
 		return n != nil && n.GivenUp && !n.Removed
 	}
+	givenUp := s.GivenUp()
+	isKept := func(log KeptLog) bool { return !givenUp(log.Server) }
 	return !slices.ContainsFunc(s.UnitsOf(id), func(u *Unit) bool {
-		return len(u.Sources) > 0 || slices.ContainsFunc(u.Dropped, unsaved)
+		return len(u.Sources) > 0 || slices.ContainsFunc(u.Dropped, unsaved) || slices.ContainsFunc(u.Closed, isKept)
 	})
 }
 

@@ -17,8 +17,9 @@ A closed log misses later merges, just as a stale copy does. A stale copy has tw
 ## Fix
 
 A log answers which other layers it has the block's place in, and the repair uses the same `askOtherLayers` as for a copy. What fits the checksum is taken, and the rest goes into a kept file before the log does.
+That alone still lost a block whose checksum had rotted. So a closed log now also counts as a former copy, and a merge waits for it while a block is missing, unless its keeper has been given up.
 
-**Tests:** `TestAClosedLogRepairsABlockThatAMergeHasMoved` and `TestASnapshotsDeletionLosesNoMissingBlockThatAClosedLogHas`. Both fail without the fix, whether the merge copies or relinks.
+**Tests:** `TestAClosedLogRepairsABlockThatAMergeHasMoved` and `TestASnapshotsDeletionLosesNoMissingBlockThatAClosedLogHas`. The first fails without the first half, whether the merge copies or relinks, and the second's rotten checksum without the second half.
 
 ## What failed
 
@@ -28,3 +29,4 @@ Giving every other layer an unknown version would have saved a read, but would h
 ## Cost
 
 Only a repair that asks a log pays: one more walk through the log's index in memory, and one entry read for each other layer that has the block's place. It was not timed.
+A deletion can now wait for a former deputy that is away, but only in a unit that lacks blocks.
