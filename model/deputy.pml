@@ -14,7 +14,8 @@
  *             deputy then gives relief, and the log grants it though the primary is unheard. What keeps that safe is a floor,
  *             or a gateway's receipt, which has every acknowledged change.
  *   GATE      A primary of two stores a change only once its heirs have it, and a copy that the log can serve takes that and no
- *             refill. internal/storage/replica/gate.go and return.go have those rules. The other scenes have the last release's.
+ *             refill. A primary that restarts as its dropped copy leaves or returns first meets that copy. In internal/storage/replica,
+ *             gate.go, return.go and meeting.go have those rules. The other scenes have the last release's.
  *
  * Checked:
  *   - Every copy that the log counts has every acknowledged change, and is a history that some primary made. After a gap
@@ -23,7 +24,7 @@
  *   - A change is on two disks when it is first acknowledged, unless the record approves one.
  *
  *   - With GATE, the dropped copy and the log can serve every acknowledged change at every instant, unless the deputy
- *     has restarted, or crashedAhead is set. That is a known issue, which SEE_CRASH_FORK shows.
+ *     has restarted.
  *
  * Left out: time, moves, fences, snapshots, copies on old disks, clones of machines, and an operator's other words.
  */
@@ -82,13 +83,15 @@ byte silent;               /* the servers that were given up, and then relieved 
 byte gated[COPIES];        /* in a primary's memory: the changes that wait for its heirs */
 byte takenBack[COPIES];    /* and those that it has forgotten, as it was deposed */
 byte uncompared;           /* the copies that have restarted, and met no other since */
-bit crashedAhead;          /* a primary has restarted without a change that only its dropped copy had */
+bit dEntered;              /* the log has all that its primary had made when it named the deputy */
+byte listing;              /* the primaries whose disks list the dropped copy as a pending replica */
+byte mustMeet;             /* the restarted primaries that wait for their dropped copies */
 byte s, t, i, x, y;        /* scratch, zero between steps */
 
 #define ALL(p) (has[p] | gated[p])
 #define LEADS(p) (rec[p].primary == p)
 #define NEEDED(p) ((rec[p].current | required[p]) & ~BIT(p) | (rec[p].named -> BIT(DEPUTY) : 0))
-#define IN_STEP(p) (LEADS(p) && WITHIN(NEEDED(p), open[p]))
+#define IN_STEP(p) (LEADS(p) && !IN(p, mustMeet) && WITHIN(NEEDED(p), open[p]))
 #define LOST(e) (lostFrom < (e) && (e) <= lostTo)
 #define MAY_ASK(p) (rec[p].epoch == log.epoch && NEXT <= EPOCHS)
 #define NEXT ((log.epoch < lostTo -> lostTo : log.epoch) + 1)
@@ -104,6 +107,7 @@ inline keepSessions(p, kept) {
 inline takeNews(p) {
 	if
 	:: news.epoch > rec[p].epoch && MAY_TAKE(p, news) ->
+		x = (news.named == rec[p].named -> 0 : BIT(p)); listing = listing & ~x; mustMeet = mustMeet & ~x;
 		SET(rec[p], news);
 		x = (LEADS(p) -> rec[p].current : 0); keepSessions(p, x);
 #ifdef GATE
@@ -146,11 +150,8 @@ inline check() {
 		fi
 	}
 #ifdef GATE
-#ifdef SEE_CRASH_FORK
-	crashedAhead = 0;
-#endif
 	if
-	:: log.named > dJoined && !crashedAhead ->
+	:: log.named > dJoined ->
 		x = has[log.absent]; y = (dNamed == log.named -> dLog : 0);
 		assert(x != MIXTURE && (WITHIN(x, y) || WITHIN(y, x) || WITHIN(acked, x)) && WITHIN(acked, x | y))
 	:: else
@@ -178,6 +179,11 @@ inline pair() {
 		:: else ->
 			if
 			:: IN(t, rec[s].current) && WITHIN(has[t], ALL(s)) -> has[t] = ALL(s); takenBack[t] = 0; uncompared = 0; begin(s, t)
+			:: IN(s, mustMeet) && t == rec[s].absent ->
+				follows[t] = NONE; mustMeet = mustMeet & ~BIT(s);
+#ifndef TAKES_NO_TAIL
+				has[s] = (has[t] != MIXTURE && WITHIN(has[s], has[t]) -> has[t] : has[s])
+#endif
 			:: !IN(t, rec[s].current) && IN_STEP(s) ->
 				if
 #ifdef ANY_HEAD
@@ -187,6 +193,9 @@ inline pair() {
 #endif
 #ifdef SEE_CATCH_UP
 					assert(WITHIN(acked, has[t]));
+#endif
+#if defined(GATE) && !defined(RETURNS_UNLISTED)
+					listing = listing | (rec[s].named -> BIT(s) : 0);
 #endif
 					begin(s, t);
 #ifndef NOT_REQUIRED
@@ -339,6 +348,14 @@ inline alone() {
 #ifdef GATE
 	:: IN_STEP(s) && changes < CHANGES -> gated[s] = gated[s] | BIT(changes); made[changes] = ALL(s); changes++
 	:: gated[s] -> pass()
+	/* Two changes with no data: one enters the deputy's epoch, and one withdraws the name. Each follows all earlier ones into the log. */
+	:: IN_STEP(s) && rec[s].named && dNamed == rec[s].named && WITHIN(ALL(s), dLog) -> dEntered = 1
+#ifdef WITHDRAWS_EARLY
+	:: IN(s, listing) && open[s] == BIT(DEPUTY) ->
+#else
+	:: IN(s, listing) && open[s] == BIT(DEPUTY) && dNamed == rec[s].named && WITHIN(ALL(s), dLog) ->
+#endif
+		listing = listing & ~BIT(s)
 	/* The dropped copy takes some of the log, with the primary left alone. */
 	:: rec[s].named && rec[s].absent == s && dNamed == rec[s].named && WITHIN(has[s], dLog) && has[s] != dLog ->
 		follows[s] = NONE; has[s] = has[s] | LOWEST(dLog & ~has[s])
@@ -347,9 +364,9 @@ inline alone() {
 #endif
 	:: IN_STEP(s) -> acknowledge()
 	:: IN_STEP(s) -> read()
-	:: LEADS(s) && rec[s].named && !IN(DEPUTY, open[s]) && rec[s].epoch >= dLeast && TAKES(rec[s]) && OPENS(rec[s]) ->
+	:: LEADS(s) && !IN(s, mustMeet) && rec[s].named && !IN(DEPUTY, open[s]) && rec[s].epoch >= dLeast && TAKES(rec[s]) && OPENS(rec[s]) ->
 		if
-		:: dNamed != rec[s].named -> dNamed = rec[s].named; dLog = 0;
+		:: dNamed != rec[s].named -> dNamed = rec[s].named; dLog = 0; dEntered = 0;
 #ifdef NO_TAIL
 			dSkips = has[s]
 #endif
@@ -412,7 +429,11 @@ inline alone() {
 		if
 		:: LEADS(s) && rec[s].named ->  /* it takes the log before it leads */
 			has[s] = (dNamed == rec[s].named && WITHIN(has[s], dLog) -> dLog : has[s]);
-			crashedAhead = crashedAhead || !WITHIN(has[rec[s].absent] | dLog, has[s])  /* an earlier log may yet give it one */
+#ifdef LEADS_UNENTERED
+			mustMeet = mustMeet | listing & BIT(s)
+#else
+			mustMeet = mustMeet | (dNamed == rec[s].named && dEntered -> listing : 255) & BIT(s)
+#endif
 		:: else
 		fi
 #endif

@@ -101,7 +101,8 @@ func TestDeputyOperatorModel(t *testing.T) {
 // TestGateModel checks that the dropped copy can take the deputy's log at every instant.
 func TestGateModel(t *testing.T) {
 	search(t, "deputy.pml", "EPOCHS=4", []string{"GATE"}, []string{
-		"GATE,STORES_AT_ONCE", "GATE,STORES_WHEN_DEPOSED", "GATE,DEPUTY_STAYS_HEIR", "GATE,NO_RESUME", "GATE,REFILLS", "GATE,SEE_CRASH_FORK",
+		"GATE,STORES_AT_ONCE", "GATE,STORES_WHEN_DEPOSED", "GATE,DEPUTY_STAYS_HEIR", "GATE,NO_RESUME", "GATE,REFILLS",
+		"GATE,LEADS_UNENTERED", "GATE,RETURNS_UNLISTED", "GATE,WITHDRAWS_EARLY", "GATE,TAKES_NO_TAIL",
 	})
 }
 

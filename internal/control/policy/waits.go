@@ -189,6 +189,8 @@ func (b *Planner) waits() []Wait {
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept the loss.", n.Name)
 			case u.DeputyIs(w.For):
 				b.addForDeputy(groups, u, n)
+			case u.MayRelieve(w.For):
+				b.addForDroppedCopy(groups, u, n)
 			case u.Degraded:
 			case comparing[w.For] != nil && u.CurrentCount() == cluster.MinCopies && u.Current(w.For):
 				comparing[w.For].Units = append(comparing[w.For].Units, u.ID)

@@ -77,3 +77,16 @@ func (b *Planner) addForDeputy(g waitGroups, u *placement.Unit, primary *placeme
 			primary.Name, deputy.Name)
 	}
 }
+
+// addForDroppedCopy takes a primary that restarted just as its other copy left or returned.
+func (b *Planner) addForDroppedCopy(g waitGroups, u *placement.Unit, primary *placement.Node) {
+	switch dropped := b.state.Node(u.Secondary); {
+	case b.addForAbsent(g, u, dropped):
+	case b.inTouch(dropped, primary.ID):
+		g.addWhileHeard(u, primary, dropped)
+	default:
+		g.add(u, Wait{Server: primary.ID, For: dropped.ID},
+			"%s has restarted, and waits to compare its copies with %s's: repair the links or the disk of %[2]s, or go on without it by `causeway node disk-lost %[2]s`.",
+			primary.Name, dropped.Name)
+	}
+}

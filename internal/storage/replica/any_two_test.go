@@ -10,7 +10,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/storage/replica"
-	"causeway/internal/testbed/known"
 )
 
 var firstSeed = flag.Int("first", 0, "the first seed of TestAnyTwoOfTheCopiesAndTheDeputyServe")
@@ -40,7 +39,7 @@ func TestAnyTwoOfTheCopiesAndTheDeputyServe(t *testing.T) {
 	}
 }
 
-// B has a write that A has neither stored nor logged as it crashes. A then gives that write's head to another.
+// B has a write that A has neither stored nor logged as it crashes. A must not give that write's head to another.
 func TestADroppedCopyRelievesAPrimaryThatRestartedBeforeItsLogBegan(t *testing.T) {
 	s := &script{t: t}
 	s.play("create 2", "deputies 100", "write A 0 1", "hang B unnoticed", "write A 0 2", "cut A B", "cut B log", "resume B")
@@ -52,11 +51,19 @@ func TestADroppedCopyRelievesAPrimaryThatRestartedBeforeItsLogBegan(t *testing.T
 		t.Fatalf("no deputy was named\n%s", &s.out)
 	}
 	s.play("start A", "wait 100ms", "write A 1 3")
-	if !strings.Contains(s.out.String(), "write A 1 3: ok") {
-		t.Fatalf("A has not gone on\n%s", &s.out)
+	if strings.Contains(s.out.String(), "write A 1 3: ok") {
+		t.Fatalf("A has gone on without a word from B\n%s", &s.out)
 	}
-	s.play("crash A", "heal", "wait 20ms", "hint B", "wait 200ms")
-	known.Bug(t, known.Always, s.log.record.Primary != 2, "B has forked, and cannot take the log")
+	for s.do([]string{"heal", "A", "B"}, false); !strings.Contains(s.out.String(), "A meets B") && (s.deliver(0) || s.servers[2].sync()); {
+	}
+	s.play("cut A B", "wait 100ms")
+	if !strings.Contains(s.out.String(), "write A 1 3: ok") || !s.log.record.HasDeputy() {
+		t.Fatalf("A has not gone on with its deputy\n%s", &s.out)
+	}
+	s.play("crash A", "heal", "wait 20ms", "hint B", "wait 200ms", "read B 1")
+	if s.log.record.Primary != 2 || !strings.Contains(s.out.String(), "read B 1: 3") {
+		t.Errorf("B has not taken over with the write\n%s", &s.out)
+	}
 }
 
 // killOneOfThree returns "served", or why the unit may wait.
@@ -180,13 +187,23 @@ func (r *run) excuse(victim *server) string {
 	case restartedSince(rec.Deputy.Server, rec.Deputy.Joined):
 		return "the deputy has restarted"
 	}
-	log, dropped := r.servers[rec.Deputy.Server].deputyLog, r.servers[rec.Stale[0]].disk.head
-	end, _ := log.End()
-	if hasEntered := end.Head.Epoch >= rec.Deputy.Named; !hasEntered && inDoubt(rec.Stale[0]) {
+	end, _ := r.servers[rec.Deputy.Server].deputyLog.End()
+	hasEntered, listed := end.Head.Epoch >= rec.Deputy.Named, r.servers[rec.Primary].disk.pendingReplicas
+	isReturning := listed.Epoch >= rec.Deputy.Named && slices.Contains(listed.Servers, rec.Stale[0])
+	switch {
+	case !hasEntered && inDoubt(rec.Stale[0]):
 		return "the dropped copy has restarted, and the primary has answered nothing"
-	}
-	if restartedSince(rec.Primary, rec.Deputy.Named) && (dropped == cluster.Head{} || len(log.marks) > 0 && dropped.Seq > log.marks[0].Head.Seq) {
-		return "the primary has restarted without a change that only the dropped copy had" // a known issue
+	case (!hasEntered || isReturning) && victim.id == rec.Stale[0] && inDoubt(rec.Primary):
+		return r.goesOnOnceDeclaredLost(victim)
 	}
 	return ""
+}
+
+// goesOnOnceDeclaredLost requires that a restarted primary which waits for its partner has lost nothing.
+func (r *run) goesOnOnceDeclaredLost(partner *server) string {
+	r.log.changeNode(partner.id, func(n *cluster.Node) { n.Diskless = true })
+	if !r.servesWithout(partner) {
+		return ""
+	}
+	return "the primary restarted while the other copy was its partner"
 }

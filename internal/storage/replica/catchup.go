@@ -95,6 +95,10 @@ func (l *Learner) beginCatchUp(code wire.Code, reply *wire.Opened, newer bool) {
 		p.drop(f)
 		return
 	}
+	if l.listed = l.tailFrom != nil && p.rec.HasDeputy(); l.listed && !p.local.listReturning() {
+		l.answer = reply
+		return
+	}
 	p.chase = chase{}
 	f.state, f.joined, f.lacks = streaming, reply.Joined, reply.Lacks
 	l.endComparison()

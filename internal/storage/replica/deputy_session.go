@@ -127,7 +127,7 @@ func (r *Replica) LogOpened(now time.Time, session wire.Session, code wire.Code,
 func (p *primary) bringLevel(f *follower, end wire.Receipt) bool {
 	missed, found := p.local.changesAfter(end)
 	lacksUnagreed := p.local.tail.overflowed || len(missed) < int(p.unagreed())
-	if !found || end.Head.Epoch < f.deputy.named && lacksUnagreed {
+	if !found || p.local.uselessLog == f.deputy.named || end.Head.Epoch < f.deputy.named && lacksUnagreed {
 		return false
 	}
 	f.state, f.deputy.unfit, f.deputy.levelAt = streaming, false, min(f.deputy.levelAt, p.local.submitted)

@@ -185,7 +185,36 @@ func (p *process) sendToLog(out replica.Send) {
 	}).session = out.Msg.Session
 }
 
+// tailCall is a TakeLog to a copy. It keeps the last answer.
+type tailCall struct {
+	*call
+	answer *replica.TailReply
+}
+
+func (p *process) takeTail(out replica.TakeLog) {
+	w, r := p.w, p.replica
+	var answer replica.TailReply
+	w.call(p.id, out.To, "take the tail after "+headText(out.Msg.After), func(callee *process, c *call) {
+		callee.adopt(w.log.signed[out.Msg.Record])
+		if !callee.do(func(r *replica.Replica) { r.GiveTail(w.now, p.id, &out.Msg, tailCall{c, &answer}) }) {
+			w.reply(c, wire.Busy, nil)
+		}
+	}, func(code wire.Code, _ *wire.Opened) {
+		if p.replica != r {
+			return
+		}
+		if code == wire.OK {
+			w.printf("%s meets %s, which has %s", names[p.id], names[out.To], headText(answer.Page.End.Head))
+		}
+		p.do(func(r *replica.Replica) { r.LogTaken(w.now, out, code, answer.Page, answer.Changes) })
+	})
+}
+
 func (p *process) takeLog(out replica.TakeLog) {
+	if out.Msg.Meeting != nil {
+		p.takeTail(out)
+		return
+	}
 	var page wire.LogPage
 	var changes []byte
 	leads := p.replica.Record().Primary == p.id
@@ -198,7 +227,9 @@ func (p *process) takeLog(out replica.TakeLog) {
 			if leads && len(changes) > 0 {
 				p.w.printf("%s takes the log to lead", names[p.id])
 			}
-			code = cmp.Or(p.w.servers[out.To].pagesFail, code)
+			if code = cmp.Or(p.w.servers[out.To].pagesFail, code); code != wire.OK {
+				changes = nil
+			}
 			r.LogTaken(p.w.now, out, code, page, changes)
 		})
 }

@@ -112,7 +112,9 @@ func (l *local) takeBack() {
 	l.salts.backTo(l.head)
 	l.agreed.backTo(l.head)
 	for _, c := range l.tail.after(l.head, true) {
-		g.takenBack = append(g.takenBack, wire.LoggedChange{Before: c.before, Term: c.term, Apply: c.msg, Data: slices.Clone(c.data.B)})
+		logged := c.logged()
+		logged.Data = slices.Clone(logged.Data)
+		g.takenBack = append(g.takenBack, logged)
 	}
 	l.tail.backTo(l.head)
 	for chunk, set := range l.setChunks {

@@ -31,6 +31,7 @@ type local struct {
 	submitted, durable opNumber
 	gate               gate
 	pending            fifo.Queue[pendingOp]
+	asides             fifo.Queue[opNumber] // the op that each of listReturning's follows in the store, until that is durable
 	tail               tail
 	agreed             agreement
 	salts              salts
@@ -45,6 +46,8 @@ type local struct {
 	stepped bool
 	// horizonAt is the op that last changed the writer table's horizon.
 	horizonAt opNumber
+	// uselessLog is the epoch that named a deputy whose log the dropped copy is known to be unable to take.
+	uselessLog cluster.Epoch
 	// setChunks has the last SetChunk of each chunk of an Incomplete unit, at least until the store shows it.
 	setChunks map[int64]setChunk
 }
@@ -142,6 +145,11 @@ func (l *local) barrier(after then) wire.Code { return l.submit(&store.Op{Kind: 
 // Durable says that the oldest op that the store had queued is on disk.
 func (r *Replica) Durable() {
 	l := &r.local
+	if l.asides.Len() > 0 && l.asides.Peek() == l.durable {
+		l.asides.Pop()
+		l.out.push(WantStep{})
+		return
+	}
 	op := l.pending.Pop()
 	l.durable, l.durableHead = l.durable+1, op.head
 	if op.ack != nil {

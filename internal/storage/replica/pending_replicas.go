@@ -27,11 +27,11 @@ func (p *primary) reviewPendingReplicas() {
 	var servers []cluster.NodeID
 	var unsaved []*Learner
 	for _, f := range p.followers {
-		if f.learner == nil || !f.learner.pending {
+		if f.learner == nil || !f.learner.pending && !f.learner.listed {
 			continue
 		}
 		servers = append(servers, f.id)
-		if f.learner.pendingAt == 0 {
+		if f.learner.pending && f.learner.pendingAt == 0 {
 			unsaved = append(unsaved, f.learner)
 		}
 	}
@@ -100,6 +100,9 @@ func (l *local) pendingReplicasAhead(node func(cluster.NodeID) *cluster.Node) (a
 
 // waitsFor says what keeps a current copy from serving.
 func (r *Replica) waitsFor() (wire.Wait, bool) {
+	if r.relief.mustMeet() {
+		return wire.Wait{Unit: r.env.rec.ID, For: r.env.rec.lastDropped()}, true
+	}
 	if wait, untrusted := r.trust.waitsFor(); untrusted {
 		return wait, true
 	}

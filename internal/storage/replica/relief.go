@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 )
 
 // Two copies take a deputy's log (deputy.go). The dropped one does so to relieve a primary that has failed.
-// And a primary that has restarted does so before it leads, as it would compare itself with a partner.
+// And a primary that has restarted does so before it leads, as it would compare itself with a partner (meeting.go).
 //
 // # Why a copy that relieves has every acknowledged write
 //
@@ -28,7 +27,7 @@ import (
 // up, and the copy then checks itself like any restarted one (trust.go). A log whose end is in doubt gives no relief at all.
 // The copy still applies what that log has, so that an operator who accepts the copy loses no more than the rest.
 
-// TakeLog is an Output. The caller asks the deputy, and gives the answer to LogTaken, however that ends.
+// TakeLog is an Output. The caller asks for as long as AwaitsPage holds, and gives the answer to LogTaken.
 // The copy asks on while earlier pages wait for its disk, so that they share a sync. It is for the caller to bound those.
 type TakeLog struct {
 	To  cluster.NodeID
@@ -86,8 +85,7 @@ type relief struct {
 	askedToReturn bool
 	taken         int64
 	unpaid        int
-	// The deputy has refused to give its log from refusedSince until refusedAt.
-	refusedSince, refusedAt time.Time
+	meeting       meeting
 }
 
 // purpose is why the log is asked for.
@@ -98,12 +96,14 @@ const (
 	// toShut also has the deputy shut the primary out.
 	toShut
 	toReturn
+	// toMeet asks the dropped copy, and not the deputy.
+	toMeet
 )
 
 // forget runs when the copy takes a newer record, or a session.
 func (t *relief) forget() {
 	t.state, t.asking, t.notBefore = behindLog, false, time.Time{}
-	t.returning, t.refusedSince, t.taken, t.unpaid = false, time.Time{}, 0, 0
+	t.returning, t.meeting, t.taken, t.unpaid = false, meeting{}, 0, 0
 	if !t.rec.MayRelieve(t.Self) {
 		t.pause = 0
 	} else if t.shut {
@@ -169,10 +169,13 @@ func (t *relief) takeToLead() bool {
 	if !t.trust.awaitsDeputy() {
 		return true
 	}
-	if t.state == behindLog {
+	switch {
+	case t.state == behindLog:
 		t.ask(toLead)
-	} else if t.stored() {
-		t.trust.metDeputy = true
+	case t.mustMeet():
+		t.ask(toMeet)
+	case t.stored():
+		t.trust.metDeputy, t.asking = true, false
 		t.trust.judge()
 	}
 	return t.trust.metDeputy
@@ -187,18 +190,21 @@ func (t *relief) stored() bool {
 }
 
 func (t *relief) ask(why purpose) {
-	deputy, shut := t.Host.Node(t.rec.Deputy.Server), why == toShut
+	giver := t.Host.Node(t.rec.Deputy.Server)
+	msg := wire.TakeLog{Unit: t.rec.ID, Epoch: t.rec.Epoch, Record: t.rec.Signed, Joined: t.Joined, After: t.local.head, Shut: why == toShut}
+	if why == toMeet {
+		giver, msg.After, msg.Meeting = t.Host.Node(t.rec.lastDropped()), t.meetAfter(), new(t.local.head)
+	}
 	if t.askedToReturn && why != toReturn { // that page may be waiting behind all background work
 		t.asking = false
 	}
-	if t.asking || deputy == nil || deputy.Removed || !t.due(t.notBefore) {
+	if t.asking || giver == nil || giver.Removed || !t.due(t.notBefore) {
 		return
 	}
 	t.receiver.close()
-	t.asking, t.attempt, t.shut = true, t.attempt+1, t.shut || shut
+	t.asking, t.attempt, t.shut = true, t.attempt+1, t.shut || msg.Shut
 	t.askedToReturn = why == toReturn
-	t.out.push(TakeLog{deputy.ID, wire.TakeLog{Unit: t.rec.ID, Epoch: t.rec.Epoch, Record: t.rec.Signed, Joined: t.Joined,
-		After: t.local.head, Shut: shut}, why == toReturn, t.unpaid, t.attempt})
+	t.out.push(TakeLog{giver.ID, msg, why == toReturn, t.unpaid, t.attempt})
 }
 
 // AwaitsPage reports whether the answer to a TakeLog is still of use.
@@ -216,20 +222,21 @@ func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wi
 	t.now = now
 	t.asking, t.taken, t.unpaid = false, t.taken+int64(len(changes)), len(changes)
 	var applied int
-	switch code {
-	case wire.OK:
-		t.refusedSince = time.Time{}
+	meets := asked.Msg.Meeting != nil
+	isUnlogged := meets && asked.Msg.After != *asked.Msg.Meeting
+	if code == wire.OK && !isUnlogged {
 		applied, code = t.applyAll(changes)
-	case wire.Busy, wire.TimedOut:
-	default:
-		t.refusedSince, t.refusedAt = cmp.Or(t.refusedSince, now), now
 	}
-	switch code {
-	case wire.OK:
+	switch {
+	case code == wire.OK && isUnlogged:
+		t.takeUnlogged(changes)
+	case code == wire.OK && meets:
+		t.weighTail(page.End, applied > 0)
+	case code == wire.OK:
 		t.weigh(page, asked.Msg.Shut, applied > 0)
-	case wire.Corrupt:
+	case code == wire.Corrupt:
 		t.state, t.awaitsEntry = apartFromLog, false
-	case wire.Busy:
+	case code == wire.Busy:
 		t.notBefore = now.Add(reopenSoon)
 	default:
 		t.notBefore = now.Add(reopenLater)
@@ -264,6 +271,9 @@ func (t *relief) apply(logged *wire.LoggedChange, awaitsHeirs bool) wire.Code {
 	before := t.local.head
 	t.local.writingTerm, t.local.tookLast = logged.Term, false // writes were acknowledged without this copy
 	code := t.receiver.toOp(&c, &op)
+	if op.PendingReplicas != nil && t.trust.awaitsDeputy() && t.local.listsReturning() { // that listing may be later than this change
+		op.PendingReplicas = t.local.withReturning(op.PendingReplicas)
+	}
 	if code == wire.OK {
 		code = t.local.submitOrGate(&op, then{}, awaitsHeirs)
 	}
@@ -277,6 +287,7 @@ func (t *relief) apply(logged *wire.LoggedChange, awaitsHeirs bool) wire.Code {
 // weigh takes what the deputy has said of its log, once the page's changes have been applied.
 func (t *relief) weigh(page wire.LogPage, shut, advanced bool) {
 	t.givenBy, t.restarted = page.Joined, page.Joined != t.rec.Deputy.Joined
+	t.meeting.logEnd, t.meeting.logBegun = page.End.Head, page.End != wire.Receipt{}
 	answered := page.End.Head.Epoch >= t.rec.Deputy.Named // the primary may have
 	hasAll := answered && t.local.includes(page.End) || !answered && t.trust.trusted && !t.restarted
 	level := hasAll && !page.InDoubt

@@ -13,6 +13,8 @@ import (
 // asked to catch up (catchup.go), however long it was away, and is told where the primary's tail begins. A copy that is further
 // behind puts the session off, and takes the log as for a relief (relief.go). The primary asks again until its tail is enough.
 // The copy is a prefix of the primary's history all the while. It is refilled only once it has shown that neither way helps it.
+// A silence, a failed read or a full disk shows no such thing, however long it lasts, since the log may serve afterwards. The primary
+// relays for the copy, or else dismisses the deputy. The managers replace a copy that gains nothing, and leave it whole until then.
 //
 // Such a copy may have restarted. The primary holds its mark against its own, as each logged change does. So an old disk is a true
 // prefix, which lacks only what it is then sent, or else it is refilled. journal/design/returning-through-the-log.md has the choices.
@@ -20,9 +22,6 @@ import (
 const (
 	// returnLevel is the first at which a copy may put off a catch-up.
 	returnLevel cluster.Level = 9
-	// giveUpLogAfter is how long a deputy may refuse its log to a returning copy. A silence or a full disk is no reason for a refill,
-	// since the log may serve afterwards. The primary relays for the copy, or else dismisses the deputy, and the managers replace a copy that gains nothing.
-	giveUpLogAfter = 5 * time.Second
 	// longestReturnPause bounds the primary's pause while the copy gains nothing. Thousands may be waiting their turn at one deputy.
 	longestReturnPause = 16 * TickEvery
 	// chaseSilence is how long writers wait for a copy that has stopped gaining.
@@ -34,8 +33,7 @@ func (t *relief) putsOff(open *wire.Open) bool {
 	if open.TailFrom == nil || t.local.head.Seq >= open.TailFrom.Seq || !t.rec.MayRelieve(t.Self) {
 		return false
 	}
-	isUnreadable := !t.refusedSince.IsZero() && t.refusedAt.Sub(t.refusedSince) >= giveUpLogAfter
-	if t.state == apartFromLog || isUnreadable || t.mayBeHalfFilled() {
+	if t.state == apartFromLog || t.mayBeHalfFilled() {
 		return false
 	}
 	if t.state == levelWithLog {

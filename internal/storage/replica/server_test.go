@@ -327,6 +327,12 @@ func (p *process) perform(r *replica.Replica, out replica.Output) {
 		w.giveUp(func(c *call) bool { return c.session == out.Session })
 	case *replica.OpenReply:
 		w.reply(out.Call.(*call), out.Code, &out.Msg)
+	case *replica.TailReply:
+		c := out.Call.(tailCall)
+		if out.Code == wire.OK {
+			*c.answer = *out
+		}
+		w.reply(c.call, out.Code, nil)
 	case *replica.Ack:
 		w.reply(out.Call.(*call), out.Code, nil)
 	case replica.Propose:

@@ -70,6 +70,11 @@ type tailChange struct {
 
 func (c *tailChange) weight() int { return cap(c.data.B) + tailOverhead }
 
+// logged aliases the change's data.
+func (c *tailChange) logged() wire.LoggedChange {
+	return wire.LoggedChange{Before: c.before, Term: c.term, Apply: c.msg, Data: c.data.B}
+}
+
 // remember takes the change that has just moved the head on from before.
 func (l *local) remember(before cluster.Head, msg *wire.Apply, data buf.Buf) {
 	t := &l.tail
@@ -92,6 +97,17 @@ func (l *local) remember(before cluster.Head, msg *wire.Apply, data buf.Buf) {
 		t.keep(0)
 	}
 	t.overflowed = tooMany || t.overflowed && t.changes.Len() <= int(msg.Unagreed)
+}
+
+// restore begins an empty tail with the copy's last changes, which its deputy lacks.
+func (t *tail) restore(changes []wire.LoggedChange) {
+	for _, logged := range changes {
+		c := tailChange{logged.Before, logged.Term, logged.Apply, buf.Buf{B: slices.Clip(logged.Data)}}
+		t.changes.Push(c)
+		t.bytes += c.weight()
+		t.Host.HoldTail(c.weight())
+	}
+	t.keptFor = t.rec.Deputy.Named
 }
 
 // mostAwaited bounds the tail while it is kept for the copy that was dropped first.

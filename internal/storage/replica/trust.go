@@ -179,7 +179,9 @@ func (t *trust) needed() cluster.Head {
 // was reverted, so it compares itself with the others again before it drops any.
 func (t *trust) weigh(receipt wire.Receipt, term *term) (refuted bool) {
 	ofThisTerm := term.since <= receipt.Since && receipt.Since <= term.latest
-	contradicted := t.local.salts.contradict(receipt) && t.rec.Current(t.Self) // a dropped copy may have changes that nobody saw
+	// A dropped copy may have changes that nobody saw. So may the gate of a primary that has yet to hear of its successor.
+	isOvertaken := receipt.Since > term.latest && receipt.Head.Seq > t.local.headBefore().Seq
+	contradicted := t.local.salts.contradict(receipt) && t.rec.Current(t.Self) && !isOvertaken
 	harmless := !contradicted && (receipt.Since > term.latest || ofThisTerm && receipt.Head.Compare(term.given()) <= 0)
 	switch {
 	case t.trusted && (!term.leading || harmless) || !t.rec.Counts(receipt.Head):

@@ -16,9 +16,8 @@ import (
 
 // This file has both ends of the calls to a deputy, but for the asking for pages: see deputy_line.go.
 
-// logPage is the most that one answer carries of a log, so that clients' requests do not wait long behind it.
-// A larger change goes alone, and so fits into link.MaxBody.
-const logPage = 256 << 10
+// noteReliefWait is how long the record of a relief may wait for space, before the asker is told to come back.
+const noteReliefWait = 5 * time.Second
 
 // adoptFromCaller takes the record in a call to a deputy. It returns the caller, or nil if a later process has joined in its name.
 func (s *Server) adoptFromCaller(call *link.Request, joined cluster.Epoch, id cluster.UnitID, signed *wire.Signed) *cluster.Node {
@@ -109,10 +108,18 @@ func (s *Server) handleTakeLog(call *link.Request) {
 		return
 	}
 	code := wire.Busy
-	if caller := s.adoptFromCaller(call, q.Joined, q.Unit, q.Record); caller != nil {
+	switch caller := s.adoptFromCaller(call, q.Joined, q.Unit, q.Record); {
+	case caller == nil:
+	case q.Meeting != nil:
+		if u := s.unit(q.Unit); u != nil {
+			call.Expect(max(replica.LogPage, cluster.ChunkSize))
+			u.do(func(r *replica.Replica) { r.GiveTail(time.Now(), caller.ID, &q, call) })
+			return
+		}
+	default:
 		s.deputies.with(q.Unit, func(d *deputy) {
 			if code = d.rules.Give(caller.ID, &q); code == wire.OK {
-				call.Expect(max(logPage, cluster.ChunkSize))
+				call.Expect(max(replica.LogPage, cluster.ChunkSize))
 				d.log.Sync(func(bool) { s.spawn(func() { s.giveLog(call, &q, d.log) }) }) // what is not durable by then never was acknowledged
 			}
 		})
@@ -128,7 +135,7 @@ func (s *Server) giveLog(call *link.Request, q *wire.TakeLog, log *deputylog.Log
 		call.Reply(wire.OK, wire.Marshal(&wire.LogPage{Joined: s.joined}), buf.Buf{})
 		return
 	}
-	changes, end, err := log.Read(q.After, logPage)
+	changes, end, err := log.Read(q.After, replica.LogPage)
 	if err != nil {
 		s.log.Warn("cannot read a deputy's log", "unit", q.Unit, "error", err)
 	}
@@ -144,7 +151,7 @@ func (s *Server) giveLog(call *link.Request, q *wire.TakeLog, log *deputylog.Log
 // With no record, a later process would tell the primary that there was no relief, and so let it go on after a gap in the managers' log.
 // So a disk that takes no write gives a relief only once an operator has given the primary up. Accepting the copy would risk the same.
 func (s *Server) noteRelief(log *deputylog.Log) (mayRelieve bool) {
-	ctx, cancel := context.WithTimeout(s.ctx, takeLogWait)
+	ctx, cancel := context.WithTimeout(s.ctx, noteReliefWait)
 	defer cancel()
 	err := s.store.Reserved(ctx, func() error { return s.deputies.files.NoteRelief(ctx, log.Name()) })
 	if err == nil {

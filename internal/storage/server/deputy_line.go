@@ -13,16 +13,14 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// Thousands of copies may want one deputy's logs at once. If all asked together, each would wait so long behind the others that it
-// timed out, and asked again behind them. So they take turns, and a call is given up only when the deputy has stopped answering.
+// Thousands of copies may want one deputy's logs at once. They take turns, so that those with waiting clients come first.
+// A call has no time-out, since a page may take any time on a narrow link, and its link sends it again by itself.
 
 const (
 	// pagesTogether bounds the calls to one deputy, and unstoredPages the bytes of its pages that wait for this server's disk.
 	pagesTogether, unstoredPages = 16, 16 << 20
 	// idlePagesTogether is the bound for calls that no client waits for. An awaited page queues behind those in the port.
 	idlePagesTogether = 6
-	// takeLogWait is how long a deputy may give no page before its calls are given up.
-	takeLogWait = 5 * time.Second
 )
 
 // pageCall is a replica.TakeLog on its way. The lock of its line guards it.
@@ -55,16 +53,12 @@ type pageLine struct {
 	awaited, idle, returning pageQueue
 	flying                   map[*pageCall]link.CallID
 	unstored                 int
-	// silence runs while calls are flying, since the last answer.
-	silence *time.Timer
 }
 
 // takeLog carries out a replica.TakeLog. The unit is locked.
 func (u *unit) takeLog(q replica.TakeLog) {
-	if earlier := u.pages.call; earlier != nil { // the replica would ignore its answer
-		earlier.line.mu.Lock()
-		earlier.left = true
-		earlier.line.mu.Unlock()
+	if u.pages.call != nil {
+		u.cancelPage()
 	}
 	deputy := u.s.partner(q.To)
 	u.pages.call = &pageCall{u: u, line: &deputy.pages, deputy: deputy.main, q: q, goesOn: u.pages.answeredIn == q.Msg.Epoch}
@@ -78,6 +72,18 @@ func (u *unit) takeLog(q replica.TakeLog) {
 		u.inLine = true
 	}
 	u.pages.call.enter(queue)
+}
+
+// cancelPage ends the unit's call, whose answer the replica would ignore. The unit is locked.
+func (u *unit) cancelPage() {
+	c := u.pages.call
+	u.pages.call = nil
+	c.line.change(func() {
+		c.left = true
+		if id, isFlying := c.line.flying[c]; isFlying && c.deputy.Cancel(id) {
+			delete(c.line.flying, c)
+		}
+	})
 }
 
 // hurryPage moves the unit's call, if one waits, ahead of those that no client waits for. The unit is locked.
@@ -123,13 +129,10 @@ func (l *pageLine) advance() {
 		if c == nil {
 			return
 		}
-		s, deputy := c.u.s, c.deputy
 		if l.flying == nil {
-			l.flying, l.silence = map[*pageCall]link.CallID{}, time.AfterFunc(takeLogWait, func() { s.spawn(func() { l.giveUp(deputy) }) })
-		} else if len(l.flying) == 0 {
-			l.silence.Reset(takeLogWait)
+			l.flying = map[*pageCall]link.CallID{}
 		}
-		l.flying[c] = deputy.Call(wire.KindTakeLog, wire.Marshal(&c.q.Msg), buf.Buf{}, c.answered)
+		l.flying[c] = c.deputy.Call(wire.KindTakeLog, wire.Marshal(&c.q.Msg), buf.Buf{}, c.answered)
 	}
 }
 
@@ -142,11 +145,7 @@ func (c *pageCall) answered(code wire.Code, header []byte, changes buf.Buf) {
 	s.counts.copiedBytes.Add(uint64(size))
 	c.end(code, page, changes.B)
 	l.change(func() {
-		if delete(l.flying, c); len(l.flying) > 0 {
-			l.silence.Reset(takeLogWait)
-		} else {
-			l.silence.Stop()
-		}
+		delete(l.flying, c)
 		l.unstored += size
 	})
 	stored := func(error) { l.change(func() { l.unstored -= size }) }
@@ -172,25 +171,4 @@ func (c *pageCall) end(code wire.Code, page wire.LogPage, changes []byte) {
 		}
 		r.LogTaken(time.Now(), c.q, code, page, changes)
 	})
-}
-
-// giveUp ends the calls that wait too, so that every copy learns of the deputy's silence.
-func (l *pageLine) giveUp(deputy *link.Peer) {
-	var late []*pageCall
-	l.change(func() {
-		for c, id := range l.flying {
-			if deputy.Cancel(id) {
-				late = append(late, c)
-				delete(l.flying, c)
-			}
-		}
-		for _, queue := range []*pageQueue{&l.awaited, &l.idle, &l.returning} {
-			for c := queue.next(); c != nil; c = queue.next() {
-				late = append(late, c)
-			}
-		}
-	})
-	for _, c := range late {
-		c.end(wire.TimedOut, wire.LogPage{}, nil)
-	}
 }

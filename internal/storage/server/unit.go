@@ -68,6 +68,9 @@ func (u *unit) flush() {
 	for out := u.replica.Next(); out != nil; out = u.replica.Next() {
 		u.perform(out)
 	}
+	if c := u.pages.call; c != nil && !u.replica.AwaitsPage(c.q) {
+		u.cancelPage()
+	}
 	u.traced.update(u.replica)
 	u.s.activeUnits.note(u)
 	if u.replica.NeedsGateways() {
@@ -119,6 +122,8 @@ func (u *unit) perform(out replica.Output) {
 	case *replica.OpenReply:
 		out.Msg.NeverReverted = s.neverPutBack
 		out.Call.(*link.Request).Reply(out.Code, wire.Marshal(&out.Msg), buf.Buf{})
+	case *replica.TailReply:
+		out.Call.(*link.Request).Reply(out.Code, wire.Marshal(&out.Page), buf.Buf{B: out.Changes})
 	case *replica.Ack:
 		u.s.acknowledge(out.Call.(*link.Request), out.Code)
 	case replica.Unfollowed:

@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
+
+// Why a primary that restarts does not leave its dropped copy forked.
+//
+// A crash loses the gate and the tail. The dropped copy may have a change from that gate, or lack one that only that tail could have
+// given to the log. Were the primary to go on, that copy could never take the log. But there are only two such times:
+//
+//   - From the drop until the log has the change that entered the deputy's epoch. The log then has all that came before.
+//   - While the copy is caught up, and so gets changes beside the deputy. The primary first lists it as a pending replica, on its
+//     own disk. It withdraws the name by an ordinary change, which passes the gate once the log has all that came before.
+//
+// At those times the copy is still a partner, or is one again. So a restarted primary waits for it, as it would have a moment
+// before the drop, or after the return. At their meeting each gives the other what that one lacks, from its memory.
+// If both have restarted and they differ, the log is of no use, and the primary dismisses the deputy before it answers anything.
+//
+// model/deputy.pml checks this, and journal/design/a-restarted-primary-meets-its-dropped-copy.md has the choices.
+
+// LogPage is the most that one answer to a TakeLog carries, so that clients' requests do not wait long behind it.
+// A larger change goes alone, and so fits into link.MaxBody.
+const LogPage = 256 << 10
+
+// TailReply is an Output. It answers GiveTail.
+type TailReply struct {
+	Call    any
+	Code    wire.Code
+	Page    wire.LogPage
+	Changes []byte
+}
+
+func (*TailReply) output() {}
+
+// meeting is what a restarted primary has found out in this epoch.
+type meeting struct {
+	// logEnd is where the deputy's log ended, and logBegun whether there was one.
+	logEnd   cluster.Head
+	logBegun bool
+	// unlogged has changes that follow the log's end, and that the primary's disk has already. hasNone is set if the copy lacks them.
+	unlogged []wire.LoggedChange
+	hasNone  bool
+	met      bool
+}
+
+// mustMeet reports whether a restarted primary that has taken the log must now hear from its dropped copy.
+func (t *relief) mustMeet() bool {
+	if t.meeting.met || t.state == behindLog || !t.trust.awaitsDeputy() || t.Host.Level() < returnLevel {
+		return false
+	}
+	id := t.rec.lastDropped()
+	dropped, deputy := t.Host.Node(id), t.Host.Node(t.rec.Deputy.Server)
+	copyIsGone := !t.rec.MayRelieve(id) || dropped == nil || dropped.Diskless || dropped.Failed || dropped.Removed
+	deputyMustGo := t.restarted || deputy == nil || deputy.Joined != t.rec.Deputy.Joined
+	isOnOldDisk := t.local.head.Compare(t.trust.needed()) < 0
+	mayDiffer := t.meeting.logEnd.Epoch < t.rec.Deputy.Named || t.local.listsReturning()
+	return mayDiffer && !copyIsGone && !deputyMustGo && !isOnOldDisk
+}
+
+// meetAfter returns the head after which the primary wants the copy's changes. A log that ends below its own needs those between.
+func (t *relief) meetAfter() cluster.Head {
+	switch m := &t.meeting; {
+	case m.hasNone || !m.logBegun || m.logEnd.Seq >= t.local.head.Seq || t.local.tail.changes.Len() > 0:
+		return t.local.head
+	case len(m.unlogged) > 0:
+		return m.unlogged[len(m.unlogged)-1].Head
+	default:
+		return m.logEnd
+	}
+}
+
+// takeUnlogged takes a page that begins below the primary's head. Once those changes lead to its very mark, they are its tail again.
+func (t *relief) takeUnlogged(page []byte) {
+	m, l := &t.meeting, t.local
+	m.hasNone = len(page) == 0
+	for rest := slices.Clone(page); len(rest) > 0; {
+		var c wire.LoggedChange
+		var code wire.Code
+		if rest, code = c.Cut(rest); code != wire.OK {
+			m.hasNone = true
+			return
+		}
+		if m.unlogged = append(m.unlogged, c); c.Head.Seq < l.head.Seq {
+			continue
+		}
+		if sameMark(markAfter(c.Before, c.Term, &c.Apply), l.mark()) {
+			l.tail.restore(m.unlogged)
+		}
+		m.unlogged, m.hasNone = nil, true
+		return
+	}
+}
+
+// weighTail takes the dropped copy's mark, once the changes that came with it have been applied.
+func (t *relief) weighTail(its wire.Receipt, advanced bool) {
+	isLevel, isLower := sameMark(its, t.local.mark()), its.Head.Seq < t.local.head.Seq
+	if t.meeting.met = isLevel || !advanced; t.meeting.met && !isLevel && (!isLower || !t.meeting.logBegun) {
+		t.local.uselessLog = t.rec.Deputy.Named
+	}
+}
+
+// GiveTail takes a TakeLog that has a Meeting, and answers it with a TailReply. The record in it has been adopted.
+func (r *Replica) GiveTail(now time.Time, from cluster.NodeID, q *wire.TakeLog, call any) {
+	t, v, reply := &r.relief, &r.receiver, &TailReply{Call: call, Code: wire.Busy}
+	t.now = now
+	if t.dropped || t.rec.Epoch != q.Epoch || from != t.rec.Primary || !t.rec.MayRelieve(t.Self) {
+		t.out.push(reply)
+		return
+	}
+	asker := wire.Session{Unit: q.Unit, Joined: q.Joined}
+	if cmp.Or(cmp.Compare(q.Epoch, v.lastEpoch), asker.Compare(v.lastSession)) > 0 { // its earlier process adds nothing from here on
+		v.close()
+		v.lastEpoch, v.lastSession = q.Epoch, asker
+	}
+	if v.following == nil {
+		t.storeTakenBack(*q.Meeting)
+	}
+	reply.Page.End, reply.Changes = t.local.mark(), pageOf(t.local.tail.after(q.After, true))
+	if reply.Code = t.local.barrier(then{out: reply}); reply.Code != wire.OK {
+		t.out.push(reply)
+	}
+}
+
+// storeTakenBack stores the changes that this copy forgot as it was deposed, as far as its successor has them.
+func (t *relief) storeTakenBack(upTo cluster.Head) {
+	changes := t.local.gate.takenBack
+	for i := range changes {
+		c := &changes[i]
+		if c.Head.Compare(upTo) <= 0 && sameMark(c.Before, t.local.mark()) && t.apply(c, false) != wire.OK {
+			return
+		}
+	}
+}
+
+// pageOf encodes the first of some changes as a deputy would.
+func pageOf(changes []tailChange) (page []byte) {
+	for _, c := range changes {
+		if len(page) > 0 && len(page)+len(c.data.B) > LogPage {
+			break
+		}
+		logged := c.logged()
+		page = append(logged.AppendHeader(page), logged.Data...)
+	}
+	return page
+}
+
+// listsReturning reports whether the dropped copy has been listed as a pending replica since its drop.
+func (l *local) listsReturning() bool {
+	listed := &l.pendingReplicas
+	return l.rec.HasDeputy() && listed.Epoch >= l.rec.Deputy.Named && slices.Contains(listed.Servers, l.rec.lastDropped())
+}
+
+// withReturning returns a list of pending replicas that has the dropped copy too.
+func (l *local) withReturning(listed *cluster.PendingReplicas) *cluster.PendingReplicas {
+	others := slices.DeleteFunc(slices.Clone(listed.Servers), l.rec.Current)
+	return &cluster.PendingReplicas{Epoch: l.rec.Epoch, Servers: withMember(others, l.rec.lastDropped(), true)}
+}
+
+// listReturning lists the dropped copy, and reports whether that is on disk. If not, a step follows.
+//
+// The op goes ahead of those at the gate, which may be waiting for a late deputy. It is no change, and no other copy gets it.
+func (l *local) listReturning() (stored bool) {
+	if l.listsReturning() {
+		return l.asides.Len() == 0
+	}
+	listed, gated := l.withReturning(&l.pendingReplicas), l.gate.ops.All()
+	if l.Store.Submit(store.Op{Kind: store.SetState, Unit: l.rec.ID, Head: l.headBefore(), PendingReplicas: listed}) != wire.OK {
+		l.wantTick()
+		return false
+	}
+	l.pendingReplicas = *listed
+	l.asides.Push(l.submitted - opNumber(len(gated)))
+	for i := range gated {
+		if gated[i].before.pendingReplicas = *listed; gated[i].op.PendingReplicas != nil {
+			gated[i].op.PendingReplicas = listed
+		}
+	}
+	return false
+}
