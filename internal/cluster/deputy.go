@@ -45,6 +45,12 @@ type Deputy struct {
 	PrimaryGivenUp bool `cbor:",omitempty" json:",omitempty"`
 }
 
+// FormerDeputy is a deputy whose term ended while its dropped copy was away. Server and Named are as in Deputy.
+type FormerDeputy struct {
+	Server NodeID
+	Named  Epoch
+}
+
 // HasDeputy reports whether the unit's only current copy needs a deputy's consent, and so is not approved to write alone.
 func (u *Unit) HasDeputy() bool { return u.Deputy != nil }
 

@@ -33,6 +33,8 @@ type Unit struct {
 	// Degraded means that only Primary is current. Unless there is a Deputy, it is the approval to acknowledge writes alone.
 	Degraded bool
 	Deputy   *Deputy `cbor:",omitempty" json:",omitempty"`
+	// FormerDeputy, from level 9, has a closed log of writes that Secondary lacks. It is nil while there is a Deputy.
+	FormerDeputy *FormerDeputy `cbor:",omitempty" json:",omitempty"`
 	// Further are the copies beyond two, each in a rack of its own. The first FurtherCurrent of them hold every
 	// acknowledged write, and none does while Degraded. The list is never changed in place. See copies.go.
 	Further        []NodeID `cbor:",omitempty" json:",omitempty"`

@@ -50,6 +50,8 @@ type TakeLog struct {
 	After  cluster.Head
 	// Shut has the deputy first end the primary's session, and take no other in this epoch.
 	Shut bool `cbor:",omitempty"`
+	// Closed, from level 9, asks for the log of the record's FormerDeputy.
+	Closed bool `cbor:",omitempty"`
 	// Meeting, from level 9, is the head of a restarted primary that asks its dropped copy. That answers from its tail, with its mark as End.
 	Meeting *cluster.Head `cbor:",omitempty"`
 }

@@ -339,6 +339,10 @@ func (t *txn) edit(u *Unit, change func()) *Touched {
 	enacted := *u
 	change()
 	t.review(u, &enacted)
+	u.reviewDropped(&was)
+	u.reviewDeputy(&was)
+	t.reviewLogs(u, &was)
+	t.reviewFormerDeputy(u, &was)
 	t.place(u, before)
 	t.open.noteUnsettled(&was.Unit, &u.Unit, before)
 	t.touched = append(t.touched, Touched{Unit: u.ID, Primary: u.Primary, Secondary: u.Secondary, Further: u.Further, FurtherCurrent: u.FurtherCurrent,

@@ -135,6 +135,17 @@ func (u *Unit) reviewDeputy(before *Unit) {
 	}
 }
 
+// reviewFormerDeputy tells the stale copy where its log is after a dismissal. It takes that log before a refill erases its head.
+func (t *txn) reviewFormerDeputy(u, before *Unit) {
+	isStillBehind := u.Degraded && u.Secondary == before.Secondary && u.Accepted == before.Accepted
+	switch {
+	case u.HasDeputy() || !isStillBehind || t.before(9):
+		u.FormerDeputy = nil
+	case before.HasDeputy():
+		u.FormerDeputy = &cluster.FormerDeputy{Server: before.Deputy.Server, Named: before.Deputy.Named}
+	}
+}
+
 // MayLackLogged reports whether accepting a server's copy may leave out writes that a log has.
 // A primary has them all, unless its disk is known to be old. A floor from another history does not show that.
 func (u *Unit) MayLackLogged(server cluster.NodeID) bool {

@@ -75,6 +75,9 @@ func (l *Learner) openToCatchUp() {
 		l.tailFrom = new(l.p.local.tailStart().Head)
 		open.Msg.TailFrom = l.tailFrom
 	}
+	if l.p.rec.hasClosedLog(l.f.id) {
+		open.Msg.Terms = l.p.local.terms
+	}
 	l.p.out.push(open)
 }
 

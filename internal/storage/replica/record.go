@@ -48,6 +48,11 @@ func (r *Record) MayRelieve(id cluster.NodeID) bool {
 	return r.HasDeputy() && id == r.lastDropped() && r.QuarantinedOn(id) == nil
 }
 
+// hasClosedLog reports whether a server's stale copy may lack writes that a former deputy has.
+func (r *Record) hasClosedLog(id cluster.NodeID) bool {
+	return r.FormerDeputy != nil && r.Alone() && id == r.lastDropped() && r.QuarantinedOn(id) == nil
+}
+
 // dropsForHiccups reports whether a stale copy may have been dropped without probers, and so be back in a moment.
 func (r *Record) dropsForHiccups() bool { return r.ofThree() || r.HasDeputy() }
 

@@ -86,6 +86,7 @@ type relief struct {
 	taken         int64
 	unpaid        int
 	meeting       meeting
+	primarys      primaryHistory
 }
 
 // purpose is why the log is asked for.
@@ -190,10 +191,15 @@ func (t *relief) stored() bool {
 }
 
 func (t *relief) ask(why purpose) {
-	giver := t.Host.Node(t.rec.Deputy.Server)
+	var giver *cluster.Node
 	msg := wire.TakeLog{Unit: t.rec.ID, Epoch: t.rec.Epoch, Record: t.rec.Signed, Joined: t.Joined, After: t.local.head, Shut: why == toShut}
-	if why == toMeet {
+	switch {
+	case why == toMeet:
 		giver, msg.After, msg.Meeting = t.Host.Node(t.rec.lastDropped()), t.meetAfter(), new(t.local.head)
+	case t.rec.HasDeputy():
+		giver = t.Host.Node(t.rec.Deputy.Server)
+	default:
+		giver, msg.Closed = t.Host.Node(t.rec.FormerDeputy.Server), true
 	}
 	if t.askedToReturn && why != toReturn { // that page may be waiting behind all background work
 		t.asking = false
@@ -228,6 +234,10 @@ func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wi
 		applied, code = t.applyAll(changes)
 	}
 	switch {
+	case asked.Msg.Closed && code != wire.Busy:
+		if code != wire.OK || applied == 0 {
+			t.state = apartFromLog
+		}
 	case code == wire.OK && isUnlogged:
 		t.takeUnlogged(changes)
 	case code == wire.OK && meets:
@@ -251,7 +261,7 @@ func (t *relief) applyAll(changes []byte) (applied int, code wire.Code) {
 		if rest, code = c.Cut(rest); code != wire.OK || !isOrdered(c.Op) {
 			return applied, wire.Corrupt
 		}
-		if !sameMark(c.Before, t.local.mark()) {
+		if !sameMark(c.Before, t.local.mark()) || !t.rec.HasDeputy() && t.primaryMayLack(&c) {
 			break
 		}
 		code = t.apply(&c, false)

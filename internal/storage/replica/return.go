@@ -30,16 +30,17 @@ const (
 
 // putsOff reports whether the copy refuses a session, so as to take the log first.
 func (t *relief) putsOff(open *wire.Open) bool {
-	if open.TailFrom == nil || t.local.head.Seq >= open.TailFrom.Seq || !t.rec.MayRelieve(t.Self) {
+	switch {
+	case open.TailFrom == nil || t.local.head.Seq >= open.TailFrom.Seq:
+		return false
+	case t.rec.hasClosedLog(t.Self):
+		if !t.putsOffForClosedLog(open) {
+			return false
+		}
+	case !t.rec.MayRelieve(t.Self) || t.state == apartFromLog || t.mayBeHalfFilled():
 		return false
 	}
-	if t.state == apartFromLog || t.mayBeHalfFilled() {
-		return false
-	}
-	if t.state == levelWithLog {
-		t.state = behindLog
-	}
-	t.returning = true
+	t.state, t.returning = behindLog, true
 	t.out.push(WantStep{})
 	return true
 }
@@ -66,7 +67,7 @@ type chase struct {
 
 // returnsThroughLog reports whether a stale copy does so if it can.
 func (p *primary) returnsThroughLog(id cluster.NodeID) bool {
-	return p.rec.MayRelieve(id) && p.Host.Level() >= returnLevel
+	return p.rec.MayRelieve(id) && p.Host.Level() >= returnLevel || p.rec.hasClosedLog(id)
 }
 
 // awaitsApproval reports whether the refill of the dropped copy must wait until the log has approved writes on one disk.
@@ -79,7 +80,7 @@ func (p *primary) followReturn(id cluster.NodeID, tailFrom cluster.Head, code wi
 	tailHasMoved := tailFrom.Seq <= reply.Head.Seq && reply.Head.Seq < p.local.tailStart().Head.Seq
 	isHalfFilled := !reply.Trusted && reply.Head == cluster.Head{} // one with a head has only left the session, and was asked again
 	switch {
-	case code == wire.OK && (isHalfFilled || reply.Trusted && !tailHasMoved):
+	case code == wire.OK && (isHalfFilled || reply.Trusted && !tailHasMoved || !p.rec.HasDeputy()):
 		p.chase = chase{needsRefill: true}
 		p.wantTick()
 		return

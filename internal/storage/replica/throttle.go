@@ -198,7 +198,7 @@ func (p *primary) outrunsLearners() (outruns bool) {
 	if !p.urgent() || !p.isPrimary() {
 		return false
 	}
-	if p.chase.holdsWriters(p.now, p.local.head) {
+	if p.rec.HasDeputy() && p.chase.holdsWriters(p.now, p.local.head) {
 		return true
 	}
 	for _, f := range p.followers {

@@ -110,6 +110,9 @@ func (s *Server) handleTakeLog(call *link.Request) {
 	code := wire.Busy
 	switch caller := s.adoptFromCaller(call, q.Joined, q.Unit, q.Record); {
 	case caller == nil:
+	case q.Closed:
+		s.giveClosedLog(call, caller.ID, &q)
+		return
 	case q.Meeting != nil:
 		if u := s.unit(q.Unit); u != nil {
 			call.Expect(max(replica.LogPage, cluster.ChunkSize))
@@ -127,6 +130,34 @@ func (s *Server) handleTakeLog(call *link.Request) {
 	if code != wire.OK {
 		call.Reply(code, nil, buf.Buf{})
 	}
+}
+
+// giveClosedLog answers the stale copy of a record that names this server as the former deputy.
+func (s *Server) giveClosedLog(call *link.Request, caller cluster.NodeID, q *wire.TakeLog) {
+	rec := s.fromPartner(q.Record, q.Unit, 0)
+	if rec == nil || rec.FormerDeputy == nil || rec.FormerDeputy.Server != s.id || rec.Secondary != caller || q.Shut {
+		call.Reply(wire.Denied, nil, buf.Buf{})
+		return
+	}
+	switch log, isKnown := s.deputies.closedLog(deputylog.Name{Unit: q.Unit, Named: rec.FormerDeputy.Named}); {
+	case log != nil:
+		call.Expect(max(replica.LogPage, cluster.ChunkSize))
+		s.spawn(func() { s.giveLog(call, q, log) })
+	case isKnown:
+		call.Reply(wire.NotFound, nil, buf.Buf{})
+	default:
+		call.Reply(wire.Busy, nil, buf.Buf{})
+	}
+}
+
+// closedLog returns nil if there is none of that name. isKnown is false while this server has yet to hear of that term.
+func (ds *deputies) closedLog(name deputylog.Name) (log *deputylog.Log, isKnown bool) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	if c := ds.closed[name]; c != nil {
+		return c.Log, true
+	}
+	return nil, name.Named <= ds.applied
 }
 
 // giveLog ends a page before a damaged entry. So the copy takes all that can be had, and then finds that it gains no more.

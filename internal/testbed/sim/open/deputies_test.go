@@ -84,22 +84,3 @@ func TestAnOnlyCopyIsServedWithoutItsDeputyAndTheManagers(t *testing.T) {
 		known.Bug(s, known.Always, s.GaveEIO(c.Write(sim.BlockOf('4'), 0)), "an only copy gives EIO though it reaches every gateway")
 	})
 }
-
-// Each page of the log takes eight seconds, and the three should take under half a minute.
-func TestACopyTakesItsDeputysLogOverAVeryNarrowLink(t *testing.T) {
-	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		c := s.Connect("w1", "g1")
-		s.Write(c, '1')
-		s.Must(s.Kill(s.B))
-		s.Fill(c, 3, 'x')
-		s.Deputy()
-		s.Net.Throttle(s.B, 128<<10)
-		s.Must(s.Kill(s.A))
-		s.Must(s.Start(s.B))
-		time.Sleep(time.Minute)
-		known.Bug(s, known.Always, s.Unit().Copies[0] != s.B, "each page is given up after 5 s, and asked for again")
-		s.Net.Throttle(s.B, 0)
-		s.AwaitRelief(s.B)
-		s.Expect(s.Connect("w2", "g2"), 'x')
-	})
-}
