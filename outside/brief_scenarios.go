@@ -199,8 +199,6 @@ func slowServer(t *trial) {
 	t.note("verdicts: %v", verdicts)
 	if t.now()-narrowed < 2*time.Second { // a known issue, of the first moments only
 		t.limit = limit{"A server behind a very narrow port is called `down`", []string{"the verdicts are [{down [" + slow + "]}]"}}
-	} else if len(verdicts) == 0 && t.status().Units.Degraded > 0 { // another, of a server whose copies went before it had found itself slow
-		t.limit = limit{"A server behind a narrow port gets no verdict", []string{"the verdicts are []"}}
 	}
 	t.expect(len(verdicts) == 1 && verdicts[0].Kind == "slow" && slices.Equal(verdicts[0].Servers, []string{slow}), "%s is slow, and the verdicts are %v", slow, verdicts)
 	t.expectService("beside a slow server", loads...)

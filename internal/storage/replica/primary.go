@@ -253,6 +253,7 @@ func (p *primary) order(op *store.Op) wire.Code {
 	}
 	describeLayers(&msg, op)
 	p.local.remember(before, &msg, op.Data)
+	p.chase.spend(op.Head, len(op.Data.B))
 	for _, f := range p.followers {
 		switch {
 		case f.state != streaming:

@@ -56,13 +56,14 @@ func (t *relief) takeToReturn() {
 type chase struct {
 	// needsRefill is set from an answer which shows that, until the refill begins.
 	needsRefill bool
-	// seq is that of the copy's head, which began at firstSeq, and was last seen to move at movedAt. pause came after its last answer.
-	seq, firstSeq uint64
-	movedAt       time.Time
-	pause         time.Duration
-	// allowed is the Seq up to which writers may go, or zero for any. They may add as much as the
-	// copy lacked at first, and half of what it gains. So it arrives, and the log need not fill up.
-	allowed uint64
+	// seq is that of the copy's head, which was firstSeq when the chase began, and was last seen to move at movedAt. pause came after its last answer.
+	seq, firstSeq  uint64
+	began, movedAt time.Time
+	pause          time.Duration
+	// Writers may add as many changes as the copy lacked at first, up to the Seq freeUpTo. Beyond that they have credit for
+	// half of the bytes that it takes. So it arrives, and the log need not fill up.
+	freeUpTo      uint64
+	taken, credit int64
 }
 
 // returnsThroughLog reports whether a stale copy does so if it can.
@@ -85,9 +86,10 @@ func (p *primary) followReturn(id cluster.NodeID, tailFrom cluster.Head, code wi
 		p.wantTick()
 		return
 	case code == wire.OK || reply.TakesLog:
-		p.chase.note(p.now, reply.Head, p.local.head)
+		p.chase.note(p.now, reply, p.local.head)
 		p.local.awaitAnew(id)
 		p.noteChaseProgress(id, reply)
+		p.doubtChaser(id, reply.Joined)
 		p.fillAt = p.now.Add(p.chase.pause)
 	default:
 		p.fillAt = p.now.Add(p.nextRefillPause())
@@ -95,22 +97,39 @@ func (p *primary) followReturn(id cluster.NodeID, tailFrom cluster.Head, code wi
 	p.wantTick()
 }
 
-// note takes the copy's head, and the primary's.
-func (c *chase) note(now time.Time, its, own cluster.Head) {
-	switch {
-	case c.allowed == 0 || its.Seq < c.seq:
-		*c = chase{seq: its.Seq, firstSeq: its.Seq, allowed: 2*own.Seq - min(its.Seq, own.Seq), pause: time.Millisecond}
-	case its.Seq > c.seq:
-		c.allowed = max(c.allowed, own.Seq) + its.Seq/2 - c.seq/2
-		c.seq, c.movedAt, c.pause = its.Seq, now, time.Millisecond
+// note takes the copy's answer, and the primary's head.
+func (c *chase) note(now time.Time, reply *wire.Opened, own cluster.Head) {
+	switch its := reply.Head.Seq; {
+	case c.began.IsZero() || its < c.seq:
+		*c = chase{began: now, seq: its, firstSeq: its, freeUpTo: 2*own.Seq - min(its, own.Seq), pause: time.Millisecond}
+	case its > c.seq:
+		c.credit = min(c.credit+max(reply.Taken-c.taken, 0)/2, throttleAt)
+		c.seq, c.movedAt, c.pause = its, now, time.Millisecond
 	case now.Sub(c.movedAt) >= chaseSilence:
 		c.pause = min(max(2*c.pause, TickEvery), longestReturnPause)
+	}
+	c.taken = reply.Taken
+}
+
+// spend takes a change that has been ordered. What writers add while the copy stands still is not held against them later.
+func (c *chase) spend(head cluster.Head, size int) {
+	if !c.began.IsZero() && head.Seq > c.freeUpTo {
+		c.credit = max(c.credit-int64(size+tailOverhead), -cluster.ChunkSize)
 	}
 }
 
 // holdsWriters reports whether writers have used up their share, and the copy is gaining.
 func (c *chase) holdsWriters(now time.Time, own cluster.Head) bool {
-	return c.allowed != 0 && own.Seq >= c.allowed && now.Sub(c.movedAt) < chaseSilence
+	return own.Seq >= c.freeUpTo && c.credit <= 0 && now.Sub(c.movedAt) < chaseSilence
+}
+
+// doubtChaser is tellAwaited for a copy that takes long over the log. One that has kept running may have been dropped for a narrow port.
+func (p *primary) doubtChaser(id cluster.NodeID, joined cluster.Epoch) {
+	isLate := p.now.Sub(p.chase.movedAt) >= lateAfter && p.now.Sub(p.chase.began) >= lateAfter
+	isOutrun := p.local.head.Seq >= p.chase.freeUpTo && p.chase.credit <= 0
+	if p.rec.HasDeputy() && isLate && (joined < p.rec.Deputy.Named || isOutrun) {
+		p.out.push(Awaited{id})
+	}
 }
 
 // noteChaseProgress tells the managers how the copy gains.

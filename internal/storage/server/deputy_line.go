@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -22,6 +23,16 @@ const (
 	// idlePagesTogether is the bound for calls that no client waits for. An awaited page queues behind those in the port.
 	idlePagesTogether = 6
 )
+
+// pageCalls counts all of a server's calls for pages, by their purpose.
+type pageCalls struct{ toReturn, toLead atomic.Int32 }
+
+func (p *pageCalls) of(q *replica.TakeLog) *atomic.Int32 {
+	if q.Returning {
+		return &p.toReturn
+	}
+	return &p.toLead
+}
 
 // pageCall is a replica.TakeLog on its way. The lock of its line guards it.
 type pageCall struct {
@@ -62,6 +73,7 @@ func (u *unit) takeLog(q replica.TakeLog) {
 	}
 	deputy := u.s.partner(q.To)
 	u.pages.call = &pageCall{u: u, line: &deputy.pages, deputy: deputy.main, q: q, goesOn: u.pages.answeredIn == q.Msg.Epoch}
+	u.s.pageCalls.of(&q).Add(1)
 	queue := &deputy.pages.idle
 	if q.Returning {
 		queue = &deputy.pages.returning
@@ -76,14 +88,20 @@ func (u *unit) takeLog(q replica.TakeLog) {
 
 // cancelPage ends the unit's call, whose answer the replica would ignore. The unit is locked.
 func (u *unit) cancelPage() {
-	c := u.pages.call
-	u.pages.call = nil
+	c := u.endPageCall()
 	c.line.change(func() {
 		c.left = true
 		if id, isFlying := c.line.flying[c]; isFlying && c.deputy.Cancel(id) {
 			delete(c.line.flying, c)
 		}
 	})
+}
+
+func (u *unit) endPageCall() *pageCall {
+	c := u.pages.call
+	u.pages.call = nil
+	u.s.pageCalls.of(&c.q).Add(-1)
+	return c
 }
 
 // hurryPage moves the unit's call, if one waits, ahead of those that no client waits for. The unit is locked.
@@ -164,7 +182,7 @@ func (l *pageLine) change(f func()) {
 func (c *pageCall) end(code wire.Code, page wire.LogPage, changes []byte) {
 	c.u.do(func(r *replica.Replica) {
 		if c.u.pages.call == c {
-			c.u.pages.call = nil
+			c.u.endPageCall()
 		}
 		if code == wire.OK {
 			c.u.pages.answeredIn = c.q.Msg.Epoch

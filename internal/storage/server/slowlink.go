@@ -20,6 +20,8 @@ const (
 	linkLooks = 8
 	// linkCheckEvery is the pause after a check that found the link quick.
 	linkCheckEvery = 200 * time.Millisecond
+	// loadedEcho is the size of an echo while the server takes a log. One page at a time makes no queue for an empty echo to find.
+	loadedEcho = 32 << 10
 	// fleetLinkChecks is the fleet's budget of checks in a second. Each is up to 24 echoes.
 	fleetLinkChecks = 100
 )
@@ -56,7 +58,11 @@ func (s *Server) checkLink(c *linkChecks) *wire.Slowness {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	panel, trips := s.panel(0), new(pauses)
-	late := func() bool { return s.echoesAreLate(ctx, panel, trips) }
+	var body buf.Buf
+	if s.pageCalls.toReturn.Load() > 0 {
+		body.B = make([]byte, loadedEcho)
+	}
+	late := func() bool { return s.echoesAreLate(ctx, panel, body, trips) }
 	var work wire.Work
 	lossy := s.wasLossy(c)
 	if lossy {
@@ -158,12 +164,12 @@ func laneFor(ofLink bool) link.Lane {
 
 // echoesAreLate is one look, with an echo that needs no disk to each of the panel. One quick answer clears the link.
 // It notes the round trips, also those that end after it.
-func (s *Server) echoesAreLate(ctx context.Context, panel []*cluster.Node, trips *pauses) bool {
+func (s *Server) echoesAreLate(ctx context.Context, panel []*cluster.Node, body buf.Buf, trips *pauses) bool {
 	stallAfter, sent := s.settings().StallAfter, time.Now()
 	quick := make(chan struct{}, 1)
 	for _, n := range panel {
 		go func() {
-			if member.Echo(ctx, s.link.Peer(n.Name, link.Main), buf.Buf{}, false) != nil {
+			if member.Echo(ctx, s.link.Peer(n.Name, link.Main), body, len(body.B) > 0) != nil {
 				return
 			}
 			trip := time.Since(sent)

@@ -22,7 +22,7 @@ func crashAsTheCopyReturns(s *sim.Story) {
 		s.Isolate(true, deputy)
 		s.Disk(s.A).HangSyncs(true)
 		s.BeginWrite(c, 4096, 4096, '3')
-		time.Sleep(20 * time.Millisecond)
+		time.Sleep(300 * time.Millisecond)
 		s.Must(s.Stop("g1", true))
 		s.Must(s.Stop(s.A, true))
 		s.Isolate(false, deputy)
@@ -58,8 +58,7 @@ func failReadsAsTheCopyReturns(s *sim.Story) (deputy string) {
 	c := s.Connect("w1", "g1")
 	s.Write(c, '1')
 	s.Must(s.Stop(s.B, true))
-	s.Fill(c, 4, '2')
-	time.Sleep(time.Second)
+	s.Fill(c, 12, '2')
 	deputy = s.Deputy()
 	s.Disk(deputy).InterceptReads(func(name string, _, _ int64) error {
 		if strings.HasPrefix(name, "deputy-") {
@@ -79,7 +78,7 @@ func TestACopyRelievesAfterItsDeputyCouldNotReadTheLogForLong(t *testing.T) {
 		s.Must(s.Stop(s.A, true))
 		s.Disk(deputy).InterceptReads(nil)
 		s.AwaitRelief(s.B)
-		s.ExpectIn("v", map[int64]byte{0: '2', 3 * sim.MiB: '2'})
+		s.ExpectIn("v", map[int64]byte{0: '2', 11 * sim.MiB: '2'})
 	})
 }
 
@@ -88,7 +87,7 @@ func TestACopyWhoseLogCanNeverBeReadIsReplaced(t *testing.T) {
 		s.RebuildsSoon()
 		failReadsAsTheCopyReturns(s)
 		s.AwaitRebuild(s.B)
-		s.ExpectIn("v", map[int64]byte{0: '2', 3 * sim.MiB: '2'})
+		s.ExpectIn("v", map[int64]byte{0: '2', 11 * sim.MiB: '2'})
 	})
 }
 

@@ -3,6 +3,8 @@ package overload
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,7 +14,6 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
@@ -102,7 +103,7 @@ func TestAReturnThroughTheLogEndsThoughWritersOutrunTheLink(t *testing.T) {
 		if writers.stop(); degraded {
 			s.Fatal("the return did not get even a sixth of the link")
 		}
-		if slowest := time.Duration(writers.slowest.Load()); slowest > 1500*time.Millisecond { // 2 MiB in flight at half the link, and a page
+		if slowest := time.Duration(writers.slowest.Load()); slowest > time.Second {
 			s.Errorf("a write waited for %v", slowest)
 		}
 		s.ExpectNoWriteOnOneDisk()
@@ -171,6 +172,65 @@ func TestOnALinkThatClientsFillARebuildGetsAQuarterAndAMoveGivesWay(t *testing.T
 	}
 }
 
+// The log comes from the deputy, so it is that server's link which clients fill.
+func TestOnALinkThatClientsFillAReturnThroughTheLogGetsAQuarter(t *testing.T) {
+	const size, span = 64 << 20, 2 * time.Second
+	sim.Tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Must(s.Stop(s.B, false))
+		for offset := int64(0); offset < size; offset += 256 << 10 {
+			s.Must(c.Write(bytes.Repeat([]byte{1}, 256<<10), offset))
+		}
+		deputy := s.Deputy()
+		read := volumeOnlyOn(s, deputy, 8<<20)
+		s.Net.Throttle(deputy, narrowLink)
+		var readers []*heavyLoad
+		for _, gateway := range s.Fleet().Gateways {
+			reader, err := s.OpenExport(s.Dial("w2", gateway), read)
+			s.Must(err)
+			readers = append(readers, startHeavyLoad(s, 8<<20, reader.Read))
+			defer readers[len(readers)-1].stop()
+		}
+		progress := func() (copied, served int64) {
+			for _, r := range readers {
+				served += r.bytes.Load()
+			}
+			return s.Copied(s.B), served
+		}
+		s.Must(s.Start(s.B))
+		time.Sleep(span / 2)
+		copiedBefore, servedBefore := progress()
+		time.Sleep(span)
+		copied, served := progress()
+		share := func(bytes int64) float64 { return float64(bytes) / span.Seconds() / narrowLink }
+		s.Logf("SHARE %.2f %.2f", share(copied-copiedBefore), share(served-servedBefore))
+		if its, theirs := share(copied-copiedBefore), share(served-servedBefore); its < 0.2 || its > 0.33 || theirs < 0.5 {
+			s.Errorf("the copy had %.0f%% of the link, and the clients %.0f%%", 100*its, 100*theirs)
+		}
+	})
+}
+
+// volumeOnlyOn makes volumes until a server shares one with a bystander. It fills that volume, and stops the bystander.
+func volumeOnlyOn(s *sim.Story, server string, size int64) string {
+	for i := range 40 {
+		name := fmt.Sprint("read", i)
+		s.Create(admin.NewVolume{Name: name, Size: size, UnitSize: size})
+		units, err := s.Admin().Placement(s.Context(), name)
+		s.Must(err)
+		copies := units[0].Copies
+		if slices.Contains(copies, server) && !slices.Contains(copies, s.A) && !slices.Contains(copies, s.B) {
+			c, err := s.TryToOpen(name)
+			s.Must(err)
+			s.Must(c.Write(bytes.Repeat([]byte{1}, int(size)), 0))
+			s.Must(s.Stop(copies[1-slices.Index(copies, server)], false))
+			time.Sleep(time.Second)
+			return name
+		}
+	}
+	s.Fatalf("%s gets no new volume", server)
+	return ""
+}
+
 // writeScattered writes the first block of each of the first chunks.
 func writeScattered(s *sim.Story, c *nbdclient.Client, chunks int64, b byte) {
 	done := make(chan error, chunks)
@@ -235,7 +295,9 @@ func TestAServerThatTakesALogThroughANarrowPortIsNamedSlow(t *testing.T) {
 		s.Net.Throttle(s.B, 1<<20)
 		s.Must(s.Pause(s.B, false))
 		time.Sleep(20 * time.Second)
-		known.Bug(s, known.Always, s.StateOf(s.B) != "slow", "it gets no verdict")
+		if state := s.StateOf(s.B); state != "slow" {
+			s.Errorf("it is %s", state)
+		}
 		s.Net.Throttle(s.B, 0)
 		s.Whole()
 	})
