@@ -23,6 +23,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A rack at full size](a-rack-at-full-size.md)
 - [A rack is given up as one](a-rack-is-given-up-as-one.md)
 - [A rack's return](a-racks-return.md)
+- [A restarted primary meets its dropped copy](a-restarted-primary-meets-its-dropped-copy.md)
 - [`attach` races a slow gateway against its spare](a-sick-gateway.md)
 - [A copy that was 16 times too slow](a-slow-copy.md)
 - [A standby file server, and encrypted disks](a-standby-file-server.md)

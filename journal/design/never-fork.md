@@ -66,7 +66,7 @@ So a small write costs one more flush, or about 20 ms if that is less.
 ## What remains
 
 - **A primary that crashes while only its dropped copy has a change,** and leads again before that copy can relieve it, gives that head to another change. The copy has then forked. The moment lasts from the drop until the deputy's first sync.
-  To store the change before the drop would fork the primary instead, whenever both copies ask at once. To have the restarted primary wait for the dropped copy would stop a unit that can serve. It is a known issue, and `SEE_CRASH_FORK` in the model.
+  To store the change before the drop would fork the primary instead, whenever both copies ask at once. To have the restarted primary wait for the dropped copy would stop a unit that can serve. That was our view at the time. It [now waits](a-restarted-primary-meets-its-dropped-copy.md), which proved to be no longer than any other remedy.
 - **Three copies have no gate.** A second drop within one write's time of the first can leave a forked copy with a deputy.
   Mending had hidden one common way: a secondary woke with its primary, and took that one's last writes. We first had it refuse changes just after a pause, which did nothing, since the simulator's timers run through one. It had in fact already heard of the drop, so a copy now leaves a primary that its record calls stale.
 - **A secondary that stays away through `recover`** still stops its unit on its return, if it has a write that its primary never stored. Its disk cannot tell that from an acknowledged write that the primary lost to a revert. A primary that stays away has no such write, unless that was large or the disks were slow.

@@ -14,7 +14,7 @@ The entries are in the page cache, since the deputy wrote them, or read them as 
 ## Asking
 
 Every unit asked at once, and gave up after 5 s, queueing included. Once a round took longer than that, every answer was late for good.
-Sixteen calls now go to a deputy at a time, those of units with waiting clients first. The time-out runs only while the deputy answers nothing, and then ends the calls that wait too.
+Sixteen calls now go to a deputy at a time, those of units with waiting clients first. The time-out then ran only while the deputy answered nothing, and has since [gone](../bugs/copies/a-page-outlasts-its-wait.md).
 A line also stops while 16 MiB of its pages wait for the asker's disk, or a fast port would put the whole log into memory.
 
 ## Freeing space

@@ -17,7 +17,7 @@ The tail needs no new rule. At each such answer the primary awaits the copy anew
 | risk | the rule |
 | --- | --- |
 | Writers outrun the copy. In the prototype they filled the log, and had the deputy dismissed. | They may add as much as the copy lacked at first, and half of what it gains. They wait for no copy that has gained nothing for 120 ms. |
-| The copy waits for a deputy that only the primary can reach. | Links relay through the primary, which dismisses a deputy that it cannot reach either. The managers replace a copy that gains nothing. Only a deputy that refuses its log for 5 s brings a refill. |
+| The copy waits for a deputy that only the primary can reach. | Links relay through the primary, which dismisses a deputy that it cannot reach either. The managers replace a copy that gains nothing. A deputy that refused its log for 5 s [used to](../bugs/copies/a-page-outlasts-its-wait.md) bring a refill. |
 | An operator's copy rates are ignored. | The copy pays for each page from its own server's budget. A relief never waits for that. |
 | Thousands of copies wait their turn at one deputy, and are asked 50 times a second. | The pause doubles, up to 320 ms, while a copy gains nothing. |
 | The managers take a long return for a stalled copy, and rebuild it. | The primary reports its progress. A refill that follows is measured afresh. |
@@ -42,7 +42,7 @@ The lab is that of [the gate's timings](never-fork.md#what-it-costs). A writer o
 | The return took | 0.3 s each time | 4.4, 2.8 and 4.3 s |
 | The writer's mean rate, in MiB/s | 223, 148 and 322 | 169, 121 and 112 |
 
-No deputy was dismissed. In the simulator, writers that outran a narrow link waited up to 1.24 s for a write, where a refill keeps them under 1 s.
+No deputy was dismissed. In the simulator, writers that outran a narrow link waited up to 1.24 s for a write, where a refill keeps them under 1 s. That was [mended](../bugs/overload/writers-waited-long-for-a-return.md).
 A copy no longer waits for each page's sync before it asks for the next. On disks with syncs of up to 40 ms, a relief of 16 MiB took 2.9 s before, and now takes under 2.
 
 A refill also read each changed block from the primary, and so found rot there. A return leaves that to reads and the scrub, and the returned copy has those blocks from the log.

@@ -32,19 +32,23 @@
 - [A merge hid a block from a closed log](a-merge-hid-a-block-from-a-closed-log.md)
 - [A copy that had just been counted kept no tail](a-new-secondary-kept-no-tail.md)
 - [A page of a deputy's log did not fit into one answer](a-page-of-a-deputys-log-did-not-fit.md)
-- [A page of a deputy's log outlasts its wait](a-page-outlasts-its-wait.md)
+- [A page outlasts its wait](a-page-outlasts-its-wait.md)
 - [A pair that was put back with its memory confirmed its own reads](a-pair-confirmed-its-own-old-reads.md)
 - [A quorum's outage passed for one slow answer](a-quorums-outage-passed-for-a-slow-answer.md)
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
 - [A rebuild waited for a cooldown after its target died](a-rebuild-waited-after-its-target-died.md)
+- [A refill made a closed log useless](a-refill-made-a-closed-log-useless.md)
 - [A refill made the deputy's log useless](a-refill-made-the-deputys-log-useless.md)
 - [A replay landed on an older disk than the one that had shown its head](a-replay-landed-on-an-older-disk.md)
+- [A restarted primary forked its dropped copy](a-restarted-primary-forked-its-dropped-copy.md)
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
 - [A returning copy gave up a sound log](a-returning-copy-gave-up-a-sound-log.md)
 - [A second relief failed after a power cut](a-second-relief-failed-after-a-power-cut.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [A volume's short last block, once lost, could never be written](a-short-last-block-could-never-be-written.md)
 - [A deputy passed for a second disk during a refill](a-useless-deputy-passed-for-a-second-disk.md)
+- [A successor's receipt stopped a sound copy](a-successors-receipt-stopped-a-sound-copy.md)
+- [A useless deputy passed for a second disk](a-useless-deputy-passed-for-a-second-disk.md)
 - [A write hid that its copies were reverted with their memory](a-write-hid-a-revert.md)
 - [An absence was counted after the server had caught up](absence-counted-after-catching-up.md)
 - [A manager that was away hid a write](absent-manager-hid-a-write.md)

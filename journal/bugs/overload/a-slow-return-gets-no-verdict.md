@@ -1,7 +1,5 @@
 # A slow return through the log gets no verdict
 
-**This is open.**
-
 **Found by** CI's check from outside. In `slow-server`, a server's port was narrowed to 1 MiB/s, and 30 s later it had no verdict. Clients were served throughout. Eight more runs each had a verdict.
 
 **The cause.** Both of that server's copies were dropped within 150 ms, before it had doubted its link. A server with no current copy used to find itself slow as a learner, since its primary told it that writers wait, and the refill kept its port full. A copy that takes the log is no learner, and asks for one page at a time.
@@ -15,6 +13,7 @@
 
 The server then checks its link three times a second, and finds nothing. A check needs late echoes at every look, and we believe that the port's queue empties after each page.
 
-**What is left to try.** Asking for the next page before the last has arrived would keep the port full, and make returns quicker too. Or the copy could take a page's own time as the measure of its link.
+**Fix.** The primary casts doubt as in the second attempt. While a server takes a log, the echoes of its check carry 32 KiB each way, and so make the queue that they look for. One quick echo still clears the link, so a deputy's narrow port is not held against the copy's. 60 of 60 schedules have the verdict.
+We did not take a page's own time as the measure, since that cannot tell the two ports apart.
 
-**Tests.** `TestAServerThatTakesALogThroughANarrowPortIsNamedSlow` is expected to fail. `slow-server` now excuses this one outcome, no verdict while units lack a copy, so it is weaker until this is fixed.
+**Tests.** `TestAServerThatTakesALogThroughANarrowPortIsNamedSlow`, and `slow-server`, which no longer excuses this.
