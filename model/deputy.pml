@@ -85,6 +85,7 @@ byte takenBack[COPIES];    /* and those that it has forgotten, as it was deposed
 byte uncompared;           /* the copies that have restarted, and met no other since */
 bit dEntered;              /* the log has all that its primary had made when it named the deputy */
 byte listing;              /* the primaries whose disks list the dropped copy as a pending replica */
+byte noted;                /* and those whose disks say that the dropped copy was level with them */
 byte mustMeet;             /* the restarted primaries that wait for their dropped copies */
 byte s, t, i, x, y;        /* scratch, zero between steps */
 
@@ -107,7 +108,7 @@ inline keepSessions(p, kept) {
 inline takeNews(p) {
 	if
 	:: news.epoch > rec[p].epoch && MAY_TAKE(p, news) ->
-		x = (news.named == rec[p].named -> 0 : BIT(p)); listing = listing & ~x; mustMeet = mustMeet & ~x;
+		x = (news.named == rec[p].named -> 0 : BIT(p)); listing = listing & ~x; noted = noted & ~x; mustMeet = mustMeet & ~x;
 		SET(rec[p], news);
 		x = (LEADS(p) -> rec[p].current : 0); keepSessions(p, x);
 #ifdef GATE
@@ -350,6 +351,11 @@ inline alone() {
 	:: gated[s] -> pass()
 	/* Two changes with no data: one enters the deputy's epoch, and one withdraws the name. Each follows all earlier ones into the log. */
 	:: IN_STEP(s) && rec[s].named && dNamed == rec[s].named && WITHIN(ALL(s), dLog) -> dEntered = 1
+#ifdef NOTES_ANY_DROP
+	:: LEADS(s) && rec[s].named && !IN(s, uncompared) -> noted = noted | BIT(s)
+#else
+	:: LEADS(s) && rec[s].named && !IN(s, uncompared) && !gated[s] && has[s] == has[rec[s].absent] -> noted = noted | BIT(s)
+#endif
 #ifdef WITHDRAWS_EARLY
 	:: IN(s, listing) && open[s] == BIT(DEPUTY) ->
 #else
@@ -432,7 +438,7 @@ inline alone() {
 #ifdef LEADS_UNENTERED
 			mustMeet = mustMeet | listing & BIT(s)
 #else
-			mustMeet = mustMeet | (dNamed == rec[s].named && dEntered -> listing : 255) & BIT(s)
+			mustMeet = mustMeet | (dNamed == rec[s].named && dEntered || IN(s, noted) -> listing : 255) & BIT(s)
 #endif
 		:: else
 		fi

@@ -34,13 +34,14 @@ The meeting is a request for a page, as to a deputy, which the copy answers from
 | guess | what showed it | the rule now |
 | --- | --- | --- |
 | Equal heads are enough. | A transcript, in which the deputy was dismissed. Its log had begun below both heads, and the restarted primary had no tail to bring it level. | The primary also fetches the changes between the log's end and its own head. |
+| The log begins within a few ms. | A story in which a primary was stopped cleanly 20 ms after it had dropped an idle unit's copy, and then waited for ever. Idle units take turns to open their logs, and a server that stops drops absent partners as its last act. | A primary with nothing at its gate or in its tail notes that on its own disk, by listing itself. That needs no new format. |
 | A return can wait while a withdrawal is at the gate. | Reading. A second hiccup puts one there, and a late deputy keeps it there. | The listing is written into the ops that wait, and into those that a restarted primary takes from the log. |
 
 ## Checked
 
 | check | result |
 | --- | --- |
-| `model/deputy.pml` with `GATE`, with no flag for this fork | No error. Each of four new rules, taken out, gives one. The model's logs reach back to the start, so only the transcripts have the mirror image. |
+| `model/deputy.pml` with `GATE`, with no flag for this fork | No error. Each of five new rules, taken out, gives one. The model's logs reach back to the start, so only the transcripts have the mirror image. |
 | `TestAnyTwoOfTheCopiesAndTheDeputyServe` | The excuse for the loss is gone. A unit that waits in this way must serve every write once the copy is declared lost. 24,000 seeds found [one other bug](../bugs/copies/a-successors-receipt-stopped-a-sound-copy.md). |
 
 ## What remains

@@ -269,7 +269,7 @@ type Claim struct {
 	Lacks bool `cbor:",omitempty"`
 	// The rest go with a Degrade, from level 8. Deputy is the server to name if one current copy is left.
 	Deputy cluster.NodeID `cbor:",omitempty" json:",omitempty"`
-	// Patient, from level 9, is set if no client waits. The leader then leaves the claim out rather than its Deputy. The log never has it.
+	// Patient, from level 9, is set if no client waits, or none has waited long. The leader then leaves the claim out rather than its Deputy. The log never has it.
 	Patient bool `cbor:",omitempty" json:",omitempty"`
 	// Defer, from level 9, asks that the drop be granted, and take effect only once the asker uses it.
 	Defer bool `cbor:",omitempty" json:",omitempty"`

@@ -189,11 +189,14 @@ func (r *run) excuse(victim *server) string {
 	}
 	end, _ := r.servers[rec.Deputy.Server].deputyLog.End()
 	hasEntered, listed := end.Head.Epoch >= rec.Deputy.Named, r.servers[rec.Primary].disk.pendingReplicas
-	isReturning := listed.Epoch >= rec.Deputy.Named && slices.Contains(listed.Servers, rec.Stale[0])
+	lists := func(id cluster.NodeID) bool {
+		return listed.Epoch >= rec.Deputy.Named && slices.Contains(listed.Servers, id)
+	}
+	isPartner := !hasEntered && !lists(rec.Primary) || lists(rec.Stale[0])
 	switch {
 	case !hasEntered && inDoubt(rec.Stale[0]):
 		return "the dropped copy has restarted, and the primary has answered nothing"
-	case (!hasEntered || isReturning) && victim.id == rec.Stale[0] && inDoubt(rec.Primary):
+	case isPartner && victim.id == rec.Stale[0] && inDoubt(rec.Primary):
 		return r.goesOnOnceDeclaredLost(victim)
 	}
 	return ""

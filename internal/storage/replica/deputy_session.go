@@ -60,6 +60,7 @@ func (p *primary) reviewDeputy() bool {
 			return false
 		}
 		f.required, f.deputy, p.alone = true, &deputyState{named: named.Named, levelAt: math.MaxUint64}, false
+		p.noteLevelAtDrop()
 	}
 	dropped := p.Host.Node(p.rec.lastDropped())
 	f.deputy.mayBeRelieved = dropped == nil || dropped.MayBeAhead

@@ -16,6 +16,7 @@ import (
 // given to the log. Were the primary to go on, that copy could never take the log. But there are only two such times:
 //
 //   - From the drop until the log has the change that entered the deputy's epoch. The log then has all that came before.
+//     A primary with nothing at its gate or in its tail ends this time at once, by a note on its own disk.
 //   - While the copy is caught up, and so gets changes beside the deputy. The primary first lists it as a pending replica, on its
 //     own disk. It withdraws the name by an ordinary change, which passes the gate once the log has all that came before.
 //
@@ -60,7 +61,7 @@ func (t *relief) mustMeet() bool {
 	copyIsGone := !t.rec.MayRelieve(id) || dropped == nil || dropped.Diskless || dropped.Failed || dropped.Removed
 	deputyMustGo := t.restarted || deputy == nil || deputy.Joined != t.rec.Deputy.Joined
 	isOnOldDisk := t.local.head.Compare(t.trust.needed()) < 0
-	mayDiffer := t.meeting.logEnd.Epoch < t.rec.Deputy.Named || t.local.listsReturning()
+	mayDiffer := t.meeting.logEnd.Epoch < t.rec.Deputy.Named && !t.local.listsSinceDrop(t.Self) || t.local.listsReturning()
 	return mayDiffer && !copyIsGone && !deputyMustGo && !isOnOldDisk
 }
 
@@ -151,16 +152,31 @@ func pageOf(changes []tailChange) (page []byte) {
 	return page
 }
 
-// listsReturning reports whether the dropped copy has been listed as a pending replica since its drop.
-func (l *local) listsReturning() bool {
+// listsSinceDrop reports whether a server has been listed as a pending replica since the deputy was named.
+func (l *local) listsSinceDrop(id cluster.NodeID) bool {
 	listed := &l.pendingReplicas
-	return l.rec.HasDeputy() && listed.Epoch >= l.rec.Deputy.Named && slices.Contains(listed.Servers, l.rec.lastDropped())
+	return l.rec.HasDeputy() && listed.Epoch >= l.rec.Deputy.Named && slices.Contains(listed.Servers, id)
 }
 
-// withReturning returns a list of pending replicas that has the dropped copy too.
-func (l *local) withReturning(listed *cluster.PendingReplicas) *cluster.PendingReplicas {
-	others := slices.DeleteFunc(slices.Clone(listed.Servers), l.rec.Current)
-	return &cluster.PendingReplicas{Epoch: l.rec.Epoch, Servers: withMember(others, l.rec.lastDropped(), true)}
+func (l *local) listsReturning() bool {
+	return l.rec.HasDeputy() && l.listsSinceDrop(l.rec.lastDropped())
+}
+
+// relisted returns a list of pending replicas that has one of the unit's two servers, beside any others that still count.
+func (l *local) relisted(listed *cluster.PendingReplicas, id cluster.NodeID) *cluster.PendingReplicas {
+	isOneOfTheTwo := func(id cluster.NodeID) bool { return id == l.Self || id == l.rec.lastDropped() }
+	return &cluster.PendingReplicas{Epoch: l.rec.Epoch, Servers: append(slices.DeleteFunc(slices.Clone(listed.Servers), isOneOfTheTwo), id)}
+}
+
+// noteLevelAtDrop runs as a primary takes on a deputy. If a crash could lose nothing in which the copies differ, the primary
+// lists itself, which has no other effect. So an idle unit is ready for a restart at once, though its log may wait its turn for seconds.
+func (p *primary) noteLevelAtDrop() {
+	l := p.local
+	isLevel := l.gate.ops.Len() == 0 && l.tail.changes.Len() == 0 && !l.tail.overflowed
+	isItsOwnDrop := p.trust.trusted && p.rec.Deputy.Named > p.Joined && l.head.Epoch < p.rec.Deputy.Named
+	if isLevel && isItsOwnDrop && !l.listsReturning() && p.Host.Level() >= returnLevel {
+		_ = l.submit(&store.Op{Kind: store.SetState, Head: l.head, PendingReplicas: l.relisted(&l.pendingReplicas, p.Self)}, then{}) // if refused, a restart waits
+	}
 }
 
 // listReturning lists the dropped copy, and reports whether that is on disk. If not, a step follows.
@@ -170,7 +186,7 @@ func (l *local) listReturning() (stored bool) {
 	if l.listsReturning() {
 		return l.asides.Len() == 0
 	}
-	listed, gated := l.withReturning(&l.pendingReplicas), l.gate.ops.All()
+	listed, gated := l.relisted(&l.pendingReplicas, l.rec.lastDropped()), l.gate.ops.All()
 	if l.Store.Submit(store.Op{Kind: store.SetState, Unit: l.rec.ID, Head: l.headBefore(), PendingReplicas: listed}) != wire.OK {
 		l.wantTick()
 		return false

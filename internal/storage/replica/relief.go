@@ -282,7 +282,7 @@ func (t *relief) apply(logged *wire.LoggedChange, awaitsHeirs bool) wire.Code {
 	t.local.writingTerm, t.local.tookLast = logged.Term, false // writes were acknowledged without this copy
 	code := t.receiver.toOp(&c, &op)
 	if op.PendingReplicas != nil && t.trust.awaitsDeputy() && t.local.listsReturning() { // that listing may be later than this change
-		op.PendingReplicas = t.local.withReturning(op.PendingReplicas)
+		op.PendingReplicas = t.local.relisted(op.PendingReplicas, t.rec.lastDropped())
 	}
 	if code == wire.OK {
 		code = t.local.submitOrGate(&op, then{}, awaitsHeirs)

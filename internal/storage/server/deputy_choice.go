@@ -21,6 +21,9 @@ const (
 	choiceLasts = time.Second
 	// fullLasts is how long a server whose logs have no space is passed over.
 	fullLasts = 10 * time.Second
+	// clientPatience is how long into an absence a unit that a client waits for would rather ask again than go on with no deputy.
+	// No later entry could name one, so that deputy's hiccup would put all the writes of a long absence on one disk.
+	clientPatience = 400 * time.Millisecond
 )
 
 // standIn is what a server keeps about deputies for each partner.
@@ -31,11 +34,25 @@ type standIn struct {
 	// chosen would take this partner's place, as of chosenAt. It is nil if no server could.
 	chosen             *partner
 	chosenAt, probedAt time.Time
+	// The probers have been asked about this partner from firstAskedAt until askedAt, with no long pause.
+	firstAskedAt, askedAt time.Time
 	// fullAt is when this partner, as a deputy, last had no space.
 	fullAt atomic.Pointer[time.Time]
 }
 
 func (si *standIn) noteFull() { si.fullAt.Store(new(time.Now())) }
+
+// askedFor notes a request to drop the partner, and returns how long those have gone on.
+func (si *standIn) askedFor() time.Duration {
+	si.mu.Lock()
+	defer si.mu.Unlock()
+	now := time.Now()
+	if now.Sub(si.askedAt) > 2*wire.ChangeWait {
+		si.firstAskedAt = now
+	}
+	si.askedAt = now
+	return now.Sub(si.firstAskedAt)
+}
 
 // Deputy implements replica.Peer. The chosen server is probed, so that its silence is soon known.
 func (p *partner) Deputy() cluster.NodeID {
@@ -115,10 +132,12 @@ func (s *Server) chooseAfresh(t replica.Topic, claims []wire.Claim) {
 	if !slices.ContainsFunc(claims, func(c wire.Claim) bool { return c.Deputy != 0 }) {
 		return
 	}
-	deputy := s.partner(t.Partner).Deputy()
+	absent := s.partner(t.Partner)
+	deputy := absent.Deputy()
+	isEarly := !t.Cause.Quick() && absent.standIn.askedFor() < clientPatience && s.member.View().Level >= cluster.DeputyChoiceLevel
 	for i := range claims {
 		if claims[i].Deputy != 0 {
-			claims[i].Deputy, claims[i].Patient = deputy, claims[i].Patient && deputy != 0
+			claims[i].Deputy, claims[i].Patient = deputy, (claims[i].Patient || isEarly) && deputy != 0
 		}
 	}
 }

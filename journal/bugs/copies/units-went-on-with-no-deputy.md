@@ -10,3 +10,5 @@ And with 30,000 units on busy cores, 8 to 25% of those that lost a copy had no d
 **Fix.** Deltas say whom the log would refuse, and a server in maintenance is the last choice. A unit that no client waits for [asks again](../../design/relief-at-size.md#units-that-get-no-deputy).
 
 **Tests:** `TestAServerThatIsAboutToGoIsNotChosenAsADeputy` and `TestIdleUnitsAskAgainForADeputyThatWasLate`. The second at first passed without the fix, since its units all fitted into one request, which met the deputy awake.
+
+**Later,** a unit that a client waits for was made to ask again too, for the first 400 ms of asking. A deputy's hiccup then costs that client as much, and no longer puts a whole absence on one disk. Each request chooses afresh, so a deputy that has died with the copy is replaced. `TestAUnitThatAClientWaitsForAsksAgainForADeputyThatWasLate` shows it.

@@ -8,4 +8,4 @@
 
 **Fix.** They get half of the bytes.
 
-**Tests.** That test now allows 1 s. `TestOnALinkThatClientsFillAReturnThroughTheLogGetsAQuarter` is new: the copy gets 29% of its deputy's port, and the clients 70%. That needed no change. It follows from one page being in flight for each unit, and is not steered as a refill's share is.
+**Tests.** That test now allows 1 s. `TestOnALinkThatClientsFillAReturnThroughTheLogGetsAQuarter` is new: the copy gets 29% of its deputy's port, and up to 38% in 100 schedules, and the clients the rest. That needed no change. It follows from one page being in flight for each unit, and is not steered as a refill's share is.

@@ -65,3 +65,22 @@ func TestIdleUnitsAskAgainForADeputyThatWasLate(t *testing.T) {
 		}
 	})
 }
+
+// The only possible deputy pauses as the other copy's server dies, so there is no quick drop, and it misses the leader's ping too.
+func TestAUnitThatAClientWaitsForAsksAgainForADeputyThatWasLate(t *testing.T) {
+	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 3, Servers: 3, Gateways: 1}, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		deputy := s.Bystander()
+		s.Must(s.Pause(deputy, true))
+		s.Must(s.Pause(s.B, true))
+		written := s.BeginWrite(c, 0, 4096, '2')
+		time.Sleep(500 * time.Millisecond)
+		s.Must(s.Pause(deputy, false))
+		s.Must(written())
+		if u := s.Unit(); u.Deputy != deputy {
+			s.Errorf("the unit has no deputy: %+v", u)
+		}
+		s.ExpectNoWriteOnOneDisk()
+	})
+}
