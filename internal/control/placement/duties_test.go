@@ -41,7 +41,7 @@ func TestEveryServerInAUnitsRecordHasADuty(t *testing.T) {
 	var last cluster.NodeID
 	fields := map[cluster.NodeID]string{}
 	// These name some of the copies, or the deputy, again.
-	namedAgain := []string{".Unit.Leaving", ".StandIns", ".Unit.Unconfirmed.Dropped", ".Deferred.Holder", ".Deferred.Partner"}
+	namedAgain := []string{".Unit.Leaving", ".StandIns", ".Unit.FormerDeputy", ".Unit.Unconfirmed.Dropped", ".Deferred.Holder", ".Deferred.Partner"}
 	var fill func(v reflect.Value, path string)
 	fill = func(v reflect.Value, path string) {
 		switch {
@@ -171,5 +171,17 @@ func TestAServerThatIsTooOldIsToldSoAndNothingElse(t *testing.T) {
 	j.Strays = []Stray{{Unit: cluster.SetOf(9, 0).Shard(0)}}
 	if err := f.CheckJoin(j.From, &j.Join); err == nil || !strings.Contains(err.Error(), "level") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAFormerDeputyHasTheDutyOfAClosedLog(t *testing.T) {
+	d := newDeputised(t)
+	dismissal := d.ask(d.primary, wire.Degrade, d.u, 2)
+	dismissal.Changes[0].Partner = d.deputy
+	if d.must(dismissal); d.u.FormerDeputy == nil || d.u.FormerDeputy.Server != d.deputy || d.u.DutyOf(d.deputy) == 0 {
+		t.Errorf("the record is %+v", d.u)
+	}
+	if d.must(d.ask(d.primary, wire.Rejoin, d.u, 3)); d.u.FormerDeputy != nil {
+		t.Errorf("after the rejoin it is %+v", d.u)
 	}
 }

@@ -58,7 +58,7 @@ func (t *relief) mustMeet() bool {
 	}
 	id := t.rec.lastDropped()
 	dropped, deputy := t.Host.Node(id), t.Host.Node(t.rec.Deputy.Server)
-	copyIsGone := !t.rec.MayRelieve(id) || dropped == nil || dropped.Diskless || dropped.Failed || dropped.Removed
+	copyIsGone := !t.rec.MayRelieve(id) || t.rec.Deputy.OnlyRepairs || dropped == nil || dropped.Diskless || dropped.Failed || dropped.Removed
 	deputyMustGo := t.restarted || deputy == nil || deputy.Joined != t.rec.Deputy.Joined
 	isOnOldDisk := t.local.head.Compare(t.trust.needed()) < 0
 	mayDiffer := t.meeting.logEnd.Epoch < t.rec.Deputy.Named && !t.local.listsSinceDrop(t.Self) || t.local.listsReturning()
