@@ -151,7 +151,7 @@ func TestWritersDoNotWaitForAReturningCopyThatHasGone(t *testing.T) {
 		s.Set("copy-rate-server", "16MiB")
 		write := func() (took time.Duration) {
 			began := time.Now()
-			s.Write(c, '4')
+			s.Must(c.Write(bytes.Repeat([]byte{'4'}, 128<<10), 0))
 			return time.Since(began)
 		}
 		for write() < 20*time.Millisecond {
