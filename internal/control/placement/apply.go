@@ -339,10 +339,6 @@ func (t *txn) edit(u *Unit, change func()) *Touched {
 	enacted := *u
 	change()
 	t.review(u, &enacted)
-	u.reviewDropped(&was)
-	u.reviewDeputy(&was)
-	t.reviewLogs(u, &was)
-	t.reviewFormerDeputy(u, &was)
 	t.place(u, before)
 	t.open.noteUnsettled(&was.Unit, &u.Unit, before)
 	t.touched = append(t.touched, Touched{Unit: u.ID, Primary: u.Primary, Secondary: u.Secondary, Further: u.Further, FurtherCurrent: u.FurtherCurrent,
@@ -359,6 +355,7 @@ func (t *txn) review(u, before *Unit) {
 	u.reviewDropped(before)
 	u.reviewDeputy(before)
 	t.reviewLogs(u, before)
+	t.reviewFormerDeputy(u, before)
 	t.reviewUnconfirmed(u, before)
 }
 
