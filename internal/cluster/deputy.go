@@ -32,6 +32,8 @@ type Deputy struct {
 	// PrimaryFloor is the head that the primary had on its disk as it asked for that entry. It is a floor for that copy alone, since the
 	// dropped one may never get the writes that were in flight. Until the log has the primary's next change, nothing else shows an old disk.
 	PrimaryFloor Head
+	// WasDeferred is set if the drop was granted for an idle unit, ahead of any need.
+	WasDeferred bool `cbor:",omitempty" json:",omitempty"`
 	// MayBeShort is set if the primary may have dismissed the deputy and gone on, so that the log gives no relief. A restore or an
 	// OfferLog names such a deputy while the primary is gone. The stale copy applies the log, and an operator may then accept that copy.
 	MayBeShort bool `cbor:",omitempty" json:",omitempty"`

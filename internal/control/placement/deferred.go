@@ -112,8 +112,11 @@ func (t *txn) deferDrops(changes []Change) {
 				continue
 			}
 			t.epoch().canWait = true
-			t.setDeferral(u, &Deferral{Granted: t.p.Epoch, Holder: c.From, Partner: c.Partner, Cause: c.Cause, Head: claim.Head,
-				Deputy: t.deputyNamedBy(u, &c, &claim)})
+			deputy := t.deputyNamedBy(u, &c, &claim)
+			if deputy != nil {
+				deputy.WasDeferred = true
+			}
+			t.setDeferral(u, &Deferral{Granted: t.p.Epoch, Holder: c.From, Partner: c.Partner, Cause: c.Cause, Head: claim.Head, Deputy: deputy})
 		}
 	}
 	t.close()

@@ -40,7 +40,7 @@ func TestEveryServerInAUnitsRecordHasADuty(t *testing.T) {
 	var u Unit
 	var last cluster.NodeID
 	fields := map[cluster.NodeID]string{}
-	// These name some of the copies, or the deputy, again.
+	// These name some of the copies, the deputy or a keeper again.
 	namedAgain := []string{".Unit.Leaving", ".StandIns", ".Unit.FormerDeputy", ".Unit.Unconfirmed.Dropped", ".Deferred.Holder", ".Deferred.Partner"}
 	var fill func(v reflect.Value, path string)
 	fill = func(v reflect.Value, path string) {

@@ -17,6 +17,7 @@ import (
 //
 //   - From the drop until the log has the change that entered the deputy's epoch. The log then has all that came before.
 //     A primary with nothing at its gate or in its tail ends this time at once, by a note on its own disk.
+//     A deferred drop needs none while its server stays down, since nothing was in flight as it was asked for.
 //   - While the copy is caught up, and so gets changes beside the deputy. The primary first lists it as a pending replica, on its
 //     own disk. It withdraws the name by an ordinary change, which passes the gate once the log has all that came before.
 //
@@ -61,7 +62,8 @@ func (t *relief) mustMeet() bool {
 	copyIsGone := !t.rec.MayRelieve(id) || t.rec.Deputy.OnlyRepairs || dropped == nil || dropped.Diskless || dropped.Failed || dropped.Removed
 	deputyMustGo := t.restarted || deputy == nil || deputy.Joined != t.rec.Deputy.Joined
 	isOnOldDisk := t.local.head.Compare(t.trust.needed()) < 0
-	mayDiffer := t.meeting.logEnd.Epoch < t.rec.Deputy.Named && !t.local.listsSinceDrop(t.Self) || t.local.listsReturning()
+	stayedIdle := t.rec.Deputy.WasDeferred && t.local.head == t.rec.Deputy.PrimaryFloor && dropped != nil && dropped.Down
+	mayDiffer := t.meeting.logEnd.Epoch < t.rec.Deputy.Named && !t.local.listsSinceDrop(t.Self) && !stayedIdle || t.local.listsReturning()
 	return mayDiffer && !copyIsGone && !deputyMustGo && !isOnOldDisk
 }
 
