@@ -150,10 +150,12 @@ type Status struct {
 	AwaitedManagers []string `cbor:",omitempty"`
 	// Floors lists the server's units whose acknowledged writes the log may not know of.
 	Floors []Floor `cbor:",omitempty"`
-	// Lost has the heads of its copies of lost units, so that an operator can be offered the newest.
+	// Lost has the heads of its copies of lost units, and from level 9 of those whose only copy lacks writes, so that an operator can be offered the newest.
 	Lost []Floor `cbor:",omitempty"`
 	// LogsTaken, from level 9, lists in order the units whose copies here can take no more from their deputies' logs.
 	LogsTaken []cluster.UnitID `cbor:",omitempty"`
+	// Awaited has the servers that its copies wait for. It is not sent: the report has the routes to them, as to partners.
+	Awaited []cluster.NodeID `cbor:"-" json:"-"`
 	// From level 9, HasLogs is set while it keeps any deputy's log, live or closed, and LogsCramped while it has little room for more.
 	HasLogs, LogsCramped bool `cbor:",omitempty"`
 	// Generation is the highest that a server's units have known.

@@ -16,9 +16,11 @@ import (
 
 // row is the peers that this node reports on.
 type row struct {
-	ids   []cluster.NodeID
-	names []string
-	peers []*link.Peer
+	// awaited is from the last report.
+	awaited []cluster.NodeID
+	ids     []cluster.NodeID
+	names   []string
+	peers   []*link.Peer
 }
 
 // report makes the reports, and leaves the newest in each manager's outbox.
@@ -65,7 +67,7 @@ func (m *Member) refresh(r *row) {
 	v := m.View()
 	var partners []cluster.NodeID
 	if m.cfg.Partners != nil {
-		partners = slices.Sorted(slices.Values(m.cfg.Partners()))
+		partners = slices.Sorted(slices.Values(slices.Concat(m.cfg.Partners(), r.awaited)))
 	}
 	ids := make([]cluster.NodeID, 0, len(r.ids))
 	for _, n := range v.nodes {
@@ -76,7 +78,7 @@ func (m *Member) refresh(r *row) {
 	if slices.Equal(ids, r.ids) {
 		return
 	}
-	*r = row{ids: ids}
+	*r = row{ids: ids, awaited: r.awaited}
 	for _, id := range ids {
 		name := v.Node(id).Name
 		r.names, r.peers = append(r.names, name), append(r.peers, m.peer(name))
@@ -89,6 +91,7 @@ func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool
 	// Applied is read first, so that the rest is at least that new.
 	report = &wire.Report{Joined: m.joined.Epoch, Seq: seq, Lead: timing.Cut, Applied: cluster.Epoch(m.applied.Load())}
 	report.Status = m.cfg.Status()
+	r.awaited = report.Status.Awaited
 	report.SmallOnly, report.Expires = m.smallOnly.Load(), m.cfg.Link.Expires()
 	v := m.View()
 	for i, p := range r.peers {

@@ -56,8 +56,12 @@ func (t *txn) editDeputy(u *Unit, change func(*cluster.Deputy)) {
 	}
 }
 
-// LeftInDoubt reports whether a declaration has left some of the server's copies current (leavesUnit), so that its disk counts as failed.
-func (n *Node) LeftInDoubt() bool { return n.Failed && n.Declared > n.Joined }
+// MayOnlyBeCutOff reports whether the cluster went on without a server that has not started since, and nobody has said that its disk is bad.
+// That is after `recover`, or a declaration that left some of its copies current (leavesUnit).
+func (s *State) MayOnlyBeCutOff(n *Node) bool {
+	byRecover := n.DiskLost && n.OnlyAbsent && n.Declared > s.p.Restored
+	return !n.Removed && n.Declared > n.Joined && (n.Failed || byRecover)
+}
 
 // findDisk ends that for a server which was only cut off, as its restart would. Its process has reported a working disk since.
 func (t *txn) findDisk(n *Node) {

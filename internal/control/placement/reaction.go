@@ -16,7 +16,7 @@ func (t *txn) react(r *Reaction) {
 		d.Servers = append(d.Servers, n.Name)
 		t.failDisk(n)
 	}
-	if n := t.Node(r.DiskFound); n != nil && !n.Removed && n.LeftInDoubt() && n.Declared == r.Declared {
+	if n := t.Node(r.DiskFound); n != nil && t.MayOnlyBeCutOff(n) && n.Declared == r.Declared {
 		d.Servers = append(d.Servers, n.Name)
 		t.findDisk(n)
 	}

@@ -2,18 +2,40 @@ package policy
 
 import (
 	"fmt"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/placement"
 )
 
-// wasOnlyCutOff reports whether a server that counts as failed, since `recover` went on without it, has heard of that and has a working disk.
+// wasOnlyCutOff reports whether a server that `recover` went on without has heard of that, and has a working disk.
 func (b *Planner) wasOnlyCutOff(n *placement.Node) bool {
-	if !n.LeftInDoubt() || n.Removed {
+	return b.state.MayOnlyBeCutOff(n) && b.belies(n)
+}
+
+// belies reports whether a server whose disk was declared lost has heard of that, and reports a working disk all the same.
+func (b *Planner) belies(n *placement.Node) bool {
+	if !n.DeclaredLost() || n.Removed {
 		return false
 	}
 	said, fresh := b.report(n)
-	return fresh && !said.DiskFailed && b.Applied(n) >= n.Declared
+	return fresh && !said.DiskFailed && !said.DiskHung && b.Applied(n) >= n.Declared
+}
+
+// addForDeclared adds a unit that is short of a copy which such a server may have. Only a start ends an operator's declaration,
+// so no loss is offered first. offer may still be asked for. It reports false if there is no such server.
+func (b *Planner) addForDeclared(g waitGroups, u *placement.Unit, offer cluster.NodeID, offerIsAtHand bool) bool {
+	n := b.state.Node(u.Primary)
+	if !u.Lost || u.LostBoot != n.Boot || !b.belies(n) {
+		at := slices.IndexFunc(u.StaleCopies(), func(id cluster.NodeID) bool { return b.belies(b.state.Node(id)) })
+		if at < 0 || offerIsAtHand {
+			return false
+		}
+		n = b.state.Node(u.StaleCopies()[at])
+	}
+	g.add(u, Wait{Server: u.Primary, For: n.ID, Or: offer},
+		"No current copy is at hand, but %s is running, and reports that the disk which was declared lost works: restart %[1]s, so that its copy counts again.", n.Name)
+	return true
 }
 
 // foundDisks puts such servers back in service. Below level 9 only a restart can: see noteFoundDisks.

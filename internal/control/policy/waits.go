@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -139,7 +140,9 @@ func (b *Planner) waits() []Wait {
 		return copies[at]
 	}
 	staleCopyServes := func(u *placement.Unit) bool { return atHand(stale(u)) }
-	relief := reliefAdvice{b, groups, atHand}
+	heads := sync.OnceValue(b.lostHeads)
+	primaryIsAhead := func(u *placement.Unit) bool { return !out(u.Primary) && heads().favourPrimary(u, stale(u)) }
+	relief := reliefAdvice{b, groups, atHand, primaryIsAhead}
 	// A spare is newer than the stale copy, so it is the one to offer. It reports false if none is at hand.
 	addForSpare := func(u *placement.Unit, or cluster.NodeID) bool {
 		spares := slices.DeleteFunc(u.Spares(), func(id cluster.NodeID) bool { return out(id) || b.state.Node(id).DiskLost })
@@ -177,6 +180,10 @@ func (b *Planner) waits() []Wait {
 					"%s's disk was reverted to an earlier state, and served before that was found out, so no disk has every write: start it on the disk that you want to keep, and accept the loss.", n.Name)
 			case w.For == 0 && addForSpare(u, n.ID):
 			case w.For == 0 && relief.add(u, n.Name+" has the only current copy, but on a disk that lacks writes which others saw", "bring back its newer disk"):
+			case w.For == 0 && primaryIsAhead(u):
+				groups.add(u, Wait{Server: n.ID, Offer: n.ID, Or: stale(u)},
+					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept that copy, which is ahead of %s's.",
+					n.Name, name(stale(u)))
 			case w.For == 0 && staleCopyServes(u):
 				groups.add(u, Wait{Server: n.ID, Offer: stale(u), Or: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept %s's stale copy, or %[1]s's if its disk dates from after %[2]s fell behind.",
@@ -215,11 +222,13 @@ func (b *Planner) waits() []Wait {
 				groups.add(u, w, "%s has the only current copy, and is marked down but has just been heard from: look again in a few seconds.", n.Name)
 			case addForSpare(u, stale(u)):
 			case relief.add(u, n.Name+" has the only current copy and is out of reach", "bring "+n.Name+" back"):
+			case u.Degraded && b.addForDeclared(groups, u, stale(u), staleCopyServes(u)):
 			case u.Degraded && staleCopyServes(u):
 				w.Offer = stale(u)
 				groups.add(u, w, "%s has the only current copy and is out of reach: bring it back, or accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", n.Name, name(stale(u)))
 			case u.Degraded:
-				groups.add(u, w, "%s has the only current copy and is out of reach, and %s's stale copy is not at hand: bring %[1]s back.", n.Name, name(stale(u)))
+				groups.add(u, w, "%s has the only current copy and is out of reach, and %s's stale copy is not at hand: bring %[1]s back. "+
+					"Only if %[1]s's disk is gone for good, `causeway node disk-lost %[1]s` gives it up.", n.Name, name(stale(u)))
 			case !slices.ContainsFunc(u.CurrentCopies(), func(id cluster.NodeID) bool { return !out(id) }):
 				current, which := slices.Sorted(slices.Values(u.CurrentCopies())), "Both copies"
 				if u.CopyCount() > cluster.MinCopies {
@@ -230,7 +239,6 @@ func (b *Planner) waits() []Wait {
 		}
 	}
 	if b.state.Counts().Lost > 0 {
-		heads := b.lostHeads()
 		for _, u := range b.state.Degraded() {
 			lost := fmt.Sprintf("The only current copy was on a disk that %s no longer has: start it on that disk", name(u.Primary))
 			if u.LostInRestore() {
@@ -247,7 +255,8 @@ func (b *Planner) waits() []Wait {
 			case addForSpare(u, stale(u)):
 			case u.LostInRestore() && relief.add(u, "A restore found no copy that is known to have every write", "restore again with the disk that it did not see"):
 			case !u.LostInRestore() && relief.add(u, "The only current copy was on a disk that "+name(u.Primary)+" no longer has", "start "+name(u.Primary)+" on that disk"):
-			case !out(u.Primary) && heads.favourPrimary(u, stale(u)):
+			case b.addForDeclared(groups, u, stale(u), staleCopyServes(u)):
+			case primaryIsAhead(u):
 				groups.add(u, Wait{Server: u.Primary, Offer: u.Primary, Or: stale(u)},
 					"%s, or accept the copy on its present disk, which is ahead of %s's.", lost, name(stale(u)))
 			case staleCopyServes(u) && declared != 0:
@@ -259,7 +268,8 @@ func (b *Planner) waits() []Wait {
 			case staleCopyServes(u):
 				groups.add(u, Wait{Server: u.Primary, Offer: stale(u)}, "%s, or accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", lost, name(stale(u)))
 			case !b.state.Node(stale(u)).DiskLost:
-				groups.add(u, Wait{Server: u.Primary, For: stale(u)}, "%s, or bring back %s, which has a stale copy.", lost, name(stale(u)))
+				groups.add(u, Wait{Server: u.Primary, For: stale(u)}, "%s, or bring back %s, which has a stale copy. "+
+					"Only if %[2]s's disk is gone for good, `causeway node disk-lost %[2]s` gives it up.", lost, name(stale(u)))
 			default:
 				groups.add(u, Wait{Server: u.Primary}, "%s, or accept the loss on any working server, where what it lacks gives I/O errors.", lost)
 			}

@@ -17,6 +17,8 @@ type reliefAdvice struct {
 	groups waitGroups
 	// atHand says whether a server could serve.
 	atHand func(cluster.NodeID) bool
+	// primaryIsAhead says whether the old disk on which a unit's primary runs has more than the stale copy.
+	primaryIsAhead func(*placement.Unit) bool
 }
 
 // add reports false, and adds nothing, unless the unit's log may serve. trouble says why the primary does not, and remedy what would mend that.
@@ -38,12 +40,16 @@ func (a reliefAdvice) add(u *placement.Unit, trouble, remedy string) bool {
 	}
 	switch hasRestarted := deputy.Joined != log.Joined || isReadOnly; {
 	case !a.atHand(dropped.ID):
-		add(Wait{For: dropped.ID}, logged+": %[5]s, or bring back %[2]s and keep %[3]s running.")
+		add(Wait{For: dropped.ID}, logged+": %[5]s, or bring back %[2]s and keep %[3]s running. "+
+			"Only if %[2]s's disk is gone for good, `causeway node disk-lost %[2]s` gives those writes up.")
 	case !a.inTouch(deputy, dropped.ID) && !isReadOnly:
 		add(Wait{For: deputy.ID}, logged+", and is out of reach: %[5]s, or bring back %[3]s. "+
 			"Only if %[3]s's disk is gone for good, `causeway node disk-lost %[3]s` gives those writes up.")
-	case log.MayBeShort || u.LostInRestore():
-		return false // such a log gives no relief, and `accept-loss` waits for the copy to take it
+	case log.MayBeShort && !tookAll:
+		add(Wait{For: deputy.ID}, "Wait while %[2]s takes what the log of the former deputy %[3]s has. "+
+			"Then %[5]s, or accept the copy that is offered.")
+	case log.MayBeShort || u.LostInRestore(), tookAll && a.primaryIsAhead(u):
+		return false // the log gives no relief
 	case hasRestarted && !log.PrimaryGivenUp:
 		add(Wait{For: primary.ID, Absent: a.Absent(primary), GiveUp: true}, "Its deputy %[3]s has restarted, or its disk has stopped: %[5]s, "+
 			"or run `causeway node disk-lost %[1]s`, and %[2]s takes the writes that it lacks from the deputy's log.")

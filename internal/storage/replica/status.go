@@ -62,7 +62,7 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 		status.Floors = append(status.Floors, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
 		listed = true
 	}
-	if head := r.local.head; e.rec.Lost && head != (cluster.Head{}) {
+	if head := r.local.head; (e.rec.Lost || e.rec.Lacking && e.Host.Level() >= 9) && head != (cluster.Head{}) {
 		status.Lost = append(status.Lost, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
 		listed = true
 	}
@@ -72,6 +72,13 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 	}
 	if wait, ok := r.waitsFor(); ok {
 		status.Waits = append(status.Waits, wait)
+		listed = true
+		if !e.rec.listed(wait.For) {
+			status.Awaited = append(status.Awaited, wait.For)
+		}
+	}
+	if t := &r.relief; e.rec.MayRelieve(e.Self) && t.state == behindLog && t.attempt > 0 && !t.askedToReturn {
+		status.Awaited = append(status.Awaited, e.rec.Deputy.Server)
 		listed = true
 	}
 	if blocks := e.Store.Shortfall(e.rec.ID).Blocks; blocks > 0 {

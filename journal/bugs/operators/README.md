@@ -25,12 +25,15 @@
 - [Before `upgrade finish`, a restart still ended the wait of `maintenance on`](a-restart-ended-maintenances-wait-at-level-6.md)
 - [A gateway's restart ended the wait of `maintenance on`](a-restart-ended-maintenances-wait.md)
 - [A rolling restart stopped idle units](a-rolling-restart-stopped-idle-units.md)
+- [A running server stayed lost, and a needless loss was advised](a-running-server-stayed-lost.md)
 - [A scenario looked for words that the product no longer says](a-scenario-looked-for-old-words.md)
 - [A second accepted loss, on a disk that was put back, took whole snapshots](a-second-loss-on-an-old-disk-took-snapshots.md)
 - [A second reboot in one maintenance was not waited for](a-second-reboot-was-not-waited-for.md)
 - [A shard moved to a server in maintenance](a-shard-moved-to-a-server-in-maintenance.md)
+- [A wait for a deaf deputy was said to end by itself](a-wait-for-a-deaf-deputy-was-said-to-end.md)
 - [A manager that waited to be added answered for the cluster](a-waiting-manager-answered-for-the-cluster.md)
 - [Adding a lock to a schedule destroyed a snapshot](added-lock-destroyed-a-snapshot.md)
+- [Advice was never followed to its end](advice-was-never-followed-to-its-end.md)
 - [Alert timers restarted with the leader](alert-timers-restarted.md)
 - [An old declaration stopped a unit](an-old-declaration-stopped-a-unit.md)
 - [An old release was told to empty its disk](an-old-release-was-told-to-empty-its-disk.md)

@@ -2,6 +2,7 @@ package operators
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,6 +62,72 @@ func TestServersThatWereOnlyCutOffServeAgainAfterRecover(t *testing.T) {
 			s.Fatalf("the units are %+v, and the waits %+v", status.Units, status.Waits)
 		}
 		s.ExpectIn("v", written)
+	})
+}
+
+func TestAnOnlyCopyThatWasOnlyCutOffServesAgainAfterRecover(t *testing.T) {
+	sim.Tell(t, sixteenUnits, func(s *sim.Story) {
+		s.FailDeputies()
+		s.Must(s.Stop(s.B, true))
+		written := writeEachUnit(s, '1')
+		s.Isolate(true, s.A)
+		rest := slices.DeleteFunc(slices.Clone(s.Names), func(name string) bool { return name == s.A })
+		for _, name := range rest {
+			s.Must(s.Stop(name, true))
+		}
+		for _, name := range rest {
+			s.Must(s.Start(name))
+		}
+		time.Sleep(10 * time.Second)
+		goOnWithout(s, s.A)
+		s.Isolate(false, s.A)
+		time.Sleep(time.Minute)
+		if waits := s.Status().Waits; len(waits) > 0 || s.StateOf(s.A) != "up" {
+			s.Fatalf("%s is %s, and the waits are %+v", s.A, s.StateOf(s.A), waits)
+		}
+		s.ExpectIn("v", written)
+	})
+}
+
+// expectRestartAdvised checks that no loss is offered, and then follows the advice.
+func expectRestartAdvised(s *sim.Story, server string) {
+	s.Helper()
+	time.Sleep(20 * time.Second)
+	if waits := s.Status().Waits; len(waits) != 1 || waits[0].Command != "" || !strings.Contains(waits[0].Reason, "restart "+server) {
+		s.Fatalf("the waits are %+v", waits)
+	}
+	s.Restart(server)
+	time.Sleep(20 * time.Second)
+}
+
+func TestAStaleCopyThatWakesAfterItsDiskWasDeclaredLostIsNotPassedOver(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.PauseMoves(true)
+		s.WriteTo("v", map[int64]byte{0: '1'})
+		s.Must(s.Pause(s.B, true))
+		s.WriteTo("v", map[int64]byte{0: '2'})
+		s.GiveUpDisk(s.B)
+		time.Sleep(time.Second)
+		s.ChangeDisk(s.A, nil)
+		s.Must(s.Pause(s.B, false))
+		expectRestartAdvised(s, s.B)
+		s.AcceptLoss(s.B)
+		s.ExpectIn("v", map[int64]byte{0: '2'})
+	})
+}
+
+func TestAnOnlyCopyThatWakesAfterItsDiskWasDeclaredLostIsNotPassedOver(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.FailDeputies()
+		s.Must(s.Stop(s.B, true))
+		s.WriteTo("v", map[int64]byte{0: '2'})
+		s.Must(s.Pause(s.A, true))
+		time.Sleep(10 * time.Second)
+		s.GiveUpDisk(s.A)
+		s.Must(s.Start(s.B))
+		s.Must(s.Pause(s.A, false))
+		expectRestartAdvised(s, s.A)
+		s.ExpectIn("v", map[int64]byte{0: '2'})
 	})
 }
 
