@@ -70,7 +70,7 @@ func unitState(u admin.Unit) string {
 		states = append(states, "no current copy")
 	case u.Degraded && u.Current > 1:
 		states = append(states, "two of three copies")
-	case u.Deputy != "" && !u.DeputyOnlyRepairs:
+	case u.SecondDisk() != "":
 		states = append(states, "one copy", "new writes also on "+u.Deputy)
 	case u.Degraded:
 		states = append(states, "one copy")

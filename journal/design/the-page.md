@@ -18,7 +18,7 @@ The overview then has charts, who is hurt beside who is busiest, and only then t
 
 An answer is kept for half a second, and longer by its size: at 9,000, clients for 2.75 s, capacity for 9.5 s and volumes for 18.5 s. Those rates are reasoned, not fitted.
 The status, the matrix and the charts are still asked for each visitor. In a lab of 12 servers with 9,000 volumes, the list opened in 0.5 s and one volume's servers in 0.07 s.
-But that list showed an outage of 939 volumes only after 19 s, as the age of its answer allows. Hundreds of servers were looked at only with made-up data.
+But that list showed an outage of 939 volumes only after 19 s, as the age of its answer allowed. It is now also asked for again, at most every 3 s, when the status's counts of units in trouble change. Hundreds of servers were looked at only with made-up data.
 
 Tables change each second, and replacing their rows would take the keyboard's focus from their links. So the page changes only the nodes that differ.
 The charts are three SVG paths each. No library was tried, since the page has no build step.

@@ -31,14 +31,15 @@ type Client struct {
 	// AcceptStale lets a question settle for what some manager last knew. It is only for showing things:
 	// whoever acts on an answer, or on what it lacks, needs the leader's.
 	AcceptStale bool
-	// Patience is how long such a question first waits for the leader's answer.
+	// Patience is how long such a question first waits for the leader's answer. After a stale one, it waits only until every manager has been asked.
 	Patience time.Duration
 	// OnStale, if set, is given a warning for each stale answer before it is returned.
 	OnStale func(warning string)
 
-	endpoints []Endpoint
-	vetting   *vetting     // nil unless they are remote
-	first     atomic.Int32 // the endpoint that last gave the leader's answer
+	endpoints  []Endpoint
+	vetting    *vetting     // nil unless they are remote
+	first      atomic.Int32 // the endpoint that last gave the leader's answer
+	leaderless atomic.Bool  // set while the last answer was stale
 }
 
 // NewClient returns a client of these managers.
@@ -147,6 +148,7 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 				stale = &a.reply
 			default:
 				c.first.Store(int32(a.endpoint))
+				c.leaderless.Store(false)
 				return a.reply, nil
 			}
 		case <-ctx.Done():
@@ -162,11 +164,19 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 			}
 			return Reply{}, cause
 		}
-		if stale != nil && time.Since(start) >= c.Patience {
+		if stale != nil && time.Since(start) >= c.patience() {
+			c.leaderless.Store(true)
 			return *stale, nil
 		}
 		askNext()
 	}
+}
+
+func (c *Client) patience() time.Duration {
+	if c.leaderless.Load() {
+		return min(c.Patience, time.Duration(len(c.endpoints))*stagger)
+	}
+	return c.Patience
 }
 
 func (c *Client) keepAsking(ctx context.Context, endpoint int, call Call, attempts chan<- attempt) {

@@ -65,6 +65,28 @@ func TestClientFindsTheBestAnswer(t *testing.T) {
 	}
 }
 
+func TestAClientThatHasFoundNoLeaderSettlesSooner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		third := dead.Call
+		c := NewClient(answers("m1", true), paused, endpointFunc(func(ctx context.Context, call Call) (Reply, error) { return third(ctx, call) }))
+		c.AcceptStale = true
+		expect := func(want string, least, most time.Duration) {
+			t.Helper()
+			start := time.Now()
+			s, err := c.Status(t.Context())
+			if took := time.Since(start); err != nil || s.AnsweredBy != want || took < least || took > most {
+				t.Errorf("%q answered after %v (%v)", s.AnsweredBy, took, err)
+			}
+		}
+		expect("m1", c.Patience, c.Patience)
+		expect("m1", 0, time.Second)
+		third = answers("m3", false).Call
+		expect("m3", 0, time.Second)
+		third = dead.Call
+		expect("m1", c.Patience, c.Patience)
+	})
+}
+
 func TestAttemptsShareAnIDAndCommandsDoNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex

@@ -8,6 +8,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/incident"
+	"causeway/internal/control/placement"
 )
 
 var opIncidents = op[IncidentFilter, []Incident]{"incidents", question}
@@ -125,7 +126,13 @@ func (s *Service) incidents(_ context.Context, _ Call, f IncidentFilter) ([]Inci
 	if f.Last < 0 || f.SinceSeconds < 0 {
 		return nil, errorf(Invalid, "neither the number of incidents nor their age can be negative")
 	}
-	found := slices.DeleteFunc(s.manager.Incidents(f.admits), func(in *incident.Incident) bool { return !in.Matches(f.Search) })
+	rackOf := map[string]string{}
+	s.manager.View(func(state *placement.State) {
+		for _, n := range state.Nodes() {
+			rackOf[n.Name] = n.Rack
+		}
+	})
+	found := slices.DeleteFunc(s.manager.Incidents(f.admits), func(in *incident.Incident) bool { return !in.Matches(f.Search, rackOf) })
 	if f.ID != 0 && len(found) == 0 {
 		return nil, errorf(NotFound, "there is no such incident as %d: see `causeway incidents`", f.ID)
 	}

@@ -100,7 +100,7 @@ func (a *Absentees) describeNodes(e manager.Evidence, awaited policy.Absentees) 
 	}
 	a.Reporting = back[cluster.Server] + back[cluster.Gateway]
 	for _, archive := range e.State.EndangeredArchives(absentServers(e)...) {
-		a.StrandedArchives = append(a.StrandedArchives, cluster.SnapshotExport(e.State.Volume(archive.Volume).Name, archive.Name()))
+		a.StrandedArchives = append(a.StrandedArchives, e.State.ExportOf(archive))
 	}
 	if a.Waiting == 0 {
 		return

@@ -242,6 +242,7 @@ func (e evidence) pendingFences(fences []policy.Fence) []PendingFence {
 func (e evidence) oneCopy() []OneCopy {
 	units := slices.DeleteFunc(e.State.Degraded(), func(u *placement.Unit) bool { return u.Lost })
 	return each(first(units), func(u *placement.Unit) OneCopy {
-		return OneCopy{volumeName(e.State, u.ID), u.ID.Index(), e.State.Name(u.Primary), e.State.List(u.StaleCopies())}
+		return OneCopy{volumeName(e.State, u.ID), u.ID.Index(), e.State.Name(u.Primary), e.State.List(u.StaleCopies()),
+			describeUnit(e.State, &u.Unit).SecondDisk()}
 	})
 }

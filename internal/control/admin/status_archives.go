@@ -60,7 +60,10 @@ func (s *Status) noteArchives(all []Archive) {
 // judgeArchives makes Serving worse, if the archives are in a worse state than the units.
 func (s *Status) judgeArchives() {
 	switch v, c := &s.Serving, s.Archives; {
-	case v.State == "failing" || v.State == "unknown" || s.Rebuilding:
+	case v.State == "failing" || v.State == "unknown":
+	case s.Rebuilding && c.Unreadable > 0: // a new leader may only lack their servers' reports
+		v.State, v.Headline = "unknown", "Nobody can tell yet whether "+words.Count(c.Unreadable, "archive")+" can be read."
+	case s.Rebuilding:
 	case c.Unreadable > 0:
 		v.State, v.Headline = "failing", words.Count(c.Unreadable, "archive")+" cannot be read in full: requests there wait or fail."
 	case c.Degraded > 0 && v.State == "served":

@@ -206,4 +206,6 @@ type OneCopy struct {
 	On     string `json:"on"`
 	// Stale holds an old copy, or is to be refilled.
 	Stale string `json:"stale"`
+	// Deputy logs its new writes. With none, those are on one disk.
+	Deputy string `json:"deputy,omitempty"`
 }

@@ -35,6 +35,14 @@ type Unit struct {
 	Unknown     bool `json:"unknown,omitempty"`
 }
 
+// SecondDisk names the deputy, if its log counts as a second disk for the unit's new writes.
+func (u Unit) SecondDisk() string {
+	if u.DeputyOnlyRepairs {
+		return ""
+	}
+	return u.Deputy
+}
+
 // Volume is one NBD export, and one iSCSI target.
 type Volume struct {
 	ID       cluster.VolumeID `json:"id"`
@@ -62,7 +70,7 @@ type Volume struct {
 	Archive *Archive `json:"archive,omitempty"`
 	// Parent is the VOLUME@SNAPSHOT that a clone reads from, until it is flattened.
 	Parent string `json:"parent,omitempty"`
-	// ParentArchive is there if Parent is an archive. Units says nothing of its health.
+	// ParentArchive is there if Parent is an archive. Units counts as unavailable those that span a part which cannot be read.
 	ParentArchive *Archive `json:"parent_archive,omitempty"`
 	// Warning is set only in the answer to create-volume, clone-volume or resize-volume, if the volume is too large for the cluster.
 	Warning string `json:"warning,omitempty"`

@@ -68,7 +68,7 @@ func TestADeathBesideMaintenanceIsNotCalledPlanned(t *testing.T) {
 func TestASearchForAVolumeIgnoresTheSummarysWords(t *testing.T) {
 	var b Book
 	b.Step(Observation{Now: second(5), Harms: []Harm{harm(second(5), "g1", "edit1", time.Second, 0)}})
-	if in := b.Incidents[0]; !in.Matches("volume=v") || in.Matches("volume=slow") || !in.Matches("slow") {
+	if in := b.Incidents[0]; !in.Matches("volume=v", nil) || in.Matches("volume=slow", nil) || !in.Matches("slow", nil) {
 		t.Error("the search is wrong")
 	}
 }

@@ -58,6 +58,8 @@ type Condition struct {
 	Nodes, Racks []string `cbor:",omitempty"`
 	// Units counts those that it leaves unserved, or for Behind, on one copy.
 	Units int `cbor:",omitempty"`
+	// For an Outage, Archives names those that cannot be read, and Without the servers that are down, and have a part in what is unserved.
+	Archives, Without []string `cbor:",omitempty"`
 	// Stranded counts the clients that a gateway had when it went down.
 	Stranded int `cbor:",omitempty"`
 	// Restarted means that NoLeader began before Since, which is only when the first manager started again.

@@ -166,7 +166,7 @@ func TestTheLossOfEverythingIsOneSmallIncident(t *testing.T) {
 	if len(b.Incidents) != 1 || in.Clients != 9000 || in.Errors != 27_000 || size > 8<<10 {
 		t.Errorf("%d incidents in %d bytes, with %d clients and %d errors", len(b.Incidents), size, in.Clients, in.Errors)
 	}
-	if !in.Matches("S399 down") || in.Matches("s399 s400") {
+	if !in.Matches("S399 down", nil) || in.Matches("s399 s400", nil) {
 		t.Error("the search is wrong")
 	}
 }

@@ -140,6 +140,12 @@ func (c *Cause) covers(f Fault) bool {
 	return c.Kind == f.Kind && (len(f.Nodes) == 0 || overlap(c.Nodes, f.Nodes))
 }
 
+// strikesNode reports whether a fault lies in a node. A link may flap for weeks, and explains nothing that begins beside it.
+func (f *Fault) strikesNode() bool { return f.Kind == Down || f.Kind == Server || f.Kind == Disk }
+
+// resumes reports whether such a fault has come back to a cause that had ended. What begins with it then joins that incident.
+func (f *Fault) resumes(c *Cause) bool { return f.strikesNode() && !c.Holds }
+
 // homeOf returns the incident that a fault belongs to, or nil.
 func (b *Book) homeOf(now Time, f *Fault) *Incident {
 	goesOn := func(c *Cause) bool { return c.Holds && c.covers(*f) }
@@ -148,10 +154,15 @@ func (b *Book) homeOf(now Time, f *Fault) *Incident {
 	related := func(c *Cause) bool {
 		return c.Holds && c.Kind != Link && (overlap(c.Nodes, f.Nodes) || overlap(c.Nodes, f.StuckAt))
 	}
+	// Nodes that fail together share an incident, even if one of them had failed a little earlier too.
+	besideIt := func(c *Cause) bool {
+		return c.Kind == f.Kind && c.Since.Sub(f.Since).Abs() <= together && now.Sub(c.Last) <= blur
+	}
 	// What follows from other faults goes with one that has just begun, sooner than with its own last time.
 	follows := f.Kind == Outage || f.Kind == Behind
 	return b.newest(
 		func(in *Incident) bool { return in.has(goesOn) },
+		func(in *Incident) bool { return f.strikesNode() && in.has(besideIt) },
 		func(in *Incident) bool { return !follows && in.has(recurring) },
 		func(in *Incident) bool { return in.turnedNear(f.Since) },
 		func(in *Incident) bool { return in.has(recurring) },
@@ -225,6 +236,10 @@ func (in *Incident) suffer(f *Fault) {
 	if len(nodes) > len(c.Nodes) {
 		in.Turned, c.Stranded = max(in.Turned, f.Since), c.Stranded+f.Stranded
 	}
+	if f.resumes(c) {
+		in.Turned = max(in.Turned, f.Since)
+	}
+	c.Archives, c.Without = union(c.Archives, f.Archives), union(c.Without, f.Without)
 	if len(f.Racks) > 0 {
 		c.InRacks = union(c.InRacks, f.Nodes)
 	}

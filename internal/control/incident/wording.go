@@ -56,6 +56,9 @@ func IsReaction(action string) bool { return reactionSentences[action] != "" }
 
 // Sentence says what the managers did.
 func (r Reaction) Sentence() string {
+	if r.Action == "demote" && r.Units == 0 {
+		return "Blamed the server, which led no unit."
+	}
 	return strings.ReplaceAll(reactionSentences[r.Action], "UNITS", words.Count(r.Units, "unit"))
 }
 
@@ -109,7 +112,32 @@ func (in *Incident) Clause(c *Cause) string {
 	if ofEachNode && 0 < c.AtOnce && c.AtOnce < len(c.Nodes) {
 		clause += fmt.Sprintf(" (at most %s at a time)", words.Count(c.AtOnce, "node"))
 	}
-	return strings.NewReplacer("NODES", c.where(), "UNITS", words.Count(c.Units, "unit"), "TIME", words.Span(c.Lasted)).Replace(clause)
+	if earlier := in.downEarlier(c); len(earlier) > 0 {
+		clause += " while " + listNodes(earlier) + " could not be reached either"
+	}
+	return strings.NewReplacer("NODES", c.where(), "UNITS", c.what(), "TIME", words.Span(c.Lasted)).Replace(clause)
+}
+
+// what names a cause's units and archives.
+func (c *Cause) what() string {
+	units := words.Count(c.Units, "unit")
+	archives := "the archive " + words.And(c.Archives)
+	if len(c.Archives) > 1 {
+		archives = words.Count(len(c.Archives), "archive")
+	}
+	switch {
+	case len(c.Archives) == 0:
+		return units
+	case c.Units == 0:
+		return archives
+	}
+	return units + " and " + archives
+}
+
+// downEarlier returns the servers that an outage lacked, and that belong to other incidents.
+func (in *Incident) downEarlier(c *Cause) []string {
+	down := in.Cause(Down)
+	return slices.DeleteFunc(slices.Clone(c.Without), func(name string) bool { return down != nil && slices.Contains(down.Nodes, name) })
 }
 
 // Explained returns the causes, but leaves Clients out if there is any other.
@@ -185,8 +213,8 @@ func (in *Incident) victims(onlyFailed bool) string {
 }
 
 // Matches reports whether each word is one of the incident's nodes, racks, volumes, clients or kinds, or is in its summary. Case does not matter.
-// A search for "volume=NAME" or "client=NAME" finds only that one.
-func (in *Incident) Matches(search string) bool {
+// A search for "volume=NAME" or "client=NAME" finds only that one. rackOf is by node.
+func (in *Incident) Matches(search string, rackOf map[string]string) bool {
 	switch field, name, _ := strings.Cut(strings.TrimSpace(search), "="); {
 	case field == "volume" && name != "":
 		return in.mayConcern(name)
@@ -202,7 +230,10 @@ func (in *Incident) Matches(search string) bool {
 		known = append(known, strings.Trim(word, ".,:()"))
 	}
 	for _, c := range in.Explained() {
-		known = append(slices.Concat(known, c.Nodes, c.Racks), string(c.Kind))
+		known = append(slices.Concat(known, c.Nodes, c.Racks, c.Archives), string(c.Kind))
+		for _, node := range c.Nodes {
+			known = append(known, rackOf[node])
+		}
 	}
 	note := func(volume, client string) {
 		known = append(append(known, volume, client), strings.Split(client, "/")...)

@@ -23,7 +23,7 @@ type observer struct {
 	outage  []incident.Fault
 	recount time.Time
 	leaving leaving
-	// named is the epoch up to which the volumes of gateways' verdicts have been named.
+	// named is the epoch up to which the volumes of verdicts have been named.
 	named cluster.Epoch
 	// serving has when each gateway last reported clients, if that was lately.
 	serving map[incident.Process]incident.Time
@@ -184,8 +184,8 @@ func (o *observer) seeVerdicts(seen *incident.Observation, e Evidence) {
 				f.Stranded += last.Status.Traffic.Clients
 			}
 		}
-		// Only once: that takes a pass over the volumes, and the gateway's clients soon leave it.
-		if aboutGateway := v.Kind == cluster.VerdictGateway || len(v.Servers) == 0; aboutGateway && v.Epoch > o.named {
+		// Only once: that takes a pass over the volumes, and a gateway's clients soon leave it. Links may fail by the thousand.
+		if v.Kind != cluster.VerdictLink && v.Epoch > o.named {
 			f.Volumes = o.planner.VolumesOf(v)
 		}
 		seen.Faults = append(seen.Faults, f)
@@ -314,20 +314,32 @@ func (o *observer) seeOutage(seen *incident.Observation, e Evidence) {
 
 func (o *observer) countUnserved(now incident.Time, e Evidence) []incident.Fault {
 	s, service := e.State, o.planner.Service()
-	if service.Unavailable == service.Unknown {
+	archives, keepers := service.UnreadableArchives()
+	if service.Unavailable == service.Unknown && len(archives) == 0 {
 		return nil
 	}
-	f, primaries := fault(incident.Outage, now), map[cluster.NodeID]bool{}
+	f, primaries, down := fault(incident.Outage, now), map[cluster.NodeID]bool{}, map[cluster.NodeID]bool{}
+	for _, a := range archives {
+		f.Archives = append(f.Archives, s.ExportOf(a))
+		nameVolume(&f, s, a.Volume)
+	}
+	for _, id := range keepers {
+		primaries[id], down[id] = true, s.Node(id).Down
+	}
 	for u := range s.Units() {
 		if unavailable, unknown := service.Of(u); unavailable && !unknown {
 			primaries[u.Primary] = true
 			countUnit(&f, s, u.ID)
+			for id, duty := range u.Duties() {
+				down[id] = down[id] || duty.Has(placement.MayHaveLastWrites) && s.Node(id).Down
+			}
 		}
 	}
-	if f.Units == 0 {
+	if f.Units+len(archives) == 0 {
 		return nil
 	}
-	f.Nodes = s.Names(slices.Sorted(maps.Keys(primaries)))
+	maps.DeleteFunc(down, func(_ cluster.NodeID, is bool) bool { return !is })
+	f.Nodes, f.Without = s.Names(slices.Sorted(maps.Keys(primaries))), s.Names(slices.Sorted(maps.Keys(down)))
 	for n, said := range e.Reporting(cluster.Gateway) {
 		if len(said.Reachability.Stuck) > 0 {
 			f.StuckAt = append(f.StuckAt, n.Name)

@@ -97,19 +97,8 @@ func (s *State) Endangered(servers ...cluster.NodeID) []*Unit {
 }
 
 // EndangeredArchives returns the finished archives that have a shard on some servers, and too few on other working ones.
-func (s *State) EndangeredArchives(servers ...cluster.NodeID) (archives []cluster.Archive) {
-	gone, short := s.NotWorking(servers...), map[cluster.VolumeID]bool{}
-	for _, set := range s.SetsWith(servers, KeptShard) {
-		if ShardsLeftWithout(set, gone) < set.Code().Data() {
-			short[set.ID.Archive()] = true
-		}
-	}
-	for _, a := range s.Archives() {
-		if short[a.ID] && a.State == cluster.ArchiveReady {
-			archives = append(archives, a)
-		}
-	}
-	return archives
+func (s *State) EndangeredArchives(servers ...cluster.NodeID) []cluster.Archive {
+	return s.ReadyArchives(s.UnreadableWithout(servers, s.NotWorking(servers...)))
 }
 
 // NeededLogs returns the units for which a server's log may yet serve: an operator has given up neither it nor the copy that would take it.

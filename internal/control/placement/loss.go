@@ -24,9 +24,8 @@ type Risk struct {
 }
 
 func (s *State) risk(u *Unit, loss fact.Fact) Risk {
-	v := s.Volume(u.ID.Volume())
-	layout, i := v.Layout(), u.ID.Index()
-	first, last := layout.VolumeOffset(i, 0), layout.VolumeOffset(i, layout.Below(i, v.Size)-1)
+	v := s.volumes[u.ID.Volume()]
+	first, last := v.span(u)
 	return Risk{u.Ref(), v.Name, first, last + 1 - first, v.Stripe, loss}
 }
 

@@ -51,6 +51,7 @@ const (
 	noRoute
 	stuck
 	parentUnserved
+	archiveUnserved
 	// From here on it is not known whether the unit is served.
 	noLeader
 	noDecisions
@@ -71,6 +72,7 @@ var causeSentences = [causes]string{
 	noRoute:          "No gateway has a route to %s.",
 	stuck:            "Requests through %s have waited for seconds with no answer.",
 	parentUnserved:   "Clones cannot read what they inherit from units that are unavailable: `causeway volume list` names them.",
+	archiveUnserved:  "Clones cannot read what they inherit from an archive that has too few shards in reach: bring back %s.",
 	parentUnknown:    "Clones inherit from units that are not known to be served.",
 	noLeader:         "No leader is in reach. Clients that are connected may still be served, but none that writes can connect.",
 	noDecisions:      "Nothing can be decided, since most managers do not store the leader's entries: check their disks. Clients that are connected may still be served, but none that writes can connect.",
@@ -119,6 +121,26 @@ func (s *Service) Of(u *placement.Unit) (unavailable, unknown bool) {
 		c = s.evidence.cause(u)
 	}
 	return c != served, c.unknown()
+}
+
+// UnreadableArchives returns the finished archives that are known to lack too many shards, and the servers that have those.
+func (s *Service) UnreadableArchives() (archives []cluster.Archive, absent []cluster.NodeID) {
+	e := s.evidence
+	if e == nil {
+		return nil, nil
+	}
+	archives = e.state.ReadyArchives(e.unreadable)
+	servers := map[cluster.NodeID]bool{}
+	for _, a := range archives {
+		for _, set := range e.unreadable[a.ID] {
+			for id, duty := range placement.ShardDuties(set) {
+				if duty == placement.KeptShard && e.isOut(id) {
+					servers[id] = true
+				}
+			}
+		}
+	}
+	return archives, slices.Sorted(maps.Keys(servers))
 }
 
 // Full reports whether a unit has a current copy on a full server. Ask it of ServiceByUnit's answer.
@@ -197,6 +219,9 @@ func (b *Planner) service(waits []Wait) Service {
 	service := Service{evidence: e, OneInReach: oneInReach, Comparing: units[comparing]}
 	for c := served + 1; c < causes; c++ {
 		named := slices.AppendSeq(e.gateways[c], maps.Keys(copiesOf[c]))
+		if c == archiveUnserved {
+			_, named = service.UnreadableArchives()
+		}
 		service.add(c, units[c], b.state.Names(named))
 	}
 	return service

@@ -20,6 +20,8 @@ type serviceEvidence struct {
 	units      map[cluster.UnitID]cause
 	volumes    map[cluster.VolumeID]cause
 	everywhere cause
+	// unreadable has the archives' sets with too many shards on servers that are out.
+	unreadable placement.Unreadable
 	// gateways has those that each cause names.
 	gateways [causes][]cluster.NodeID
 }
@@ -41,6 +43,9 @@ func (e *serviceEvidence) ofData(u *placement.Unit) cause {
 func (e *serviceEvidence) ofParent(u *placement.Unit) cause {
 	parent := e.state.InheritedBy(u)
 	if parent == nil {
+		if len(e.unreadable) > 0 && e.state.InheritsUnreadable(u, e.unreadable) {
+			return archiveUnserved
+		}
 		return served
 	}
 	switch c := e.ofData(parent); {
@@ -97,6 +102,7 @@ func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 		}
 		e.troubled = true
 	}
+	e.findUnreadable()
 	reachabilityReports := b.reachabilityReports(e)
 	b.findSmallOnly(e, reachabilityReports)
 	for g, reachability := range reachabilityReports {
@@ -119,6 +125,25 @@ func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 	b.findStranded(e)
 	e.troubled = e.troubled || e.everywhere != served || len(e.units)+len(e.volumes) > 0
 	return e
+}
+
+// isOut reports whether a server is known to serve nothing.
+func (e *serviceEvidence) isOut(id cluster.NodeID) bool {
+	return e.copies[id] == badDisks || e.copies[id] == noRoute
+}
+
+// findUnreadable walks the sets only if servers of several racks are out, since every set can do without one rack.
+func (e *serviceEvidence) findUnreadable() {
+	var out []cluster.NodeID
+	racks := map[string]bool{}
+	for _, n := range e.state.Nodes() {
+		if e.isOut(n.ID) && e.state.ShardsOn(n.ID) > 0 {
+			out, racks[n.Rack] = append(out, n.ID), true
+		}
+	}
+	if len(racks) > 1 {
+		e.unreadable = e.state.UnreadableWithout(out, e.isOut)
+	}
 }
 
 // findUnsized looks at every volume, so it is only for those who count units. Others ask ofVolume.

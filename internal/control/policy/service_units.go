@@ -13,7 +13,7 @@ import (
 // concerned yields, once each, all the units that have a troubled current copy, or whose cause may not be everywhere.
 func (e *serviceEvidence) concerned() iter.Seq[*placement.Unit] {
 	return func(yield func(*placement.Unit) bool) {
-		parentMayFail := false
+		parentMayFail := len(e.unreadable) > 0
 		for u := range e.directlyConcerned() {
 			parentMayFail = parentMayFail || firstCause(e.ofCopies(u), e.units[u.ID], e.volumes[u.ID.Volume()]) != served
 			if !yield(u) {

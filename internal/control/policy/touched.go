@@ -9,7 +9,8 @@ import (
 )
 
 // VolumesOf returns the sorted names of the volumes that a verdict's fault can touch. If it is about a gateway, they are
-// those with a client there. Otherwise they are those with a copy on one of its servers, and their clones. The caller must not change them.
+// those with a client there. Otherwise they are those with a copy on one of its servers, the exports of archives with a shard there,
+// and the clones of both. The caller must not change them.
 func (b *Planner) VolumesOf(v placement.Standing) []string {
 	if b.volumes.epoch != b.state.Epoch() {
 		b.volumes = volumeCache{epoch: b.state.Epoch(), names: map[cluster.Epoch][]string{}}
@@ -18,7 +19,7 @@ func (b *Planner) VolumesOf(v placement.Standing) []string {
 		return slices.Compact(slices.Sorted(slices.Values(b.volumesThrough(v.Gateways))))
 	}
 	if _, known := b.volumes.names[v.Epoch]; !known {
-		b.volumes.names[v.Epoch] = b.state.WithClones(b.state.VolumesOn(v.Servers))
+		b.volumes.names[v.Epoch] = b.state.WithClones(slices.Sorted(slices.Values(append(b.state.VolumesOn(v.Servers), b.state.ArchivesOn(v.Servers)...))))
 	}
 	return b.volumes.names[v.Epoch]
 }

@@ -25,6 +25,7 @@ type fake struct {
 	volumes   []admin.Volume
 	incidents []admin.Incident
 	nodes     []admin.Node
+	units     []admin.Unit
 	capacity  admin.Capacity
 	timeout   time.Duration
 	silent    bool
@@ -46,6 +47,7 @@ func newFake(racks, servers, gateways int) *fake {
 		}
 	}
 	now := time.Now()
+	f.units = []admin.Unit{{Copies: []string{"s1", "s2"}, Current: 1}}
 	f.status = admin.Status{
 		Serving: admin.Serving{State: "at-risk", Headline: "Clients are being served, but with only one copy of 1 unit."},
 		Leader:  "m1", AnsweredBy: "m1", Epoch: 42, BytesMoved: 3 << 30,
@@ -110,6 +112,16 @@ func (f *fake) volumeFor(args []byte) admin.Volume {
 	return admin.Volume{}
 }
 
+func (f *fake) capacityFor(args []byte) admin.Capacity {
+	var asked admin.CapacityOptions
+	_ = json.Unmarshal(args, &asked)
+	room := f.capacity
+	if !asked.Reclaimable {
+		room.Reclaimable = nil
+	}
+	return room
+}
+
 // incidentsFor heeds only the paging.
 func (f *fake) incidentsFor(args []byte) []admin.Incident {
 	var filter admin.IncidentFilter
@@ -143,8 +155,8 @@ func (f *fake) Call(_ context.Context, c admin.Call) (admin.Reply, error) {
 	}
 	result, err := json.Marshal(map[string]any{
 		"status": f.status, "matrix": f.matrix, "decisions": f.decisions,
-		"top": f.top, "volumes": f.volumes, "nodes": f.nodes, "capacity": f.capacity, "incidents": f.incidentsFor(c.Args),
-		"volume": f.volumeFor(c.Args), "placement": []admin.Unit{{Copies: []string{"s1", "s2"}, Current: 1}},
+		"top": f.top, "volumes": f.volumes, "nodes": f.nodes, "capacity": f.capacityFor(c.Args), "incidents": f.incidentsFor(c.Args),
+		"volume": f.volumeFor(c.Args), "placement": f.units,
 		"traffic": []admin.TrafficPoint{{Time: time.Now()}},
 		"explain": admin.Explanation{Decision: f.decisions[1], Evidence: []string{"3 gateways miss s1."}, Alternatives: []string{"Not a link fault."}},
 	}[c.Op])

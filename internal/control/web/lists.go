@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/control/admin"
@@ -17,6 +18,8 @@ const (
 	pageRows, pageIncidents = 50, 20
 	// named is how many clients the overview lists as hurt, and as busiest.
 	named = 5
+	// reclaimableLasts is how long the bytes in snapshots and the trash are kept.
+	reclaimableLasts = 5 * time.Minute
 )
 
 // lists searches and pages the long lists, so that a browser never gets 9,000 rows.
@@ -26,6 +29,10 @@ type lists struct {
 	volumes  shared[[]admin.Volume]
 	capacity shared[admin.Capacity]
 	details  details
+	// reclaimable has the servers search their indexes, so it is asked for seldom. No visitor waits for it.
+	reclaimable shared[*admin.Reclaimable]
+	// troubled is what the last status had of units in trouble.
+	troubled atomic.Pointer[[4]int]
 }
 
 // keepFor makes the leader's work for each second about the same at any size: see journal/design/the-page.md.
@@ -47,18 +54,42 @@ func serveLists(mux *http.ServeMux, c *admin.Client) {
 		room, err := c.Capacity(ctx, admin.CapacityOptions{})
 		return room, keepFor(room.Volumes, 1000), err
 	}
+	l.reclaimable.ask = func(ctx context.Context) (*admin.Reclaimable, time.Duration, error) {
+		room, err := c.Capacity(ctx, admin.CapacityOptions{Reclaimable: true})
+		if err != nil {
+			return nil, reclaimableLasts / 10, err
+		}
+		return room.Reclaimable, reclaimableLasts, nil
+	}
 	for path, get := range map[string]func(*http.Request) (any, error){
 		"who": l.who, "clients": l.clients, "volumes": l.searchVolumes, "incidents": l.incidents,
-		"capacity": func(r *http.Request) (any, error) { return l.capacity.get(r.Context()) },
-		"status":   func(r *http.Request) (any, error) { return c.Status(r.Context()) },
-		"nodes":    func(r *http.Request) (any, error) { return c.Nodes(r.Context()) },
-		"traffic":  func(r *http.Request) (any, error) { return c.Traffic(r.Context(), admin.TrafficFilter{}) },
+		"capacity": l.room, "status": l.status,
+		"nodes":   func(r *http.Request) (any, error) { return c.Nodes(r.Context()) },
+		"traffic": func(r *http.Request) (any, error) { return c.Traffic(r.Context(), admin.TrafficFilter{}) },
 	} {
 		mux.HandleFunc("GET /api/"+path, func(w http.ResponseWriter, r *http.Request) {
 			v, err := get(r)
 			answer(w, v, err)
 		})
 	}
+}
+
+func (l *lists) room(r *http.Request) (any, error) {
+	room, err := l.capacity.get(r.Context())
+	room.Reclaimable = l.reclaimable.latest(r.Context())
+	return room, err
+}
+
+// status also has the volumes asked for again once their health has changed. Every view polls it.
+func (l *lists) status(r *http.Request) (any, error) {
+	s, err := l.client.Status(r.Context())
+	now := [...]int{s.Units.Unavailable, s.Units.Unknown, min(s.Units.OnOneCopy(), 1), s.Archives.Unreadable}
+	if err == nil {
+		if before := l.troubled.Swap(&now); before != nil && *before != now {
+			l.volumes.outdate()
+		}
+	}
+	return s, err
 }
 
 // page is some of the Count rows that match, from the Offset on.

@@ -133,7 +133,7 @@ func TestAVolumeAmongThousandsOpensToItsServersAndItsParent(t *testing.T) {
 		f.volumes[8999].Parent, f.volumes[8999].Units.Unavailable, f.volumes[3].Units.Unavailable = "reel3@gold", 2, 5
 		f.nodes[4].State = "down" // s2
 	})
-	b.Shows("volume-detail", "reel8999 is a clone of reel3@gold", "does not serve 5 units", "Leads s2 r2 down 0 1 0 s1 r1 up 1 0 1")
+	b.Shows("volume-detail", "reel8999 is a clone of reel3@gold", "does not serve 5 units", "Deputy of s2 r2 down 0 1 0 0 s1 r1 up 1 0 1 0")
 	b.Do(chromedp.Click(chromedp.CSS("#volume-detail a")))
 	b.Shows("volume-detail", "The servers of reel3")
 }

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 )
@@ -20,9 +22,13 @@ type volumeDetail struct {
 	// Parent is the VOLUME@SNAPSHOT of a clone, and ParentUnavailable counts that volume's units that are not served.
 	Parent            string `json:"parent"`
 	ParentUnavailable int    `json:"parent_unavailable"`
+	// ParentNote says what is the matter with a parent that is an archive.
+	ParentNote string `json:"parent_note"`
+	// InheritedOnOneCopy counts the units that inherit from one with a single current copy.
+	InheritedOnOneCopy int `json:"inherited_on_one_copy"`
 }
 
-// holder is a server with some copies of a volume.
+// holder is a server with some copies of a volume, or logs of its writes.
 type holder struct {
 	Name  string `json:"name"`
 	Rack  string `json:"rack"`
@@ -31,6 +37,8 @@ type holder struct {
 	Current   int `json:"current"`
 	Stale     int `json:"stale"`
 	Primaries int `json:"primaries"`
+	// Logs counts the units whose deputy it is.
+	Logs int `json:"logs"`
 }
 
 // details keeps the last volume that anybody has looked at. A large one has many units to fetch.
@@ -52,20 +60,21 @@ func (l *lists) volumeDetail(r *http.Request, name string) (volumeDetail, error)
 }
 
 func (l *lists) askDetail(ctx context.Context, name string) (d volumeDetail, keep time.Duration, _ error) {
-	v, err := l.client.Volume(ctx, name)
-	if err != nil {
-		return d, 0, err
-	}
-	units, err := l.client.Placement(ctx, name)
-	if err != nil {
-		return d, 0, err
-	}
-	nodes, err := l.client.Nodes(ctx)
-	if err != nil {
+	var v admin.Volume
+	var units []admin.Unit
+	var nodes []admin.Node
+	var asking errgroup.Group // with no leader, each answer takes a second
+	asking.Go(func() (err error) { v, err = l.client.Volume(ctx, name); return err })
+	asking.Go(func() (err error) { units, err = l.client.Placement(ctx, name); return err })
+	asking.Go(func() (err error) { nodes, err = l.client.Nodes(ctx); return err })
+	if err := asking.Wait(); err != nil {
 		return d, 0, err
 	}
 	d = volumeDetail{Name: name, Servers: holdersOf(units, nodes), Parent: v.Parent}
-	if parent, _, _ := cluster.SplitExport(v.Parent); v.Parent != "" && v.Units.Unavailable > 0 {
+	d.InheritedOnOneCopy = len(filter(units, func(u admin.Unit) bool { return u.InheritedCurrent == 1 }))
+	if v.ParentArchive != nil {
+		d.ParentNote = v.ParentArchive.Note()
+	} else if parent, _, _ := cluster.SplitExport(v.Parent); v.Parent != "" && v.Units.Unavailable > v.Units.Unknown {
 		if p, err := l.client.Volume(ctx, parent); err == nil { // it may be in the trash
 			d.ParentUnavailable = p.Units.Unavailable
 		}
@@ -76,6 +85,11 @@ func (l *lists) askDetail(ctx context.Context, name string) (d volumeDetail, kee
 func holdersOf(units []admin.Unit, nodes []admin.Node) []holder {
 	counts := map[string]holder{}
 	for _, u := range units {
+		if u.Deputy != "" {
+			h := counts[u.Deputy]
+			h.Logs++
+			counts[u.Deputy] = h
+		}
 		for i, name := range u.Copies {
 			h := counts[name]
 			if i < u.Current {
@@ -93,7 +107,7 @@ func holdersOf(units []admin.Unit, nodes []admin.Node) []holder {
 	for _, n := range nodes {
 		h, holds := counts[n.Name]
 		h.Name, h.Rack, h.State = n.Name, n.Rack, n.State
-		if holds && (n.State != "up" || h.Stale > 0) {
+		if holds && (n.State != "up" || h.Stale+h.Logs > 0) {
 			troubled = append(troubled, h)
 		} else if holds {
 			well = append(well, h)

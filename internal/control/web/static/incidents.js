@@ -5,6 +5,7 @@ const latest = 2, namedClients = 8;
 
 const tone = i => i.harmful ? "bad" : i.end && !i.incomplete ? "good" : "warn";
 const state = i => badge(tone(i), !i.end ? "ongoing" : i.harmful ? "harmful" : i.incomplete ? "harm unknown" : "harmless");
+const inOrder = causes => causes.toSorted((a, b) => Date.parse(a.start) - Date.parse(b.start));
 const day = time => new Date(time).toLocaleDateString("en-GB", { day: "numeric", month: "short" });
 const when = i => `${day(i.start)}, ${clock(i.start)}` + (i.end ? `, for ${duration((Date.parse(i.end) - Date.parse(i.start)) / 1000)}` : "");
 
@@ -23,7 +24,7 @@ function describe(i, whole) {
     el("p", state(i), toIncident(i.id), el("span.dim", ` ${when(i)}`)),
     el("h3", i.summary),
     el("div.thirds",
-      part("What was wrong", list(i.causes.map(c => [el("span.dim", `${c.found_late ? "by " : ""}${clock(c.start)} `), c.sentence])),
+      part("What was wrong", list(inOrder(i.causes).map(c => [el("span.dim", `${c.found_late ? "by " : ""}${clock(c.start)} `), c.sentence])),
         i.busiest.length > 0 && [el("h4", "Busiest meanwhile"), list(i.busiest.map(b => `${b.client} on ${b.volume}, ${rate(b.bytes_per_second)}`))]),
       part(i.harmful || hurt.length === 0 ? "Who was hurt" : "Who waited briefly",
         table(["Client", "Volume", "#Stall", "#Errors"], hurt.map(c => [c.client, c.volume, wait(c.longest_stall_ms), number(c.errors)])) ||

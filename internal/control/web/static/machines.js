@@ -10,6 +10,8 @@ const used = r => r.use_unknown ? badge("warn", "unknown") : share(r.used_bytes,
 const stored = r => !r.use_unknown ? bytes(r.used_bytes) : r.used_bytes > 0 ? `at least ${bytes(r.used_bytes)}` : "unknown";
 const of = r => `${stored(r)} of ${bytes(r.capacity_bytes)}`;
 
+const held = (found, field) => found && ` · ${found.partial ? "at least " : ""}${bytes(found[field])}`;
+
 function loss(rack) {
   if (rack.loss_fits) return badge("good", "fits");
   return badge("warn", rack.too_few_racks ? "too few racks" : rack.short_bytes ? `${bytes(rack.short_bytes)} short` : "unknown");
@@ -24,8 +26,8 @@ export const capacity = {
       tile("Promised to volumes", `${bytes(c.promised_bytes)} · ${percent(c.promised_bytes, c.capacity_bytes)}`),
       tile("The loss of a rack", c.rack_loss_fits ? "would fit" : "may not fit", !c.rack_loss_fits && "warn"),
       c.archives > 0 && tile(`In ${count(c.archives, "archive")}`, bytes(c.archive_bytes ?? 0)),
-      tile("Snapshots", number(c.snapshots)),
-      tile("Volumes in the trash", number(c.trashed_volumes)));
+      tile("Snapshots", [number(c.snapshots), held(c.reclaimable, "snapshot_bytes")].join("")),
+      tile("Volumes in the trash", [number(c.trashed_volumes), held(c.reclaimable, "trash_bytes")].join("")));
     fill($("racks"), table(["Rack", "#Servers", "Used", "#Stored", "#Spare", "Its loss"],
       c.racks.map(r => [linkTo("machines", "rack", r.name), number(r.servers), used(r), of(r), bytes(r.spare_bytes), loss(r)])));
     fill($("fullest"), table(["Server", "Rack", "Used", "#Stored", "#Spare"], c.servers.slice(0, fullest).map(s =>

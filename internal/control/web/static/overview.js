@@ -104,7 +104,8 @@ function showCopies(s) {
     copies.map(c => [unit(c), c.cause, `${c.from || "…"} → ${c.to}`, progress(c.bytes_sent, c.bytes_sent + c.bytes_left), left(c)])),
     rest(s.copy_count, copies.length));
   fill($("one-copy"), alone.length === 0 ? el("p.dim", "None.") : table(
-    ["Unit", "Only current copy", "Stale copy"], alone.map(u => [unit(u), u.on, u.stale || "none"])),
+    ["Unit", "Only current copy", "Stale copy", "Deputy"],
+    alone.map(u => [unit(u), u.on, u.stale || "none", u.deputy ?? el("span.bad", "none: new writes are on one disk")])),
     rest(onOneCopy(s), alone.length));
 }
 

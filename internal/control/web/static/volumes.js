@@ -1,7 +1,12 @@
-import { $, el, fill, table, badge, number, count, some, bytes, rate } from "./dom.js";
+import { $, el, fill, table, badge, prose, number, count, some, bytes, rate } from "./dom.js";
 import { ask, linkTo, withParams } from "./place.js";
 import { pager } from "./pager.js";
 import { silence } from "./clients.js";
+
+// The status names the first few volumes of each kind.
+function backupTroubles(v, { backups }) {
+  return ["overdue", "failing", "damaged"].flatMap(kind => backups[`${kind}_volumes`]?.includes(v.name) && [" ", badge("warn", `backup ${kind}`)]);
+}
 
 function health(v) {
   const tone = { "healthy": "good", "unavailable": "bad", "out of room": "bad", "clients hurt": "bad" }[v.health] ?? "warn";
@@ -16,13 +21,16 @@ function owner(v) {
 function parent(d) {
   const source = linkTo("volumes", "volume", d.parent.split("@")[0], d.parent);
   return el("p", `${d.name} is a clone of `, source, ", from which it reads whatever it has not written.",
-    d.parent_unavailable > 0 && el("span.warn", ` That volume does not serve ${count(d.parent_unavailable, "unit")}.`));
+    d.parent_unavailable > 0 && el("span.warn", ` That volume does not serve ${count(d.parent_unavailable, "unit")}.`),
+    d.parent_note !== "" && el("span.warn", " That archive ", prose(d.parent_note), "."),
+    d.inherited_on_one_copy > 0 && el("span.warn", ` What it inherits has one copy, for ${count(d.inherited_on_one_copy, "unit")}.`));
 }
 
 function detail(d) {
-  return [d.parent !== "" && parent(d), el("h4", `The servers of ${d.name}`), table(["Server", "Rack", "State", "#Current copies", "#Stale copies", "#Leads"],
+  return [d.parent !== "" && parent(d), el("h4", `The servers of ${d.name}`),
+    table(["Server", "Rack", "State", "#Current copies", "#Stale copies", "#Leads", "#Deputy of"],
     d.servers.map(s => [linkTo("machines", "name", s.name), s.rack, badge(s.state === "up" ? "good" : "warn", s.state),
-      number(s.current), number(s.stale), number(s.primaries)]))];
+      number(s.current), number(s.stale), number(s.primaries), number(s.logs)]))];
 }
 
 function archive(a) {
@@ -34,10 +42,10 @@ function archive(a) {
 
 export const volumes = {
   load: params => ask(withParams("volumes", params)),
-  show(page) {
+  show(page, status) {
     fill($("volume-list"), silence(page), table(
       ["Volume", "Health", "Owner", "Clients", "#Traffic", "#Size", "#Copies", "#Snapshots", "Archive", "History"],
-      page.rows.map(v => [el("strong", linkTo("volumes", "volume", v.name)), health(v), owner(v),
+      page.rows.map(v => [el("strong", linkTo("volumes", "volume", v.name)), [...health(v), ...backupTroubles(v, status)], owner(v),
         v.client_count ? linkTo("clients", "volume", v.name, some(v.clients, v.client_count, 3)) : el("span.dim", "none"),
         rate(v.bytes_per_second), bytes(v.size), v.copies, number(v.snapshots), archive(v.archive), linkTo("incidents", "volume", v.name, "incidents")])));
     fill($("volume-pager"), pager(page));

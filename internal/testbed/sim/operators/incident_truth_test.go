@@ -3,6 +3,7 @@ package operators
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -101,6 +102,40 @@ func TestAClientThatOnlyGetsErrorsIsFailingUntilItIsServed(t *testing.T) {
 		s.Expect(s.Connect("w1", "g1"), 0)
 		if time.Sleep(2 * time.Second); row().State != "served" || row().Errors != 0 {
 			s.Errorf("on a new connection it is %+v", row())
+		}
+	})
+}
+
+func TestAnOutageNamesTheServerThatHadFailedEarlier(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.PauseMoves(true)
+		s.Must(s.Kill(s.B))
+		time.Sleep(44 * time.Second)
+		s.Must(s.Kill(s.A))
+		time.Sleep(20 * time.Second)
+		found := incidentsOf(s, s.A+" outage")
+		if len(found) != 1 || !strings.Contains(found[0].Summary, s.B) {
+			s.Errorf("the incidents are %+v", found)
+		}
+	})
+}
+
+func TestAClonesHistoryHasTheFaultsOfItsParentsServers(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		_, err := s.Admin().CreateSnapshot(s.Context(), admin.NewSnapshot{Volume: "v", Name: "gold"})
+		s.Must(err)
+		_, err = s.Admin().CloneVolume(s.Context(), admin.NewClone{Volume: "v", Snapshot: "gold", Name: "c"})
+		s.Must(err)
+		units, err := s.Admin().Placement(s.Context(), "c")
+		s.Must(err)
+		victims := slices.DeleteFunc([]string{s.A, s.B}, func(name string) bool { return slices.Contains(units[0].Copies, name) })
+		if len(victims) == 0 {
+			s.Fatal("each of the parent's servers holds the clone too")
+		}
+		s.CutBetween(true, victims[:1], s.Named("g"))
+		time.Sleep(20 * time.Second)
+		if found := incidentsOf(s, "volume=c"); len(found) != 1 {
+			s.Errorf("the clone's history is %+v", found)
 		}
 	})
 }
