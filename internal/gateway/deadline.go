@@ -148,12 +148,16 @@ func (ds *deadlines) follow(p *piece, now time.Time) {
 			w.sending, w.sentAt = last, now
 		}
 	}
+	holder := p.to.peer
+	if holder == nil && p.refusals == 0 && p.hedging.call != nil { // it went straight to a secondary
+		holder = p.hedging.call.peer
+	}
 	switch {
-	case p.to.peer == nil || p.to.peer.Silent() >= ds.stallAfter+ds.allowances.since(p.began):
+	case holder == nil || holder.Silent() >= ds.stallAfter+ds.allowances.since(p.began):
 		w.heldSince = time.Time{}
 	case w.heldSince.IsZero():
 		w.heldSince = now
-	case p.to.peer.Silent() < ds.stallAfter:
+	case holder.Silent() < ds.stallAfter:
 		ds.served(p, later(w.heldSince, w.sentAt), now)
 	}
 }

@@ -265,11 +265,12 @@ func (h *hedger) replied(p *piece, call *hedgeCall, code wire.Code, header []byt
 		code = d.place(p)
 		finished = code != wire.OK
 	}
+	hasFew := d.rest <= busyRest
 	d.mu.Unlock()
 	if finished {
 		p.done(code, header, body)
 	}
-	if firstLoss { // the loser's other late reads need not wait for the next tick
+	if firstLoss && hasFew { // the loser's other late reads need not wait for the next tick
 		d.review(false)
 	}
 }

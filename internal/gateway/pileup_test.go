@@ -74,3 +74,21 @@ func TestAPieceThatComesAgainLeavesNoCopyInANewQueue(t *testing.T) {
 		}
 	})
 }
+
+// It has waited its turn for longer than its deadline, and has then gone round a slow primary.
+func TestAReadAtASecondaryIsNotOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		self := cluster.Identity{Name: "g1", Role: cluster.Gateway}
+		gateway := link.New(link.Config{Self: self, Network: simnet.New(1).Host("g1"), Security: simnet.Security{Identity: self}})
+		defer gateway.Close()
+		ds := deadlines{stallAfter: time.Second}
+		p := newPiece(wire.IO{Op: wire.Read}, terms{}.lasting(time.Now().Add(-time.Minute), 15*time.Second))
+		p.flow, p.hedging = new(flow), hedging{diverted: true, call: &hedgeCall{peer: gateway.Peer("s2", link.Main)}}
+		if ds.overdue(p, time.Now()) {
+			t.Error("it fails, though a copy has just been given it")
+		}
+		if p.hedging.call = nil; !ds.overdue(p, time.Now()) {
+			t.Error("it goes on, though nobody has it")
+		}
+	})
+}

@@ -72,3 +72,13 @@ func TestReviewsOfVeryManyPiecesLeaveTimeForAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowReviewsLeaveTimeForAnswers(t *testing.T) {
+	const took = 15 * time.Millisecond
+	if rest := restAfterReview(sharedPieces, took); rest < 4*took {
+		t.Errorf("a review of %v is followed by a rest of %v", took, rest)
+	}
+	if rest := restAfterReview(100, time.Minute); rest > reviewEvery {
+		t.Errorf("a paused review of a few pieces is followed by a rest of %v", rest)
+	}
+}

@@ -38,3 +38,9 @@ func restBetweenReviews(pieces int) time.Duration {
 	rest := time.Duration(pieces) * restPerPiece
 	return max(reviewEvery, min(5*rest, busyRest), rest)
 }
+
+// restAfterReview leaves most of the time to the answers, however slow the processor is. A review that was merely paused earns little.
+func restAfterReview(pieces int, took time.Duration) time.Duration {
+	const times = 8
+	return min(times*took, times*time.Duration(pieces)*restPerPiece)
+}

@@ -78,6 +78,7 @@ type Scheduler[T any] struct {
 	speed  speed
 	port   ownPort
 	jitter jitter
+	lines  int // of all clients
 	// ready paths may have a piece to send, and blocked ones had work left when they last had none.
 	ready, blocked []*path[T]
 	spare          []*line[T]
@@ -94,7 +95,7 @@ func New[T any]() *Scheduler[T] {
 func (s *Scheduler[T]) path(key pathKey) *path[T] {
 	p := s.paths[key]
 	if p == nil {
-		p = &path[T]{pathKey: key, port: &s.port, all: &s.speed, jitter: &s.jitter, took: s.took}
+		p = &path[T]{pathKey: key, port: &s.port, all: &s.speed, jitter: &s.jitter, allLines: &s.lines, took: s.took}
 		s.paths[key] = p
 	}
 	return p
@@ -112,6 +113,7 @@ func (s *Scheduler[T]) Add(c *Client[T], unit uint64, w Work[T]) {
 		s.ready = append(s.ready, l.path)
 	}
 	l.queue.Push(w)
+	l.path.touched = l
 	if l.stalls > 0 && !c.Writes { // those ahead may be waiting for bad blocks
 		all := l.queue.All()
 		copy(all[1:], all)
@@ -135,6 +137,7 @@ func (s *Scheduler[T]) newLine(c *Client[T], unit uint64) *line[T] {
 		p = s.path(pathKey{writes: c.Writes})
 	}
 	p.add(l)
+	s.lines++
 	return l
 }
 
@@ -144,6 +147,7 @@ func (s *Scheduler[T]) retire(l *line[T]) {
 		return
 	}
 	l.path.remove(l)
+	s.lines--
 	delete(l.client.lines, l.unit)
 	*l = line[T]{queue: l.queue}
 	s.spare = append(s.spare, l)
@@ -173,22 +177,31 @@ func (s *Scheduler[T]) take(now time.Duration, l *line[T]) Piece[T] {
 	}
 	piece := l.take(now, most)
 	piece.trial = trial
+	l.path.rotate(l)
 	return piece
 }
 
+const (
+	// mostCompared bounds the lines with room that choose compares.
+	mostCompared = 32
+	// Of more than a crowd, it looks only at the first few. Those take turns.
+	crowd, seenInCrowd = 64, 8
+)
+
 // choose returns the line with the best claim among those that have room. Of very many, it compares those that have waited longest.
+//
+// A full window must not cost each answer a look at every line. So the rest of a crowd are looked at only once for each Tick, or as their own work comes or ends.
 func (s *Scheduler[T]) choose(now time.Duration, p *path[T]) (chosen *line[T]) {
-	const mostCompared = 32
 	for c := range classes {
 		p.refresh(now, c)
 	}
+	seen := p.waiting
+	if len(seen) > crowd {
+		seen = seen[:seenInCrowd]
+	}
 	best, compared := 0.0, 0
-	for _, l := range p.waiting {
-		if !l.mayGo(now) {
-			continue
-		}
-		if l.isBurst() && !s.port.open(now) {
-			s.port.refused = true
+	for _, l := range seen {
+		if !s.hasRoom(now, l) {
 			continue
 		}
 		claim := l.client.claim(now - l.queue.Peek().Since)
@@ -200,7 +213,30 @@ func (s *Scheduler[T]) choose(now time.Duration, p *path[T]) (chosen *line[T]) {
 			break
 		}
 	}
-	return chosen
+	if chosen != nil || len(seen) == len(p.waiting) {
+		return chosen
+	}
+	if l := p.touched; l != nil && l.queue.Len() > 0 && s.hasRoom(now, l) {
+		return l
+	}
+	for p.unswept = min(p.unswept, len(p.waiting)); p.unswept > len(seen); p.unswept-- {
+		if l := p.waiting[p.unswept-1]; s.hasRoom(now, l) {
+			p.touched = l
+			return l
+		}
+	}
+	return nil
+}
+
+func (s *Scheduler[T]) hasRoom(now time.Duration, l *line[T]) bool {
+	if !l.mayGo(now) {
+		return false
+	}
+	if l.isBurst() && !s.port.open(now) {
+		s.port.refused = true
+		return false
+	}
+	return true
 }
 
 // Release gives a piece's room back before it is finished, since it is in no queue. It may be called again.
@@ -214,7 +250,7 @@ func (s *Scheduler[T]) Release(p *Piece[T]) {
 		s.port.underWay -= p.counted
 		l.path.windows[p.class].underWay -= p.counted
 	}
-	p.counted, l.stalls = 0, 0
+	p.counted, l.stalls, l.path.touched = 0, 0, l
 	s.wake(l.path)
 	if s.port.refused {
 		s.port.refused, s.ready = false, append(s.ready, s.blocked...)
@@ -361,6 +397,7 @@ func (s *Scheduler[T]) Tick(now time.Duration) {
 				p.doubt(now + timing.Retry)
 			}
 		}
+		p.unswept = len(p.waiting)
 		s.wake(p)
 	}
 	s.blocked = s.blocked[:0]

@@ -15,6 +15,8 @@ const (
 	mostDoublings = 10
 	// Small requests cost little, and the next may be for a sound block. So a stalled line sends them until it has so many pieces.
 	smallRequest, mostStalled = 16 << 10, 256
+	// Nor has it more than an equal share of so many. A sender that is itself overloaded finds each line stalled in turn, and would let everything go.
+	sharedStalled = 8 << 10
 )
 
 // line is one client's work for one unit, which leaves in order.
@@ -65,7 +67,7 @@ func (l *line[T]) isBurst() bool {
 // trickle is the room of a stalled line.
 func (l *line[T]) trickle() int64 {
 	switch next := l.queue.Peek(); {
-	case next.bytes() <= smallRequest && l.pieces < mostStalled:
+	case next.bytes() <= smallRequest && l.pieces < min(mostStalled, sharedStalled / *l.path.allLines):
 		return smallRequest
 	case l.due || l.pieces == 0:
 		return Block

@@ -34,12 +34,13 @@ type pathKey struct {
 type path[T any] struct {
 	pathKey
 	pathSpeed
-	all     *speed
-	port    *ownPort
-	jitter  *jitter
-	windows [classes]window
-	need    Need // as of the last answer
-	flooded bool // its server has heavy clients
+	all      *speed
+	port     *ownPort
+	jitter   *jitter
+	allLines *int
+	windows  [classes]window
+	need     Need // as of the last answer
+	flooded  bool // its server has heavy clients
 	// took is the usual time of a piece.
 	took, answeredAt time.Duration
 	// queue is the delay of the last heavy piece, which was answered at queueAt.
@@ -51,6 +52,9 @@ type path[T any] struct {
 	flush    flush
 	// lines are those that use it, and waiting those of them that have work left.
 	lines, waiting []*line[T]
+	// touched is the line whose work last came or ended, or nil. The first unswept of waiting are yet to be looked at in this Tick.
+	touched *line[T]
+	unswept int
 	// listed is set while it is among the scheduler's blocked paths.
 	listed bool
 }
@@ -179,7 +183,7 @@ func (p *path[T]) refresh(now time.Duration, c class) {
 }
 
 func (p *path[T]) add(l *line[T]) {
-	l.path, l.index = p, len(p.lines)
+	l.path, l.index, p.touched = p, len(p.lines), l
 	p.lines = append(p.lines, l)
 	if l.queue.Len() > 0 {
 		p.waiting = append(p.waiting, l)
@@ -190,6 +194,9 @@ func (p *path[T]) add(l *line[T]) {
 }
 
 func (p *path[T]) remove(l *line[T]) {
+	if p.touched == l {
+		p.touched = nil
+	}
 	last := len(p.lines) - 1
 	p.lines[l.index], p.lines[last].index = p.lines[last], l.index
 	p.lines = slices.Delete(p.lines, last, last+1)
@@ -198,6 +205,14 @@ func (p *path[T]) remove(l *line[T]) {
 	}
 	for c, bytes := range l.counted {
 		p.windows[c].underWay -= bytes
+	}
+}
+
+// rotate sends a line that has had a turn to the back, if some are too far back to be compared.
+func (p *path[T]) rotate(l *line[T]) {
+	if len(p.waiting) > mostCompared && l.queue.Len() > 0 {
+		p.stopWaiting(l)
+		p.waiting = append(p.waiting, l)
 	}
 }
 
