@@ -73,6 +73,7 @@ type Description struct {
 type SocketProcess struct {
 	Name, Token, Place, Attach Nonce
 	Number                     uint64
+	Local                      string `cbor:",omitempty" json:",omitempty"`
 	Generation                 Generation
 	Volume                     VolumeID
 }

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"causeway/internal/cluster"
@@ -177,6 +179,55 @@ func (e *guarded) hasLateSharedWrite() bool {
 	return false
 }
 
+// mayLogInAgain returns those of some sessions whose next login would succeed. A shared writer's waits until every
+// unit has fenced this session. So it stays while any server of its volume is silent, even one that it never uses.
+func (g *Gateway) mayLogInAgain(sessions []*guarded) []*guarded {
+	needsFence := func(e *guarded) bool { return e.volume.Shared && e.writer != nil }
+	servers, all := map[cluster.VolumeID]map[*link.Peer]bool{}, map[*link.Peer]bool{}
+	for _, e := range sessions {
+		if needsFence(e) && servers[e.volume.ID] == nil {
+			servers[e.volume.ID] = g.serversOf(e.volume.ID)
+			maps.Copy(all, servers[e.volume.ID])
+		}
+	}
+	ctx, cancel := context.WithTimeout(g.pipeline.ctx, detourWait)
+	defer cancel()
+	silent := make(chan *link.Peer, len(all))
+	var asking sync.WaitGroup
+	for server := range all {
+		asking.Go(func() {
+			if !server.Reach(ctx) {
+				silent <- server
+			}
+		})
+	}
+	asking.Wait()
+	close(silent)
+	for server := range silent {
+		sessions = slices.DeleteFunc(sessions, func(e *guarded) bool { return needsFence(e) && servers[e.volume.ID][server] })
+	}
+	return sessions
+}
+
+// serversOf returns those that have a current copy of any of a volume's units.
+func (g *Gateway) serversOf(id cluster.VolumeID) map[*link.Peer]bool {
+	servers, v := map[*link.Peer]bool{}, g.volume(id)
+	if v == nil {
+		return servers
+	}
+	g.dispatcher.mu.Lock()
+	defer g.dispatcher.mu.Unlock()
+	var space [cluster.MaxCopies]*link.Peer
+	for i := range v.Units() {
+		if unit := g.routes.units[cluster.UnitOf(id, i)]; unit != nil {
+			for _, server := range g.routes.appendPeers(space[:0], unit.currentCopies()) {
+				servers[server] = true
+			}
+		}
+	}
+	return servers
+}
+
 // standstill is when a session was first seen waiting, and how many pieces it had been served by then.
 type standstill struct {
 	since  time.Time
@@ -205,6 +256,11 @@ func (g *Gateway) sendSessionsAway() {
 		}
 		if len(stuck) == 0 || len(g.elsewhere()) == 0 || !draining && g.lostLeaderFirst() {
 			return
+		}
+		if draining {
+			if stuck = g.mayLogInAgain(stuck); len(stuck) == 0 {
+				return
+			}
 		}
 		g.pipeline.log.Info("sending iSCSI sessions to other gateways", "sessions", len(stuck), "draining", draining)
 		for _, e := range stuck {

@@ -37,6 +37,8 @@ type HostProcess struct {
 	Name, Token cluster.Nonce
 	// Generation is zero if the process has cached another volume.
 	Generation cluster.Generation
+	// Local is the frontend.Process, by which another attach of that host can see whether it has exited.
+	Local string `cbor:",omitempty" json:",omitempty"`
 }
 
 // NamedSnapshot is what a snapshot's name meant as a client opened it.

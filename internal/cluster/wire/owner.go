@@ -69,6 +69,8 @@ type Registered struct {
 	MovedFrom string `cbor:",omitempty" json:",omitempty"`
 	// OwnerToken is the owner's, if that and this writer are processes of one identity.
 	OwnerToken cluster.Nonce `cbor:",omitempty"`
+	// OwnerProcess, from level 9, goes with it if a socket has listed that token.
+	OwnerProcess *HostProcess `cbor:",omitempty" json:",omitempty"`
 	// MayReturn comes with Outdated. It means that this plain writer's client would be let in on a new connection, and rightly so.
 	MayReturn bool `cbor:",omitempty"`
 	// Follows means that the first write to a shared volume replaces earlier connections, and so needs an Own.

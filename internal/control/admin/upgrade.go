@@ -69,7 +69,7 @@ func (s *Service) finishUpgrade(ctx context.Context, c Call, _ none) (Done, erro
 	if !ready && !s.repeated(c) {
 		return Done{}, errorf(Refused, "the cluster stays at level %d. Next: %s", fleet.Level, next)
 	}
-	result, err := s.commit(ctx, c, placement.Command{Level: fleet.Target()})
+	result, err := s.commit(ctx, c, placement.Command{Level: fleet.Target(), AskedTwins: s.manager.AskTwins(ctx)})
 	return Done{result.Epoch}, err
 }
 

@@ -20,6 +20,9 @@ import (
 // maxDescribed bounds those in a description, which all the volume's servers store.
 const maxDescribed = 256
 
+// maxLocalName bounds wire.HostProcess.Local, which a workstation supplies.
+const maxLocalName = 128
+
 // hostProcess is a process's token, and the socket that keeps it.
 type hostProcess struct {
 	wire.HostProcess
@@ -69,6 +72,16 @@ func (t Change) listedElsewhere(v Volume, q *wire.Register) bool {
 	return q.Lists == wire.ListProcesses && slices.ContainsFunc(t.clients.HostProcesses[v.Name], arrives)
 }
 
+// processWith returns the process that is listed with a token, if its socket has said which that is on its host.
+func (s View) processWith(v Volume, token cluster.Nonce) *wire.HostProcess {
+	for _, p := range s.clients.HostProcesses[v.Name] {
+		if p.Token == token && p.Local != "" {
+			return &p.HostProcess
+		}
+	}
+	return nil
+}
+
 // listProcesses takes a socket's file, and vets the process that is connecting, if there is one.
 func (t Change) listProcesses(v Volume, q *wire.Register) wire.Refusal {
 	if t.before(9) {
@@ -76,6 +89,9 @@ func (t Change) listProcesses(v Volume, q *wire.Register) wire.Refusal {
 	}
 	file, listed := &q.File, map[cluster.Nonce]wire.HostProcess{}
 	for _, p := range file.Processes {
+		if len(p.Local) > maxLocalName {
+			p.Local = ""
+		}
 		listed[p.Name] = p
 	}
 	var kept []hostProcess
@@ -121,7 +137,7 @@ func (s View) DescribeProcesses(name string) (described []cluster.SocketProcess)
 	all := s.clients.HostProcesses[name]
 	for _, p := range all[max(len(all)-maxDescribed, 0):] {
 		described = append(described, cluster.SocketProcess{
-			Name: p.Name, Token: p.Token, Generation: p.Generation, Volume: p.Volume,
+			Name: p.Name, Token: p.Token, Generation: p.Generation, Volume: p.Volume, Local: p.Local,
 			Place: p.Listed.Place, Attach: p.Listed.Attach, Number: p.Listed.Number,
 		})
 	}
@@ -133,7 +149,7 @@ func (t Change) RecallProcesses(name string, described []cluster.SocketProcess) 
 	all := slices.Clone(t.clients.HostProcesses[name])
 	for _, d := range described {
 		p := hostProcess{
-			wire.HostProcess{Name: d.Name, Token: d.Token, Generation: d.Generation},
+			wire.HostProcess{Name: d.Name, Token: d.Token, Generation: d.Generation, Local: d.Local},
 			wire.FileCopy{Place: d.Place, Attach: d.Attach, Number: d.Number}, d.Volume,
 		}
 		switch at := slices.IndexFunc(all, func(listed hostProcess) bool { return listed.Name == p.Name }); {

@@ -63,7 +63,7 @@ func (t Change) Register(q *wire.Register) (a wire.Registered, err error) {
 	a.Fence, a.Owner = o.Required, o.OwnerName()
 	a.Resumes = w.Session != 0 && a.Generation != 0 && o.Owner != nil && o.Owner.Identity == w.Identity && o.Owner.Session == w.Session
 	if !q.Plain && o.Owner != nil && o.Owner.Identity == w.Identity {
-		a.OwnerToken = o.Owner.Token
+		a.OwnerToken, a.OwnerProcess = o.Owner.Token, t.processWith(v, o.Owner.Token)
 	}
 	return a, nil
 }

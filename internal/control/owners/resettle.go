@@ -16,8 +16,40 @@ import (
 //
 // A writer with no such partner is left alone. A later handshake finds it by its tag, or as a socket of its host that has listed nothing.
 
+// A fence hurts every process of a socket. So before the rise, the leader asks each socket about the processes that another has
+// listed too. That has their next writes ask the other socket, which settles them (gateway/twins.go). Only silence needs the fence.
+
+// Twin is a process that a socket has listed, and another socket too.
+type Twin struct {
+	Volume         cluster.VolumeID
+	Token, Process cluster.Nonce
+}
+
+// Twins returns those of a volume, and their sockets' writers.
+func (s View) Twins(id cluster.VolumeID) map[Twin]cluster.Writer {
+	v, _ := s.cluster.VolumeByID(id)
+	arrivals, sockets := v.openArrivals(), map[cluster.Nonce][]cluster.Writer{}
+	for _, w := range v.Ownership.Writers {
+		if own := arrivals[socketID{w.Token, w.Incarnation}]; own != nil {
+			for _, process := range own.Processes {
+				sockets[process] = append(sockets[process], w)
+			}
+		}
+	}
+	twins := map[Twin]cluster.Writer{}
+	for process, writers := range sockets {
+		for _, w := range writers {
+			if len(writers) > 1 {
+				twins[Twin{id, w.Token, process}] = w
+			}
+		}
+	}
+	return twins
+}
+
 // Resettle has a shared volume's writers register again, if their handshakes may have taken one client for two.
-func (t Change) Resettle(v Volume) {
+// The sockets of the twins that were asked have answered.
+func (t Change) Resettle(v Volume, asked []Twin) {
 	if !v.Shared || v.InTrash {
 		return
 	}
@@ -46,7 +78,8 @@ func (t Change) Resettle(v Volume) {
 	}
 	unsettled := map[cluster.Nonce]bool{}
 	for n, tokens := range holders {
-		mayBeOneClient := n.tag != "" || n.process != 0 || n.boot != 0 && anyUnlisted[n.boot]
+		unasked := func(token cluster.Nonce) bool { return !slices.Contains(asked, Twin{v.ID, token, n.process}) }
+		mayBeOneClient := n.tag != "" || n.process != 0 && slices.ContainsFunc(tokens, unasked) || n.boot != 0 && anyUnlisted[n.boot]
 		for _, token := range tokens {
 			unsettled[token] = unsettled[token] || mayBeOneClient && len(tokens) > 1
 		}

@@ -108,6 +108,8 @@ type Command struct {
 	Archive *ArchiveCommand `cbor:",omitempty"`
 	// Level raises the cluster's level.
 	Level cluster.Level `cbor:",omitempty"`
+	// AskedTwins goes with a Level of 9.
+	AskedTwins []owners.Twin `cbor:",omitempty"`
 	// Set changes settings by name: see cluster.Settings.Set.
 	Set      map[string]string `cbor:",omitempty"`
 	Revoke   []string          `cbor:",omitempty"` // certificates' serial numbers

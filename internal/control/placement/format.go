@@ -51,7 +51,7 @@ func (t *txn) migrateFrom(was byte) {
 	if reaches(9) {
 		t.migrateGivenUp()
 		for _, v := range t.p.Volumes {
-			t.owners().Resettle(v.owned())
+			t.owners().Resettle(v.owned(), t.cmd.AskedTwins)
 		}
 	}
 }

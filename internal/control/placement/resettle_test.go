@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -119,5 +120,22 @@ func TestAnUpgradeLetsOneConnectionOfATagGoOn(t *testing.T) {
 		}
 		f.expect("the first to write", both[writesFirst].register().Refusal, 0)
 		f.expect("the other", both[1-writesFirst].register().Refusal, wire.Replaced)
+	}
+}
+
+func TestAnUpgradeFencesTwinsUnlessBothSocketsHaveAnswered(t *testing.T) {
+	for answers := range 3 {
+		f := sharedAtLevel7(t)
+		f.riseTo(8)
+		a, _ := f.attachWriter("a", 1, 'p')
+		b, _ := f.attachWriter("b", 1, 'p')
+		twins := slices.Collect(maps.Keys(f.Twins(1)))
+		entry, err := Decode((&Command{AskedTwins: twins[:answers]}).EncodeAt(9))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if f.Apply(entry); a.isFenced() != (answers < 2) || b.isFenced() != (answers < 2) {
+			t.Errorf("after %d answers the writers are %+v", answers, f.Ownership(1).Writers)
+		}
 	}
 }

@@ -19,6 +19,16 @@ func (a *Attachment) hostName(process frontend.Process) cluster.Nonce {
 	return gateway.NonceFor(a.cfg.Tokens.Boot + " " + a.cfg.ProcessKey(process))
 }
 
+// runsElsewhere reports whether an owner is another process of this host, which has not exited. It may use another socket.
+func (a *Attachment) runsElsewhere(owner *wire.HostProcess, connecting frontend.Process) bool {
+	if owner == nil {
+		return false
+	}
+	local := frontend.Process(owner.Local)
+	onThisHost := a.hostName(local) == owner.Name
+	return onThisHost && owner.Name != a.hostName(connecting) && !a.cfg.Exited(local)
+}
+
 // listing is what an attach remembers of giving the log its token file.
 type listing struct {
 	// copies counts the readings of the file, and missed the handshakes whose gateway offered no listing.
@@ -48,7 +58,7 @@ func (a *Attachment) listProcesses(ctx context.Context, v *cluster.Volume, conne
 	for _, k := range list {
 		q.File.Newest = max(q.File.Newest, k.Generation)
 		if k.Process != "" && (a.tokenOf(connecting)(k) || !a.cfg.Exited(k.Process)) {
-			q.File.Processes = append(q.File.Processes, wire.HostProcess{Name: a.hostName(k.Process), Token: k.Token, Generation: k.Generation})
+			q.File.Processes = append(q.File.Processes, wire.HostProcess{Name: a.hostName(k.Process), Token: k.Token, Generation: k.Generation, Local: string(k.Process)})
 		}
 	}
 	return a.ListCache(ctx, q)

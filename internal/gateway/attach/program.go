@@ -282,7 +282,8 @@ func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registere
 	if err != nil || q.Plain || found.Registered.Generation == 0 {
 		return found.Registered, err
 	}
-	if owner := found.Registered.OwnerToken; owner != q.Writer.Token && p.a.stillRuns(q.Volume, owner) {
+	owner := found.Registered.OwnerToken
+	if owner != q.Writer.Token && (p.a.stillRuns(q.Volume, owner) || p.a.runsElsewhere(found.Registered.OwnerProcess, p.process)) {
 		return found.Registered, wire.Owned
 	}
 	return found.Registered, p.a.changeTokens(p.Request().Volume, func(list []token) []token {

@@ -44,6 +44,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A restore spared every tag of the last writer's host](a-restore-spared-the-last-writers-other-tags.md)
 - [A returned owner's goodbye freed nothing](a-returned-owners-goodbye-freed-nothing.md)
 - [A second process took the volume from an owner that was still running](a-second-process-took-a-running-owners-volume.md)
+- [A second socket took the volume from an owner that still ran](a-second-socket-took-a-running-owners-volume.md)
 - [A client that left a shared volume in order was forgotten](a-sharer-that-left-was-forgotten.md)
 - [`attach`'s socket ignored a client's tag](a-socket-ignored-tags.md)
 - [A given-up write undid a later one when a tag moved to or from a socket](a-tag-on-a-socket-ordered-nothing.md)
@@ -56,6 +57,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A sharer's open connection dropped the writes before a goodbye](an-open-sibling-fenced-the-writes-before-a-goodbye.md)
 - [An outdated process wrote through a second socket](an-outdated-process-wrote-through-a-second-socket.md)
 - [An outdated tag wrote under another host's certificate](an-outdated-tag-wrote-from-another-host.md)
+- [`upgrade finish` hung up on the other processes of two sockets](an-upgrade-hung-up-on-bystanders.md)
 - [`attach` could not write after an undelete](attach-after-undelete.md)
 - [attach could crash after a failed registration](attach-crash-after-a-failed-registration.md)
 - [An attach kept dropping the only gateway for a unit](attach-forgets-a-units-gateway.md)

@@ -195,6 +195,22 @@ func TestADrainLeavesASharedWriterWhoseWriteWaits(t *testing.T) {
 	})
 }
 
+func TestADrainLeavesASharedWriterWhileAnyUnitIsNotServed(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		withPortals(s, s.Named("g")...)
+		c := logIn(s, "w1", "g1")
+		s.Must(write(c, '1'))
+		s.Isolate(true, s.A, s.B)
+		drain(s, "g1")
+		time.Sleep(5 * time.Second)
+		if wait.Happened(c.Closed()) {
+			s.Error("it was sent away, though no login could succeed")
+		}
+		s.Isolate(false, s.A, s.B)
+		s.Within(10*time.Second, "the move", func() { <-c.Closed() })
+	})
+}
+
 func TestASessionOutlastsABriefCutWhileThereIsNoLeader(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		withPortals(s, s.Named("g")...)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/sim"
 )
@@ -120,7 +121,10 @@ func TestAnAttachThatWasFencedForNothingCarriesOn(t *testing.T) {
 		s.Isolate(true, "w1")
 		looker := s.Open(rival)
 		s.Expect(looker, '1')
-		if looker.Disconnect(s.Context()); looker.Info().ReadOnly {
+		looker.Disconnect(s.Context())
+		var unfenced int
+		s.View(func(state *placement.State) { unfenced = len(state.Ownership(state.VolumeNamed("v").ID).Writers) })
+		if unfenced > 0 {
 			s.Fatal("the attach was not fenced, so this test shows nothing")
 		}
 		s.Isolate(false, "w1")

@@ -233,3 +233,43 @@ func TestAnOutdatedProcessIsSoUnderItsVolumesNewName(t *testing.T) {
 		expectReadOnly(s, c)
 	})
 }
+
+func TestAnUpgradeLeavesAProcessOnBothItsSockets(t *testing.T) {
+	for _, other := range otherAttaches {
+		t.Run(other, func(t *testing.T) {
+			sim.TellOn(t, sim.Shapes[0].AtLevel(cluster.OldestLevel), admin.NewVolume{Shared: true}, func(s *sim.Story) {
+				s.Roll()
+				first, second, detach := twoSockets(s, other)
+				defer detach()
+				both := []*nbdclient.Client{s.Untagged(first), s.Untagged(second)}
+				for _, c := range both {
+					s.Write(c, '1')
+				}
+				finishUpgrade(s)
+				for _, c := range both {
+					s.Write(c, '2')
+				}
+			})
+		})
+	}
+}
+
+func TestAnOwnerThatRunsKeepsItsVolumeFromAnotherSocket(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		first, second, detach := twoSockets(s, "w1+b@q")
+		defer detach()
+		loseOwner := func() {
+			owner := s.Untagged(first)
+			s.Write(owner, '1')
+			owner.Close()
+			time.Sleep(time.Second)
+		}
+		loseOwner()
+		other := s.Untagged(second)
+		expectReadOnly(s, other)
+		other.Disconnect(s.Context())
+		loseOwner()
+		s.Exited.Store(true)
+		s.Write(s.Untagged(second), '2')
+	})
+}
