@@ -54,6 +54,8 @@ func (h *history) recover(now time.Duration, o *Outage) {
 	if o.struck {
 		h.struckAt = now
 		h.disturb(now)
+	} else if h.impaired { // the outage may have been a queue, so it starts nothing again. But no probe passed meanwhile.
+		h.calmSince += now - max(o.Began, h.calmSince)
 	}
 }
 

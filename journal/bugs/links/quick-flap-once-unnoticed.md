@@ -2,7 +2,7 @@
 
 **Found by** a developer (a model), in a run of the tests.
 
-`TestAQuickFlapNeverPassesForCalm` failed once on a loaded machine: the link was still up after 301 flaps. We have not found why, and the test is unchanged.
+`TestAQuickFlapNeverPassesForCalm` failed once on a loaded machine: the link was still up after 301 flaps. The first search did not find why.
 
 | what we tried | result |
 | --- | --- |
@@ -14,4 +14,13 @@
 The last row is the only state that we found with the same symptom. From reading the code, calls that stay on the link take its delays for a queue,
 because the simulated network counts no retransmissions. A kernel does count them. We found no way for the test itself to lose its relays.
 
-**Cost.** None, as the product is unchanged.
+## Found at last
+
+Once [simulations replayed](../../design/simulations-that-replay.md), the test failed in 2 of 300 schedules, after the link had been found impaired. A build that printed each probe and outage showed why.
+
+One outage lasted 3.4 s and stayed undecided, since its delay might have been a queue. So nothing started the calm again. When its pong came, the whole outage counted as time in which probes had passed, and that was more than the 3 s which heal a link.
+
+**Fix.** The time of an outage is no longer counted as calm on an impaired link (`history.recover`). The last case of the transcript `flaps` fails without that.
+Starting the calm again at every such outage was the alternative. It would keep a link impaired for as long as its peer is short of CPU, so it was not tried.
+
+**Cost.** An impaired link to a peer that pauses heals later, by the length of those pauses.
