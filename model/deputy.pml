@@ -311,7 +311,7 @@ inline read() {
 #ifdef RELIEVES_UNHEARD
 #define MAY_RELIEVE true
 #else
-#define MAY_RELIEVE (!IN(log.primary, unheard) || givenUp && log.named <= dJoined)
+#define MAY_RELIEVE (!IN(log.primary, unheard) || givenUp)
 #endif
 /* The deputy may restart after it has given its log, so a copy checks itself whenever the primary has been given up. */
 #if defined(SKIPS_FLOOR) || !defined(OPERATOR)

@@ -58,7 +58,7 @@ less than a write, so it stays a stop.
 These came later, so `TestRecoverWhileADeputyLogs` cuts the power while a deputy logs, and keeps each of the three servers, and each two, away. It found one fault.
 With the primary away, its units stayed unavailable after the command, and `status` advised accepting a loss, though the deputy and the other copy had every write.
 A relief waited for the primary to be heard, since the managers had all restarted. The loss of its disk now stands in for that, but only if the deputy has restarted too,
-for only then does the copy check itself against every receipt. The listing still counts such units as stranded, since it cannot know that the log will fit.
+for only then did the copy check itself against every receipt ([no longer](../bugs/operators/a-running-deputy-gave-no-relief.md)). The listing still counts such units as stranded, since it cannot know that the log will fit.
 
 On a lab of six servers under 1,600 requests a second, with a deputy logging and its primary and a gateway away, the command took 11 s, 10 of them its wait. Every unit was then served,
 and no answer was wrong.

@@ -167,6 +167,8 @@ type Change struct {
 	wire.Change
 	// Evidence is what the leader knew when it let the request through.
 	Evidence []string `cbor:",omitempty"`
+	// WordSuffices is set in each Degrade from level 9: see reliefWaitsForPrimary.
+	WordSuffices bool `cbor:",omitempty" json:",omitempty"`
 }
 
 // Ref names a unit as it was at one epoch. What is asked of a unit that has

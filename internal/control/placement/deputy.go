@@ -33,7 +33,7 @@ func (s *State) MayGrant(u *Unit, c *Change, claim *wire.Claim) bool {
 		return s.MayDrop(u, c.From, c.Partner)
 	case u.relievedBy(c):
 		// A release waits only for the current copies to hear of its fence.
-		return !u.Deputy.MayBeShort && !s.reliefWaitsForPrimary(u) && claim.Fence >= s.Ownership(u.ID.Volume()).Required
+		return !u.Deputy.MayBeShort && !s.reliefWaitsForPrimary(u, c) && claim.Fence >= s.Ownership(u.ID.Volume()).Required
 	case u.refillsBy(c):
 		return !u.Lost && !u.Deputy.OnlyRepairs && s.Level() >= cluster.ClosedLogsLevel
 	case c.From == u.Primary && u.DeputyIs(c.Partner):
@@ -42,12 +42,13 @@ func (s *State) MayGrant(u *Unit, c *Change, claim *wire.Claim) bool {
 	return false
 }
 
-// reliefWaitsForPrimary holds until the primary has been heard since a gap, or its disk has been given up and its deputy has restarted.
+// reliefWaitsForPrimary holds until the primary has been heard since a gap, or its disk has been given up.
 // The risk is then that of giving up a partner (declared.go): the copy must reach every floor and receipt, and the disk is set aside.
-func (s *State) reliefWaitsForPrimary(u *Unit) bool {
+// Entries without Change.WordSuffices also need the deputy to have restarted.
+func (s *State) reliefWaitsForPrimary(u *Unit, c *Change) bool {
 	deputy := s.Node(u.Deputy.Server)
 	restarted := deputy != nil && deputy.Joined != u.Deputy.Joined
-	return s.isUnheard(u.Primary) && (!u.Deputy.PrimaryGivenUp || !restarted)
+	return s.isUnheard(u.Primary) && (!u.Deputy.PrimaryGivenUp || !restarted && !c.WordSuffices)
 }
 
 func (u *Unit) relievedBy(c *Change) bool {

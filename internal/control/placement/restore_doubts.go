@@ -96,3 +96,22 @@ func (r *restoration) hasUninformedCurrent(u *Unit, candidates []found) bool {
 	}
 	return false
 }
+
+// tookOverUnsaved reports whether the newest copy has changes of an epoch that no catalog has, as just after a relief.
+//
+// Every acknowledged write is on the disk of a copy that was current, and all of those are found: no server is gone or on an old disk,
+// and the last copy to know itself current is there. In one history, the furthest head has all that any other has.
+func (r *restoration) tookOverUnsaved(copies []found) bool {
+	if r.before(9) || r.line.fork.at != 0 || r.anyOld || len(r.gone) > 0 {
+		return false
+	}
+	var latest cluster.Epoch
+	for _, c := range copies {
+		if c.Standing == nil || c.leftOut {
+			return false
+		}
+		latest = max(latest, c.Standing.Epoch)
+	}
+	wasLastCurrent := func(c found) bool { return c.Standing.Current && c.Head != cluster.Head{} }
+	return copies[0].Head.Epoch > latest && slices.ContainsFunc(copies[1:], wasLastCurrent)
+}

@@ -93,7 +93,7 @@ func (r *restoration) placeUnits() {
 			r.replace(u, copies, present, false)
 			r.keepDeputy(u, copies[0])
 		}
-		keepUnplaced(u, copies)
+		r.keepUnplaced(u, copies)
 		r.dateQuarantined(u)
 		r.recallComparisons(u, quarantinedInBackup, acceptedInBackup)
 		r.heedLosses(u, copies)
@@ -115,7 +115,7 @@ func (r *restoration) placeUnits() {
 }
 
 // keepUnplaced gives the copies with data that replace had no place for a record, so that nothing overwrites them.
-func keepUnplaced(u *Unit, copies []found) {
+func (r *restoration) keepUnplaced(u *Unit, copies []found) {
 	for _, id := range u.Sources {
 		if u.HasCopy(id) { // there was no other server
 			u.dropSource(id)
@@ -123,10 +123,22 @@ func keepUnplaced(u *Unit, copies []found) {
 		}
 	}
 	for _, c := range copies {
-		if !c.Empty && !u.Holds(c.server) {
+		switch {
+		case c.Empty || u.Holds(c.server):
+		case !u.Lost && r.hasMovedAway(c, copies[0]):
+			u.Sources = append(u.Sources, c.server)
+		default:
 			u.Quarantined = append(u.Quarantined, cluster.QuarantinedCopy{Server: c.server, Incomplete: u.Incomplete, Spare: c.Kept == wire.KeptAsSpare && !u.Lost})
 		}
 	}
+}
+
+// hasMovedAway reports whether a copy with no place is only an earlier state of the newest, which its server had yet to delete.
+// As a source it stays until two current copies lack no block, and needs no operator.
+func (r *restoration) hasMovedAway(c, newest found) bool {
+	oneHistory := r.line.fork.at == 0 && !r.anyOld && !c.leftOut && !c.early && !c.parted
+	isOutdated := newest.Standing != nil && c.heard() < newest.Standing.Epoch
+	return !r.before(9) && oneHistory && isOutdated && c.Kept == wire.KeptForOperator && (c.Standing == nil || !c.Standing.Quarantined)
 }
 
 // recallComparisons keeps the backup's advice on the quarantined copies. The disks have none,
@@ -228,7 +240,7 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 	}
 	// A copy that knows itself to be stale will do only if it has all that a current one has.
 	saysCurrent := func(c found) bool { return c.current() && c.heard() >= best.heard() }
-	return !slices.ContainsFunc(copies, saysCurrent) && !r.hasUninformedCurrent(u, copies)
+	return !slices.ContainsFunc(copies, saysCurrent) && !r.hasUninformedCurrent(u, copies) && !r.tookOverUnsaved(copies)
 }
 
 // stayed reports whether some copy shows that its unit has not moved to servers of which nothing is found.

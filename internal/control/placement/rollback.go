@@ -110,7 +110,9 @@ func (r *restoration) owesRollback(u *Unit) bool {
 		return false
 	}
 	newest := slices.MaxFunc(r.copies[u.ID], func(a, b found) int { return a.Head.Compare(b.Head) })
-	return !newest.Empty && newest.RolledBack < u.Rollback.Epoch
+	log, isAhead := r.logAhead(u, newest)
+	isLogged := isAhead && r.line.fork.at == 0 && log.Named < u.Rollback.Epoch && u.Rollback.Epoch <= log.End.Head.Epoch // with later writes
+	return !newest.Empty && newest.RolledBack < u.Rollback.Epoch && !isLogged
 }
 
 // reportedRollback returns the last rollback that an earlier restore found in a volume's copies. It closed the volume for

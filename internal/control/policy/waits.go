@@ -242,7 +242,7 @@ func (b *Planner) waits() []Wait {
 		for _, u := range b.state.Degraded() {
 			lost := fmt.Sprintf("The only current copy was on a disk that %s no longer has: start it on that disk", name(u.Primary))
 			if u.LostInRestore() {
-				lost = "A restore found no copy that is known to have every write: if a disk that it did not see has one, restore again with that disk"
+				lost = "A restore found no copy that is known to have every write: if a disk that it did not see has one, restore again with that disk and accept its copy"
 			}
 			switch newest, declared := u.NewestQuarantined(), b.unweighed(u, stale(u)); {
 			case !u.Lost:
@@ -253,7 +253,7 @@ func (b *Planner) waits() []Wait {
 				groups.add(u, Wait{Server: u.Primary, Offer: newest, Or: stale(u)},
 					"No copy is known to have every write, but the one that is quarantined on %s was written after the others: accept it.", name(newest))
 			case addForSpare(u, stale(u)):
-			case u.LostInRestore() && relief.add(u, "A restore found no copy that is known to have every write", "restore again with the disk that it did not see"):
+			case u.LostInRestore() && relief.add(u, "A restore found no copy that is known to have every write", "restore again with the disk that it did not see and accept its copy"):
 			case !u.LostInRestore() && relief.add(u, "The only current copy was on a disk that "+name(u.Primary)+" no longer has", "start "+name(u.Primary)+" on that disk"):
 			case b.addForDeclared(groups, u, stale(u), staleCopyServes(u)):
 			case primaryIsAhead(u):

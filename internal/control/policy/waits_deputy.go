@@ -53,6 +53,9 @@ func (a reliefAdvice) add(u *placement.Unit, trouble, remedy string) bool {
 	case hasRestarted && !log.PrimaryGivenUp:
 		add(Wait{For: primary.ID, Absent: a.Absent(primary), GiveUp: true}, "Its deputy %[3]s has restarted, or its disk has stopped: %[5]s, "+
 			"or run `causeway node disk-lost %[1]s`, and %[2]s takes the writes that it lacks from the deputy's log.")
+	case primary.Unheard && !log.PrimaryGivenUp && a.state.Level() >= 9:
+		add(Wait{For: primary.ID, Absent: a.Absent(primary), GiveUp: true}, "Most managers have restarted, and have not heard %[1]s since: %[5]s, "+
+			"or run `causeway node disk-lost %[1]s`, and %[2]s takes the writes that it lacks from the log of the deputy %[3]s.")
 	case tookAll:
 		add(Wait{For: primary.ID, Offer: dropped.ID}, "%[2]s has taken what it can from the log of the deputy %[3]s, and has not taken over: %[5]s, "+
 			"or accept %[2]s's copy, which may lack writes and older data.")

@@ -326,7 +326,7 @@ func (t *relief) becomeWhole() {
 		return
 	}
 	t.state, t.local.tookLast = whole, false
-	// The log lets it pass an unheard primary once that is given up and the deputy has restarted, which may be after this answer.
+	// The log lets it pass an unheard primary once that is given up.
 	t.trust.trusted, t.trust.gateways = !t.rec.Deputy.PrimaryGivenUp, unasked
 }
 

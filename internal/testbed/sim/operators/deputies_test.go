@@ -345,3 +345,17 @@ func TestNoLossIsAdvisedAfterARestoreWhileTheDeputyIsAway(t *testing.T) {
 		expectOnlyWait(s, "", "bring back "+deputy)
 	})
 }
+
+func TestADeputyThatKeptRunningGivesReliefAfterTheManagersRestart(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		logAWrite(s)
+		s.Must(s.Stop(s.A, true))
+		s.EachManager(s.Kill)
+		s.EachManager(s.Start)
+		s.Must(s.Start(s.B))
+		if losses := followAdvice(s, []string{s.A}); len(losses) > 0 {
+			s.Errorf("status advised %q", losses)
+		}
+		s.ExpectIn("v", logged)
+	})
+}
