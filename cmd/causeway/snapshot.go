@@ -24,10 +24,25 @@ func init() {
 	})
 }
 
+// snapshotArgs takes VOLUME NAME, or VOLUME@NAME as the commands for clones and rollbacks do.
+func snapshotArgs(cmd *cobra.Command, args []string) error {
+	return cobra.ExactArgs(2)(cmd, volumeAndName(args))
+}
+
+func volumeAndName(args []string) []string {
+	if len(args) == 1 {
+		if volume, name, err := splitSnapshot(args[0]); err == nil {
+			return []string{volume, name}
+		}
+	}
+	return args
+}
+
 func (a *app) snapshotCreate() *cobra.Command {
 	var lock time.Duration
-	cmd := a.operate("create VOLUME NAME", "Keep a volume as it is now, as the export VOLUME@NAME", cobra.ExactArgs(2),
+	cmd := a.operate("create VOLUME NAME", "Keep a volume as it is now, as the export VOLUME@NAME", snapshotArgs,
 		func(ctx context.Context, c *admin.Client, args []string) error {
+			args = volumeAndName(args)
 			s, err := c.CreateSnapshot(ctx, admin.NewSnapshot{Volume: args[0], Name: args[1], LockSeconds: lock.Seconds()})
 			if err != nil {
 				return err
@@ -97,8 +112,9 @@ func wholeSeconds(seconds float64) time.Duration {
 
 func (a *app) snapshotLock() *cobra.Command {
 	var lock time.Duration
-	cmd := a.operate("lock VOLUME NAME --for TIME", "Lock a snapshot, or lengthen its lock; nothing undoes that", cobra.ExactArgs(2),
+	cmd := a.operate("lock VOLUME NAME --for TIME", "Lock a snapshot, or lengthen its lock; nothing undoes that", snapshotArgs,
 		func(ctx context.Context, c *admin.Client, args []string) error {
+			args = volumeAndName(args)
 			ref := admin.SnapshotRef{Volume: args[0], Name: args[1]}
 			done, err := c.LockSnapshot(ctx, admin.SnapshotLock{SnapshotRef: ref, LockSeconds: lock.Seconds()})
 			return a.committed(done, err, "No command can delete %s@%s or its volume for %s.", args[0], args[1], formatDuration(lock))
@@ -109,8 +125,9 @@ func (a *app) snapshotLock() *cobra.Command {
 
 func (a *app) snapshotDelete() *cobra.Command {
 	var yes bool
-	return yesFlag(a.operate("delete VOLUME NAME", "Destroy a snapshot, and free its space in the background", cobra.ExactArgs(2),
+	return yesFlag(a.operate("delete VOLUME NAME", "Destroy a snapshot, and free its space in the background", snapshotArgs,
 		func(ctx context.Context, c *admin.Client, args []string) error {
+			args = volumeAndName(args)
 			list, err := readySnapshotsFrom(ctx, c, args[0], args[1])
 			if err != nil {
 				return err

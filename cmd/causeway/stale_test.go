@@ -82,6 +82,7 @@ func TestOnlyCommandsThatChangeNothingTakeAStaleAnswer(t *testing.T) {
 		"volume release --owner w1":       false,
 		"volume empty-trash":              false,
 		"volume rollback v@a":             false,
+		"snapshot delete v@a":             false,
 		"snapshot delete v a":             false,
 		"snapshot schedule v --hourly 24": false,
 		"node remove s1":                  false,

@@ -77,6 +77,7 @@ func (r *restoration) placeUnits() {
 	diverged, withQuarantined := 0, 0
 	for u := range r.Units() {
 		quarantinedInBackup, acceptedInBackup := slices.Clone(u.Quarantined), u.Accepted
+		formerHolders := slices.Concat(u.Holders(), u.Dropped)
 		copies := r.recall(u, r.copies[u.ID])
 		switch rivals := r.line.fork.rivals(copies); {
 		case rivals != nil:
@@ -93,7 +94,7 @@ func (r *restoration) placeUnits() {
 			r.replace(u, copies, present, false)
 			r.keepDeputy(u, copies[0])
 		}
-		r.keepUnplaced(u, copies)
+		r.keepUnplaced(u, copies, formerHolders)
 		r.dateQuarantined(u)
 		r.recallComparisons(u, quarantinedInBackup, acceptedInBackup)
 		r.heedLosses(u, copies)
@@ -115,7 +116,7 @@ func (r *restoration) placeUnits() {
 }
 
 // keepUnplaced gives the copies with data that replace had no place for a record, so that nothing overwrites them.
-func (r *restoration) keepUnplaced(u *Unit, copies []found) {
+func (r *restoration) keepUnplaced(u *Unit, copies []found, formerHolders []cluster.NodeID) {
 	for _, id := range u.Sources {
 		if u.HasCopy(id) { // there was no other server
 			u.dropSource(id)
@@ -125,7 +126,7 @@ func (r *restoration) keepUnplaced(u *Unit, copies []found) {
 	for _, c := range copies {
 		switch {
 		case c.Empty || u.Holds(c.server):
-		case !u.Lost && r.hasMovedAway(c, copies[0]):
+		case !u.Lost && r.hasMovedAway(c, copies[0], formerHolders):
 			u.Sources = append(u.Sources, c.server)
 		default:
 			u.Quarantined = append(u.Quarantined, cluster.QuarantinedCopy{Server: c.server, Incomplete: u.Incomplete, Spare: c.Kept == wire.KeptAsSpare && !u.Lost})
@@ -134,11 +135,12 @@ func (r *restoration) keepUnplaced(u *Unit, copies []found) {
 }
 
 // hasMovedAway reports whether a copy with no place is only an earlier state of the newest, which its server had yet to delete.
-// As a source it stays until two current copies lack no block, and needs no operator.
-func (r *restoration) hasMovedAway(c, newest found) bool {
+// As a source it stays until two current copies lack no block, and needs no operator. formerHolders are the backup's.
+func (r *restoration) hasMovedAway(c, newest found, formerHolders []cluster.NodeID) bool {
+	wasListed := c.Standing != nil && !c.Standing.Quarantined || c.Standing == nil && slices.Contains(formerHolders, c.server)
 	oneHistory := r.line.fork.at == 0 && !r.anyOld && !c.leftOut && !c.early && !c.parted
 	isOutdated := newest.Standing != nil && c.heard() < newest.Standing.Epoch
-	return !r.before(9) && oneHistory && isOutdated && c.Kept == wire.KeptForOperator && (c.Standing == nil || !c.Standing.Quarantined)
+	return !r.before(9) && oneHistory && wasListed && isOutdated && c.Kept == wire.KeptForOperator
 }
 
 // recallComparisons keeps the backup's advice on the quarantined copies. The disks have none,

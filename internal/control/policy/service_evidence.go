@@ -16,6 +16,8 @@ type serviceEvidence struct {
 	copies []cause
 	// full is set, by NodeID, for the servers that say so.
 	full []bool
+	// justStarted is set, by NodeID, for the servers whose new processes have yet to report. Their copies may have yet to meet their partners.
+	justStarted []bool
 	// units and volumes have the causes that concern only them, and everywhere one that concerns all.
 	units      map[cluster.UnitID]cause
 	volumes    map[cluster.VolumeID]cause
@@ -36,7 +38,17 @@ func (e *serviceEvidence) ofData(u *placement.Unit) cause {
 	if ofVolume == strandedClient {
 		ofVolume = served
 	}
-	return firstCause(e.ofCopies(u), e.units[u.ID], ofVolume, e.everywhere, e.ofParent(u))
+	return firstCause(e.ofCopies(u), e.ofStarts(u), e.units[u.ID], ofVolume, e.everywhere, e.ofParent(u))
+}
+
+// ofStarts stands in for the waits that a server lists in its first report.
+func (e *serviceEvidence) ofStarts(u *placement.Unit) cause {
+	for i := range u.CurrentCount() {
+		if e.justStarted[copyAt(u, i)] {
+			return comparing
+		}
+	}
+	return served
 }
 
 // ofParent takes a clone's unit to need its parent's until the volume is flat: no report says what has been overwritten.
@@ -85,7 +97,7 @@ func firstCause(all ...cause) (first cause) {
 
 func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 	size := len(b.state.Nodes()) + 1
-	e := &serviceEvidence{state: b.state, copies: make([]cause, size), full: make([]bool, size),
+	e := &serviceEvidence{state: b.state, copies: make([]cause, size), full: make([]bool, size), justStarted: make([]bool, size),
 		units: map[cluster.UnitID]cause{}, volumes: map[cluster.VolumeID]cause{}}
 	for _, n := range b.nodes(cluster.Server) {
 		said, fresh := b.report(n)
@@ -96,7 +108,8 @@ func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 		case b.gone(n):
 			e.copies[n.ID] = noRoute
 		case !fresh:
-			e.copies[n.ID] = silentServers
+			last, _ := b.matrix.Latest(n.ID)
+			e.copies[n.ID], e.justStarted[n.ID] = silentServers, last != nil && last.Joined != n.Joined
 		default:
 			continue
 		}

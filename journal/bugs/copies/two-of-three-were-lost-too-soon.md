@@ -13,6 +13,6 @@ No fix was built. A shorter wait leaves more writes without witnesses, and more 
 **A copy that had only just restarted.** The audit killed and started two servers within 130 ms, so no copy was dropped, and `status` called all current at once. It then killed the partners of one of them, before that had met either. The manual says that such a copy must wait.
 This failed 6 runs of 36, and 2 of 20 with c42e6f0d. The audit now reads each volume with all servers running before it kills two.
 
-**What remains.** `status` does not show that a current copy has yet to meet its partners.
+**Since fixed.** `status` did not show that a current copy had yet to meet its partners. Such units count as unknown, from the server's join until it has compared them. The transcript `restart` has the moment before its first report.
 
 **Cost.** None: the product has not changed.

@@ -26,6 +26,7 @@
 - [Before `upgrade finish`, a restart still ended the wait of `maintenance on`](a-restart-ended-maintenances-wait-at-level-6.md)
 - [A gateway's restart ended the wait of `maintenance on`](a-restart-ended-maintenances-wait.md)
 - [A rolling restart stopped idle units](a-rolling-restart-stopped-idle-units.md)
+- [A deputy that kept running gave no relief after the managers restarted](a-running-deputy-gave-no-relief.md)
 - [A running server stayed lost, and a needless loss was advised](a-running-server-stayed-lost.md)
 - [A scenario looked for words that the product no longer says](a-scenario-looked-for-old-words.md)
 - [A second accepted loss, on a disk that was put back, took whole snapshots](a-second-loss-on-an-old-disk-took-snapshots.md)
@@ -156,6 +157,7 @@
 - [A silent gateway was called drained](silent-gateway-called-drained.md)
 - [Restarted copies gave a silent gateway 2 s, and then served old data](silent-gateway-was-given-two-seconds.md)
 - [A sleeping `attach` was forgotten in three more ways](sleeping-attach-was-forgotten-again.md)
+- [Snapshot commands refused the name of an export](snapshot-commands-refused-an-export.md)
 - [A stalled log stopped failover](stalled-log-stops-failover.md)
 - [A starting `attach` believed a revoked gateway](starting-attach-believed-a-revoked-gateway.md)
 - [`status` advised a loss that a deputy would prevent](status-advised-a-loss-that-a-deputy-would-prevent.md)

@@ -15,6 +15,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [A dead restore of a volume shut out the next](a-dead-restore-shut-out-the-next.md)
 - [A manager with another history retired gateways](a-manager-with-another-history-retired-gateways.md)
 - [After opposite restores, a read counted as a write](a-read-counted-as-a-sides-write.md)
+- [A restore doubted what the disks showed](a-restore-doubted-what-every-disk-showed.md)
 - [A restore forgets the removed managers](a-restore-forgets-removed-managers.md)
 - [A restore ignored a deputy's log](a-restore-ignored-a-deputys-log.md)
 - [A restore ignored the logs of units that were newer than its backup](a-restore-ignored-the-logs-of-new-units.md)
