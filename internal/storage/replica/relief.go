@@ -34,7 +34,7 @@ type TakeLog struct {
 	Msg wire.TakeLog
 	// Returning is set if the primary works, so that no client waits for the page.
 	Returning bool
-	// Unpaid is then the size of the last page, which counts as a resync's bytes do. The caller may wait for that, and ask AwaitsPage.
+	// Unpaid is then the part of the last page that counts as a resync's bytes do. The caller may wait for that, and ask AwaitsPage.
 	Unpaid int
 	// attempt tells the answer to this request from those to earlier ones.
 	attempt int
@@ -85,8 +85,12 @@ type relief struct {
 	askedToReturn bool
 	taken         int64
 	unpaid        int
-	meeting       meeting
-	primarys      primaryHistory
+	// primarySeq is that of the primary's head, and leastLag the least that the copy has been behind it.
+	primarySeq, leastLag uint64
+	// lacksSpace is set if the last page did not fit on this disk.
+	lacksSpace bool
+	meeting    meeting
+	primarys   primaryHistory
 }
 
 // purpose is why the log is asked for.
@@ -104,7 +108,7 @@ const (
 // forget runs when the copy takes a newer record, or a session.
 func (t *relief) forget() {
 	t.state, t.asking, t.notBefore = behindLog, false, time.Time{}
-	t.returning, t.meeting, t.taken, t.unpaid = false, meeting{}, 0, 0
+	t.returning, t.lacksSpace, t.meeting, t.taken, t.unpaid = false, false, meeting{}, 0, 0
 	if !t.rec.MayRelieve(t.Self) {
 		t.pause = 0
 	} else if t.shut {
@@ -226,13 +230,15 @@ func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wi
 		return
 	}
 	t.now = now
-	t.asking, t.taken, t.unpaid = false, t.taken+int64(len(changes)), len(changes)
+	t.asking, t.taken = false, t.taken+int64(len(changes))
 	var applied int
 	meets := asked.Msg.Meeting != nil
 	isUnlogged := meets && asked.Msg.After != *asked.Msg.Meeting
 	if code == wire.OK && !isUnlogged {
 		applied, code = t.applyAll(changes)
+		t.lacksSpace = code == wire.NoSpace
 	}
+	t.unpaid = t.charge(len(changes), applied)
 	switch {
 	case asked.Msg.Closed && code != wire.Busy:
 		if code != wire.OK || applied == 0 {

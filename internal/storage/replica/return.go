@@ -13,7 +13,7 @@ import (
 // asked to catch up (catchup.go), however long it was away, and is told where the primary's tail begins. A copy that is further
 // behind puts the session off, and takes the log as for a relief (relief.go). The primary asks again until its tail is enough.
 // The copy is a prefix of the primary's history all the while. It is refilled only once it has shown that neither way helps it.
-// A silence, a failed read or a full disk shows no such thing, however long it lasts, since the log may serve afterwards. The primary
+// A silence or a failed read shows no such thing, however long it lasts, since the log may serve afterwards. The primary
 // relays for the copy, or else dismisses the deputy. The managers replace a copy that gains nothing, and leave it whole until then.
 //
 // Such a copy may have restarted. The primary holds its mark against its own, as each logged change does. So an old disk is a true
@@ -24,6 +24,8 @@ const (
 	returnLevel cluster.Level = 9
 	// longestReturnPause bounds the primary's pause while the copy gains nothing. Thousands may be waiting their turn at one deputy.
 	longestReturnPause = 16 * TickEvery
+	// leastFreed is how much a refill must free on a full copy, so that its own overwrites find space.
+	leastFreed = 8 * cluster.ChunkSize
 	// chaseSilence is how long writers wait for a copy that has stopped gaining.
 	chaseSilence = 2 * throttleSilence
 )
@@ -40,9 +42,41 @@ func (t *relief) putsOff(open *wire.Open) bool {
 	case !t.rec.MayRelieve(t.Self) || t.state == apartFromLog || t.mayBeHalfFilled():
 		return false
 	}
+	if t.primarySeq = open.Head.Seq; !t.returning {
+		t.leastLag = t.lag()
+	}
 	t.state, t.returning = behindLog, true
 	t.out.push(WantStep{})
 	return true
+}
+
+// describeReturn fills in the answer to an Open that has been put off.
+func (t *relief) describeReturn(reply *wire.Opened) {
+	reply.TakesLog, reply.Head, reply.Taken = true, t.local.head, t.taken
+	if t.lacksSpace {
+		reply.FullWith = t.storedBytes()
+	}
+}
+
+func (e *env) storedBytes() (sum int64) {
+	for _, bytes := range e.Store.LayerBytes(e.rec.ID) {
+		sum += bytes
+	}
+	return sum
+}
+
+// lag counts the changes by which the copy is behind its primary, as of that one's last Open.
+func (t *relief) lag() uint64 { return t.primarySeq - min(t.local.head.Seq, t.primarySeq) }
+
+// charge returns the part of a page that counts against an operator's copy rates. Those bound what the copy gains on its primary.
+// What only makes up for newer writes is free, as a learner's forwarded writes are, or writers could outrun any capped return.
+func (t *relief) charge(size, applied int) int {
+	if applied == 0 || !t.returning || !t.rec.HasDeputy() {
+		return size
+	}
+	gained := t.leastLag - min(t.lag(), t.leastLag)
+	t.leastLag -= gained
+	return size * int(min(gained, uint64(applied))) / applied
 }
 
 // takeToReturn runs at each step while there is no cause to relieve the primary.
@@ -80,8 +114,10 @@ func (p *primary) awaitsApproval() bool {
 func (p *primary) followReturn(id cluster.NodeID, tailFrom cluster.Head, code wire.Code, reply *wire.Opened) {
 	tailHasMoved := tailFrom.Seq <= reply.Head.Seq && reply.Head.Seq < p.local.tailStart().Head.Seq
 	isHalfFilled := !reply.Trusted && reply.Head == cluster.Head{} // one with a head has only left the session, and was asked again
+	// The log's trims may lie behind writes that the copy has no space for. It could not relieve either, and a refill frees some.
+	onlyRefillFits := reply.FullWith > 0 && p.storedBytes()+leastFreed <= reply.FullWith
 	switch {
-	case code == wire.OK && (isHalfFilled || reply.Trusted && !tailHasMoved || !p.rec.HasDeputy()):
+	case onlyRefillFits, code == wire.OK && (isHalfFilled || reply.Trusted && !tailHasMoved || !p.rec.HasDeputy()):
 		p.chase = chase{needsRefill: true}
 		p.wantTick()
 		return

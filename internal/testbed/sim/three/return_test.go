@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -161,5 +163,50 @@ func TestWritersDoNotWaitForAReturningCopyThatHasGone(t *testing.T) {
 		}
 		s.Must(s.Stop(s.B, true))
 		s.Within(150*time.Millisecond, "the next writes", func() { write(); write(); write() })
+	})
+}
+
+// Eight units share the cap, so each gains less often than writers would wait for it.
+func TestWritersDoNotOutrunACappedReturn(t *testing.T) {
+	const units = 8
+	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 3, Servers: 3, Gateways: 1}, admin.NewVolume{Size: units * sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
+		s.Set("copy-rate-server", "2MiB")
+		c, data := s.Connect("w1", "g1"), bytes.Repeat([]byte{'2'}, 256<<10)
+		var next int64
+		writeFor := func(span time.Duration, done func() bool) {
+			for began := time.Now(); time.Since(began) < span && !done(); next++ {
+				s.Must(c.Write(data, next%units*sim.MiB))
+				time.Sleep(25 * time.Millisecond)
+			}
+		}
+		s.Must(s.Stop("s1", false))
+		writeFor(2*time.Second, func() bool { return false })
+		s.Must(s.Start("s1"))
+		hasReturned := func() bool { return next%units == 0 && s.Status().Units.Degraded == 0 }
+		if writeFor(12*time.Second, hasReturned); s.Status().Units.Degraded > 0 {
+			s.Errorf("%d units are still on one copy", s.Status().Units.Degraded)
+		}
+		s.ExpectNoWriteOnOneDisk()
+	})
+}
+
+func TestAFullCopyReturnsOnceItsUnitIsTrimmed(t *testing.T) {
+	const size = 64 << 20
+	sim.Tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Fill(c, 16, '1')
+		s.Must(s.Stop(s.B, false))
+		s.Disk(s.B).SetCapacity(s.Disk(s.B).Used() + 8<<20)
+		s.Fill(c, 64, '2')
+		s.Must(s.Start(s.B))
+		time.Sleep(5 * time.Second)
+		if u := s.Record(); !u.HasDeputy() || u.Deputy.OnlyRepairs {
+			s.Fatalf("the copy has not kept to the log: %+v", u)
+		}
+		trimmed := make(chan error, 1)
+		s.Must(c.Start(&nbdclient.Request{Command: load.Trim, Offset: sim.MiB, Length: size - sim.MiB, Done: func(err error) { trimmed <- err }}))
+		s.Must(<-trimmed)
+		s.AwaitWithin(10*time.Second, "the copy's return", func() bool { return !s.Unit().Degraded })
+		s.Whole()
 	})
 }
