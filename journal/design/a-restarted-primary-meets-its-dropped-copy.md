@@ -34,7 +34,7 @@ The meeting is a request for a page, as to a deputy, which the copy answers from
 | guess | what showed it | the rule now |
 | --- | --- | --- |
 | Equal heads are enough. | A transcript, in which the deputy was dismissed. Its log had begun below both heads, and the restarted primary had no tail to bring it level. | The primary also fetches the changes between the log's end and its own head. |
-| The log begins within a few ms. | A story in which a primary was stopped cleanly 20 ms after it had dropped an idle unit's copy, and then waited for ever. Idle units take turns to open their logs, and a server that stops drops absent partners as its last act. | A primary with nothing at its gate or in its tail notes that on its own disk, by listing itself. That needs no new format. |
+| The log begins within a few ms. | A story in which a primary was stopped cleanly 20 ms after it had dropped an idle unit's copy, and then waited for ever. Idle units take turns to open their logs, and a server that stops drops absent partners as its last act. | A primary with nothing at its gate or in its tail notes that on its own disk, by listing itself. That needs no new format. A server that stops first lets its other logs begin. |
 | A return can wait while a withdrawal is at the gate. | Reading. A second hiccup puts one there, and a late deputy keeps it there. | The listing is written into the ops that wait, and into those that a restarted primary takes from the log. |
 
 ## Checked

@@ -67,6 +67,12 @@ func (t *relief) mustMeet() bool {
 	return mayDiffer && !copyIsGone && !deputyMustGo && !isOnOldDisk
 }
 
+// BeginsLog reports whether the copy leads beside a deputy whose log has yet to begin.
+func (r *Replica) BeginsLog() bool {
+	f := r.primary.deputy()
+	return f != nil && !f.deputy.unfit && (!r.primary.alone || r.primary.awaitsEntry())
+}
+
 // meetAfter returns the head after which the primary wants the copy's changes. A log that ends below its own needs those between.
 func (t *relief) meetAfter() cluster.Head {
 	switch m := &t.meeting; {

@@ -299,6 +299,7 @@ func (s *Server) sendInTurns(ctx context.Context, patient bool, held []heldClaim
 // PrepareToStop sends every held request that the log has yet to grant, so that a clean restart leaves no unit waiting for an
 // absent partner. The next Join enacts the others. Call it before the server's context ends.
 func (s *Server) PrepareToStop() {
+	defer s.awaitLogsBeginning()
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	for _, partner := range s.idle.partners() {

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/chores"
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/storage/replica"
 )
@@ -100,4 +102,24 @@ func (t *tails) sweep() {
 
 func (p *partner) Answers() bool {
 	return p.main.Answered() < sweepEvery && p.Silent() < replica.TickEvery
+}
+
+// awaitLogsBeginning lets a server that stops give its tails to the deputies that have just been named.
+// Its next process would otherwise wait for the dropped copies (replica/meeting.go).
+func (s *Server) awaitLogsBeginning() {
+	ctx, cancel := context.WithTimeout(s.ctx, s.settings().StallAfter)
+	defer cancel()
+	for units := s.tails.listed(); ; {
+		units = slices.DeleteFunc(units, func(u *unit) (hasBegun bool) {
+			u.do(func(r *replica.Replica) {
+				if hasBegun = !r.BeginsLog(); !hasBegun {
+					u.leaveLines()
+				}
+			})
+			return hasBegun
+		})
+		if len(units) == 0 || !wait.Sleep(ctx, replica.TickEvery/4) {
+			return
+		}
+	}
 }
