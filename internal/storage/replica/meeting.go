@@ -67,6 +67,15 @@ func (t *relief) mustMeet() bool {
 	return mayDiffer && !copyIsGone && !deputyMustGo && !isOnOldDisk
 }
 
+// givesMeetingUp goes on without a copy that has restarted since its drop, and is down again. That copy has no tail to give,
+// so the two count as copies that differ after a restart, and the deputy is dismissed.
+func (t *relief) givesMeetingUp() bool {
+	if dropped := t.Host.Node(t.rec.lastDropped()); dropped.Down && dropped.Joined > t.rec.Deputy.Named && !t.local.listsReturning() {
+		t.meeting.met, t.local.uselessLog = true, t.rec.Deputy.Named
+	}
+	return t.meeting.met
+}
+
 // BeginsLog reports whether the copy leads beside a deputy whose log has yet to begin.
 func (r *Replica) BeginsLog() bool {
 	f := r.primary.deputy()

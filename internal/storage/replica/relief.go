@@ -177,7 +177,7 @@ func (t *relief) takeToLead() bool {
 	switch {
 	case t.state == behindLog:
 		t.ask(toLead)
-	case t.mustMeet():
+	case t.mustMeet() && !t.givesMeetingUp():
 		t.ask(toMeet)
 	case t.stored():
 		t.trust.metDeputy, t.asking = true, false

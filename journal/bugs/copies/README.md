@@ -20,6 +20,7 @@
 - [A deputy with a full or read-only disk gave no relief](a-failing-deputy-gave-no-relief.md)
 - [A fenced gateway stopped all evening out](a-fenced-gateway-stopped-all-evening-out.md)
 - [A finished move ended a deputy's term](a-finished-move-ended-a-deputys-term.md)
+- [A full copy never reached the trims in its log](a-full-copy-never-reached-the-trims-in-its-log.md)
 - [A full server was named only after a timer](a-full-server-was-named-late.md)
 - [A gateway that was behind its client served the data that had been replaced](a-gateway-behind-its-client-served-old-data.md)
 - [A half-filled clone read zeros where a trim had been overwritten](a-half-filled-clone-showed-a-trim-for-a-later-write.md)

@@ -99,6 +99,7 @@
 - [Reads that waited for an absent copy held up sound reads](waiting-reads-filled-their-flow.md)
 - [Windows starved clients among machines that hiccup](windows-starved-clients-among-hiccups.md)
 - [A lost rack and a server's return make too much work](work-that-grows-with-a-fleet.md)
+- [Writers outran a capped return](writers-outran-a-capped-return.md)
 - [Writers waited long for a return through the log](writers-waited-long-for-a-return.md)
 - [Writes that had lost their session held up a gateway's other units](writes-with-no-session-held-a-gateways-connection.md)
 <!-- end -->
