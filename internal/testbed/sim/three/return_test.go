@@ -151,6 +151,7 @@ func TestWritersDoNotWaitForAReturningCopyThatHasGone(t *testing.T) {
 	tellOfASlowReturn(t, func(s *sim.Story, c *nbdclient.Client) {
 		returnSlowly(s, c, false)
 		s.Set("copy-rate-server", "16MiB")
+		s.Net.Throttle(s.B, 16<<20) // writers outrun a link, and not a cap
 		write := func() (took time.Duration) {
 			began := time.Now()
 			s.Must(c.Write(bytes.Repeat([]byte{'4'}, 128<<10), 0))
