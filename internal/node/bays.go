@@ -154,7 +154,7 @@ func (b *bays) follow(ctx context.Context, settings *config.Node) {
 // keepRunning returns once ctx has ended and the disk is closed.
 func (b *bays) keepRunning(ctx context.Context, one *bay) {
 	defer close(one.closed)
-	defer one.log.Info("stopped, and its disk can be unmounted")
+	defer b.logStopped(one)
 	defer one.atDisk.Wait()
 	defer close(one.left)
 	backOff := restartAfter
@@ -173,6 +173,18 @@ func (b *bays) keepRunning(ctx context.Context, one *bay) {
 		}
 		pause, backOff = backOff, min(2*backOff, longestBackOff)
 	}
+}
+
+// logStopped names the disk too. A hung one may wake long after another has taken its server's name, or even its directory.
+func (b *bays) logStopped(one *bay) {
+	b.mu.Lock()
+	successor := b.listed[one.settings.Bay()]
+	b.mu.Unlock()
+	if successor == nil || successor == one {
+		one.log.Info("stopped, and its disk can be unmounted", "dir", one.settings.Dir)
+		return
+	}
+	b.log.Info("a disk that was replaced has been let go; leave its successor mounted", "former dir", one.settings.Dir, "successor", successor.settings.Self.Name)
 }
 
 // try runs something that may never return.
