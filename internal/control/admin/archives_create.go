@@ -94,11 +94,15 @@ func (s *Service) checkNotLost(ctx context.Context, v cluster.Volume, p cluster.
 // measureUnits refuses unless every unit has answered.
 func (s *Service) measureUnits(ctx context.Context, v cluster.Volume, q wire.Usage) ([]int64, error) {
 	m := s.manager.MeasureUnits(ctx, v.ID, q)
+	return m.Units, checkAnswered(v, m)
+}
+
+func checkAnswered(v cluster.Volume, m manager.Measures) error {
 	if m.Silent > 0 {
-		return nil, errorf(Refused, "the servers of %s of volume %s did not answer, so nothing was done: see `causeway status`, and try again",
+		return errorf(Refused, "the servers of %s of volume %s did not answer, so nothing was done: see `causeway status`, and try again",
 			words.Count(m.Silent, "unit"), v.Name)
 	}
-	return m.Units, nil
+	return nil
 }
 
 func (s *Service) hasLevel(level cluster.Level) (has bool) {
@@ -106,24 +110,25 @@ func (s *Service) hasLevel(level cluster.Level) (has bool) {
 	return has
 }
 
+// sampledRows bounds the rows that a plan looks at. With no more than that, as in a volume of up to 384 GiB, it sees them all.
+const sampledRows = 1 << 16
+
 // loadsOf takes what each unit stores. A row with any data has up to a chunk in each shard of parity, so scattered data needs more of that.
-// A unit's own rows stand in for the volume's, which its stripes cut across.
 func (s *Service) loadsOf(ctx context.Context, v cluster.Volume, size int64, code cluster.Code, stored []int64) ([]plan.Load, error) {
-	layout, parity := v.Layout(), make([]int64, len(stored))
-	if s.hasLevel(9) {
-		rows, err := s.measureUnits(ctx, v, wire.Usage{RowChunks: code.Data()})
-		if err != nil {
-			return nil, err
-		}
-		for i := range min(len(stored), len(rows)) {
-			parity[i] = min(rows[i]*cluster.ChunkSize, stored[i], layout.Below(i, size)/int64(code.Data()))
+	loads := each(dataBySet(v.Layout(), size, code, stored), func(data int64) plan.Load { return plan.Load{Data: data} })
+	if !s.hasLevel(9) {
+		return loads, nil
+	}
+	rowSize := code.RowSize()
+	sample := wire.RowSample{Layout: v.Layout(), Size: rowSize, OneIn: (size-1)/rowSize/sampledRows + 1}
+	rows, asked := s.manager.SampleRows(ctx, v.ID, sample)
+	for row := range rows {
+		if at := row * rowSize; at >= 0 && at < size {
+			l := &loads[at/code.SetSize()]
+			l.Parity = min(l.Parity+sample.OneIn*cluster.ChunkSize, l.Data)
 		}
 	}
-	loads, parities := make([]plan.Load, code.Sets(size)), dataBySet(layout, size, code, parity)
-	for i, data := range dataBySet(layout, size, code, stored) {
-		loads[i] = plan.Load{Data: data, Parity: parities[i]}
-	}
-	return loads, nil
+	return loads, checkAnswered(v, asked)
 }
 
 // dataBySet spreads what each unit stores evenly over its part of the volume.

@@ -126,7 +126,23 @@ type Measures struct {
 }
 
 // MeasureUnits takes a question that names no units.
-func (m *Manager) MeasureUnits(ctx context.Context, id cluster.VolumeID, q wire.Usage) (all Measures) {
+func (m *Manager) MeasureUnits(ctx context.Context, id cluster.VolumeID, q wire.Usage) Measures {
+	return m.askForUsage(ctx, id, q, func(_ []cluster.UnitID, answer []int64) []int64 { return answer })
+}
+
+// SampleRows returns those rows of a sample in which a volume has data. Its Measures say only who was silent.
+func (m *Manager) SampleRows(ctx context.Context, id cluster.VolumeID, sample wire.RowSample) (map[int64]bool, Measures) {
+	rows := map[int64]bool{}
+	return rows, m.askForUsage(ctx, id, wire.Usage{Rows: &sample}, func(units []cluster.UnitID, answer []int64) []int64 {
+		for _, row := range answer {
+			rows[row] = true
+		}
+		return make([]int64, len(units))
+	})
+}
+
+// askForUsage has byUnit turn each server's answer into a number for each unit that it was asked about.
+func (m *Manager) askForUsage(ctx context.Context, id cluster.VolumeID, q wire.Usage, byUnit func([]cluster.UnitID, []int64) []int64) (all Measures) {
 	questions := map[string]wire.Usage{}
 	m.View(func(s *placement.State) {
 		all.Units = slices.Repeat([]int64{-1}, len(s.UnitsOf(id)))
@@ -142,6 +158,7 @@ func (m *Manager) MeasureUnits(ctx context.Context, id cluster.VolumeID, q wire.
 	})
 	for name, answer := range askEachWithin[wire.Usage, []int64](ctx, m, holdingsWait, wire.KindUsage, questions) {
 		units := questions[name].Units
+		answer = byUnit(units, answer)
 		for i := range min(len(answer), len(units)) {
 			all.Units[units[i].Index()] = max(all.Units[units[i].Index()], answer[i])
 			all.SilentCopies--

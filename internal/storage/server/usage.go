@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -9,13 +11,14 @@ import (
 )
 
 func (s *Server) answerUsage(_ context.Context, _ cluster.Identity, q wire.Usage) ([]int64, wire.Code) {
+	if q.Rows != nil {
+		return s.rowsWithData(q.Units, *q.Rows)
+	}
 	bytes := make([]int64, len(q.Units))
 	for i, id := range q.Units {
 		switch {
 		case q.Missing:
 			bytes[i] = s.store.Shortfall(id).Blocks * cluster.BlockSize
-		case q.RowChunks > 0:
-			bytes[i] = s.rowsWithData(id, int64(q.RowChunks))
 		case q.Snapshot != 0:
 			bytes[i] = s.snapshotBytes(id, q.Snapshot)
 		default:
@@ -25,17 +28,24 @@ func (s *Server) answerUsage(_ context.Context, _ cluster.Identity, q wire.Usage
 	return bytes, wire.OK
 }
 
-// rowsWithData cuts a unit into rows of so many chunks, and counts those that some layer stores a chunk of.
-func (s *Server) rowsWithData(id cluster.UnitID, rowChunks int64) int64 {
+// rowsWithData returns the sampled rows of a volume that some layer of these units stores a chunk of.
+func (s *Server) rowsWithData(units []cluster.UnitID, sample wire.RowSample) ([]int64, wire.Code) {
+	if !sample.Layout.Valid() || sample.Size <= 0 || sample.OneIn <= 0 {
+		return nil, wire.Invalid
+	}
 	rows := map[int64]bool{}
-	for region := range s.store.Regions(id) {
-		last := int64(-1)
-		for i, version := range s.store.Versions(id, region) {
-			_, offset := cluster.SplitOffset((region*store.RegionChunks + int64(i)) * cluster.ChunkSize)
-			if row := offset / cluster.ChunkSize / rowChunks; version != 0 && row != last {
-				rows[row], last = true, row
+	for _, id := range units {
+		for region := range s.store.Regions(id) {
+			for i, version := range s.store.Versions(id, region) {
+				if version == 0 {
+					continue
+				}
+				_, offset := cluster.SplitOffset((region*store.RegionChunks + int64(i)) * cluster.ChunkSize)
+				if row := sample.Layout.VolumeOffset(id.Index(), offset) / sample.Size; sample.Has(row) {
+					rows[row] = true
+				}
 			}
 		}
 	}
-	return int64(len(rows))
+	return slices.Sorted(maps.Keys(rows)), wire.OK
 }

@@ -232,6 +232,13 @@ func planAndArchive(s *sim.Story, chunks, stride int64) (needs, stored int64) {
 	return planned.Needs, f.listed().Stored
 }
 
+func TestAtLevel8ThePlanAllowsForScatteredData(t *testing.T) {
+	sim.TellOn(t, tight.AtLevel(8), admin.NewVolume{Size: 256 * mib, UnitSize: 128 * mib}, func(s *sim.Story) {
+		needs, stored := planAndArchive(s, 18, 13*mib)
+		known.Bug(s, known.Always, needs < stored*9/10, "the plan takes every row for full")
+	})
+}
+
 func TestThePlanAllowsForScatteredData(t *testing.T) {
 	for name, stride := range map[string]int64{"in one piece": mib, "scattered": 13 * mib} {
 		t.Run(name, func(t *testing.T) {
@@ -287,6 +294,8 @@ func TestThePlanAllowsForDataThatIsScatteredInStepWithItsStripe(t *testing.T) {
 	v := admin.NewVolume{Size: 128 * mib, UnitSize: 16 * mib, Striping: admin.Striping{Stripe: mib, StripeWidth: width}}
 	sim.TellOn(t, tight, v, func(s *sim.Story) {
 		needs, stored := planAndArchive(s, 16, width*mib)
-		known.Bug(s, known.Always, needs < stored*9/10, "the plan counts the unit's rows, which are full")
+		if needs < stored*9/10 || needs > stored*5/4 {
+			s.Errorf("it was to need %d bytes, and stores %d", needs, stored)
+		}
 	})
 }
