@@ -58,7 +58,8 @@ func (ls Layers) Index(s SnapshotID) int {
 	return slices.IndexFunc(ls, func(l Layer) bool { return l.Snapshot == s })
 }
 
-// Merging returns the snapshot whose layer is merging, or zero. Only an accepted copy whose resync had not ended can have several.
+// Merging returns the snapshot whose layer is merging, or zero. There are several only above a merge that bad blocks hold up,
+// or in an accepted copy whose resync had not ended.
 // The highest then goes first, since only that one is sure to gain no chunks.
 func (ls Layers) Merging() SnapshotID {
 	for _, l := range slices.Backward(ls) {

@@ -105,8 +105,10 @@ func (p *primary) end() {
 func (p *primary) serving() bool { return p.isPrimary() && p.trust.trusted && !p.stalled && p.inStep() }
 
 // reading reports whether reads may start. They need a follower's word, and not its disk.
+// A disk whose writes only wait for space still reads.
 func (p *primary) reading() bool {
-	return p.isPrimary() && p.trust.trusted && (!p.stalled || !p.Host.DiskStalled()) && p.inStep()
+	diskHangs := p.stalled && p.Host.DiskStalled() && !p.Store.Usage().Waits
+	return p.isPrimary() && p.trust.trusted && !diskHangs && p.inStep()
 }
 
 // inStep reports whether every current copy has on disk all that the term inherited, and gets what is ordered now.

@@ -15,6 +15,9 @@ import (
 // A record is synced before the header counts it, and the header lies in one sector, which a disk writes whole. So a power
 // cut leaves the last catalog or the next. And a bad checksum is always rot, never an unfinished write, so the whole file is
 // then given up. To stop at the last good record would bring back an older catalog, which may list data that has been deleted.
+//
+// Another program may fill the disk. So a new catalog overwrites a spare, which is then swapped in, and both files keep
+// room beyond their records. An edit that finds no more room is followed by a new catalog, which needs none until it has doubled.
 
 const (
 	catalogMagic = "causeway catalog"
@@ -22,6 +25,8 @@ const (
 	// written is in proportion to the edits. It is also written anew after rewriteAfter, which repairs any rot.
 	leastEdits   = 64 << 10
 	rewriteAfter = time.Hour
+	catalogSpare = catalogFile + ".tmp"
+	leastRoom    = 16 << 10
 )
 
 // catalogHeader follows catalogMagic, and describes the records that count. Each begins with its own length, in 4 bytes.
@@ -76,7 +81,39 @@ func (w *catalogWriter) rewriteDue() bool {
 func (w *catalogWriter) replace(fsys disk.FS, record []byte) error {
 	header, framed := catalogHeader{}.with(record)
 	*w = catalogWriter{header, header.Length, time.Now()}
-	return disk.WriteFile(fsys, catalogFile, append(header.encode(), framed...))
+	data := append(header.encode(), framed...)
+	data = append(data, make([]byte, -len(data)&(disk.Alignment-1))...) // whole pages are written without reading a bad sector
+	room := max(2*int64(len(data)), leastRoom)
+	if err := fsys.SyncDir(); err != nil { // or a power cut could undo the last swap, and make the spare the catalog
+		return err
+	}
+	err := withCatalogSpare(fsys, func(f disk.File) error {
+		_ = f.Allocate(0, room) // the write may fit without it
+		return writeSynced(f, data, 0)
+	})
+	if err != nil {
+		return err
+	}
+	if err := fsys.Exchange(catalogSpare, catalogFile); err != nil {
+		return err
+	}
+	if err := fsys.SyncDir(); err != nil {
+		return err
+	}
+	_ = withCatalogSpare(fsys, func(f disk.File) error { return f.Allocate(0, room) }) // the next catalog tries again
+	return nil
+}
+
+// withCatalogSpare removes a spare that has failed for any reason but space, since its blocks may be bad.
+func withCatalogSpare(fsys disk.FS, use func(disk.File) error) error {
+	f, err := disk.OpenOrCreate(fsys, catalogSpare)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(use(f), f.Close()); err != nil && !errors.Is(err, disk.ErrFull) {
+		return errors.Join(err, fsys.Remove(catalogSpare))
+	}
+	return err
 }
 
 var errOtherCatalog = errors.New("the catalog is not the one that this process last saved")

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -85,7 +86,8 @@ func (c *cataloguer) whole() *savedCatalog {
 func (c *cataloguer) file() []byte {
 	data, err := disk.ReadFile(c.directory, catalogFile)
 	c.must(err)
-	return data
+	header := len(catalogHeader{}.encode())
+	return data[:header+int(binary.LittleEndian.Uint64(data[len(catalogMagic):]))] // the rest is room
 }
 
 // The power is cut at every step of every save. Some saves write the file anew, and some fail.

@@ -66,7 +66,11 @@ func (s *Server) answerPrune(ctx context.Context, _ cluster.Identity, q wire.Pru
 			continue
 		}
 		u.do(func(r *replica.Replica) {
-			if r.Record().Epoch < epoch || r.Prune(q.Delete, c) != wire.OK {
+			prune := r.Prune
+			if !u.merge.running && u.merge.waits == wire.Corrupt {
+				prune = r.PrunePastStuck
+			}
+			if r.Record().Epoch < epoch || prune(q.Delete, c) != wire.OK {
 				return
 			}
 			tables[c], accepted[c] = r.Layers(), r.Record().Accepted

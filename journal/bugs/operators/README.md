@@ -23,6 +23,7 @@
 - [A pause passed for a reboot](a-pause-passed-for-a-reboot.md)
 - [A plain power cut was called a loss](a-plain-power-cut-was-called-a-loss.md)
 - [A renewed node counted by its old certificate](a-renewed-node-counted-by-its-old-certificate.md)
+- [A replaced disk said that its successor could be unmounted](a-replaced-disk-spoke-for-its-successor.md)
 - [Before `upgrade finish`, a restart still ended the wait of `maintenance on`](a-restart-ended-maintenances-wait-at-level-6.md)
 - [A gateway's restart ended the wait of `maintenance on`](a-restart-ended-maintenances-wait.md)
 - [A rolling restart stopped idle units](a-rolling-restart-stopped-idle-units.md)

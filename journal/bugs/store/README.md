@@ -52,6 +52,7 @@
 - [With no free inode, overwrites hung the store](no-inodes.md)
 - [The disk in memory reported a failed write-back to only one descriptor](one-report-of-a-failed-write-back.md)
 - [A busy disk was probed as if it had stopped](probe-of-a-busy-disk.md)
+- [Reads failed while an only copy's writes waited for space](reads-failed-while-writes-waited-for-space.md)
 - [Reads of a slow bad sector kept the disk busy for two minutes](reads-of-a-slow-bad-sector-kept-the-disk-busy.md)
 - [A full server's replies had new bits before their level](replies-had-new-bits-before-their-level.md)
 - [One bad bit in `boots` made a restore erase the disk](rotten-boots-erased-a-disk.md)
@@ -62,7 +63,7 @@
 - [Small writes onto lost blocks were cut off the data files](small-writes-onto-lost-blocks-were-truncated-away.md)
 - [Sparse writes stopped the stores on a disk with room](sparse-writes-without-a-journal.md)
 - [Whole-chunk overwrites could deadlock a nearly full store](staged-overwrites-deadlock.md)
-- [The catalog is not rewritten on a disk that is kept full](the-catalog-is-not-rewritten-on-a-full-disk.md)
+- [The catalog was not rewritten on a disk that was kept full](the-catalog-is-not-rewritten-on-a-full-disk.md)
 - [`server --check` could take a starting server's lock](the-check-took-a-starting-servers-lock.md)
 - [The first start after the upgrade did not join on a full XFS](the-first-start-of-an-upgrade-needed-new-files.md)
 - [Trimming or flattening a clone hung full servers for good](trimming-a-clone-hung-full-servers.md)

@@ -21,3 +21,14 @@ Moving the block itself would need a chunk with two slots from different layers.
 But wrong bytes can pass too, as after a bad cable is replaced, and the merge had freed the slot by then. `TestAMergeGivesUpNoShownBlockThatIsMisreadForAWhile` fails with that change, and stays as a guard.
 
 A chunk with two slots would lose nothing, and the store has those for large overwrites. It was not built: it needs a new record, and a copy on which either chunk is split already could not carry it out.
+
+## Newer deletions pass it
+
+The wait itself costs one chunk and one layer. The harm was that every later deletion waited too, so a schedule's layers grew until the unit had 128, and took no more snapshots.
+
+A design review (by a model) proposed that every copier carry "unreadable": record the block, finish, and keep the source until the block is repaired. For a merge the source is the layer, so that is what the wait already does, and to finish without it is the attempt above.
+
+**Fix.** From level 9, a unit whose last merge met bad blocks begins the next newer deletion. The highest merging layer already went first, for accepted copies, so the stuck one is tried again once those above it have gone.
+Older deletions still wait. They are at most the snapshots that existed, so nothing grows without bound.
+
+**Test.** `TestADeletionThatRottenBlocksHoldUpStopsNoLaterOne`.

@@ -30,7 +30,7 @@ func TestAnOnlyCopyThatLosesMostPacketsAnswersInTime(t *testing.T) {
 	})
 }
 
-// Writes that the store has accepted wait for space, and the unit's later requests wait behind them.
+// Writes that the store has accepted wait for space, and the unit's later changes wait behind them.
 func TestAnOnlyCopyServesThoughAnotherProgramKeepsItsDiskFull(t *testing.T) {
 	known.Mostly(t, func(t *testing.T, report known.Report) {
 		sim.TellOn(t, sim.Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 1}, sim.OneUnit, func(s *sim.Story) {
@@ -45,7 +45,7 @@ func TestAnOnlyCopyServesThoughAnotherProgramKeepsItsDiskFull(t *testing.T) {
 			s.Disk(s.A).SetCapacity(1)
 			time.Sleep(10 * time.Second)
 			report(s.GaveEIO(c.Zero(512<<10, 4096)), "a trim gave EIO")
-			report(s.GaveEIO(c.Read(make([]byte, 4096), 0)), "a read gave EIO")
+			s.Must(c.Read(make([]byte, 4096), 0))
 			s.Disk(s.A).SetCapacity(1 << 40)
 			time.Sleep(30 * time.Second)
 			s.Expect(c, '1')

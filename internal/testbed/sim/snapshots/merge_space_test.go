@@ -192,6 +192,27 @@ func TestAMergeGivesUpNoBlockThatASnapshotShows(t *testing.T) {
 	})
 }
 
+func TestADeletionThatRottenBlocksHoldUpStopsNoLaterOne(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		rotOnBothSides(o, e)
+		s.Must(o.beginDelete("s1"))
+		for _, b := range []byte("de") {
+			later := o.snapshot()
+			e.edit(change{block, 2 * block, b})
+			e.edit(change{3 * sim.MiB, block, b})
+			s.Must(o.beginDelete(later))
+			s.Await("a later deletion", func() bool { return len(o.list()) == 2 })
+		}
+		s.ExpectAt(o.open("s2"), map[int64]byte{0: sim.Failing, block: sim.Failing})
+
+		s.Restart(s.A, s.B)
+		o.delete("s2")
+		e.check(true)
+		s.Whole()
+	})
+}
+
 func TestRottenBlocksThatAKeptSnapshotShowsStopNoDeletion(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
 		o, e := &operator{Story: s}, newEditor(s)
