@@ -86,9 +86,10 @@ const (
 	ShardRebalance ShardCause = "rebalance" // its server is much fuller than another
 )
 
-// Automatic reports whether the cause rests on the leader's judgement alone, so that the cooldown applies.
-func (c ShardCause) Automatic() bool {
-	return c == ShardRebuild || c == ShardEvacuate || c == ShardSpread || c == ShardRebalance
+// Cools reports whether the cause rests on the leader's judgement alone, so that the cooldown applies.
+// Too many shards in one rack are a fact, and their move cannot flap, so from level 9 that move does not wait.
+func (c ShardCause) Cools(level Level) bool {
+	return c == ShardRebuild || c == ShardEvacuate || c == ShardRebalance || c == ShardSpread && level < 9
 }
 
 // Loss reports whether the shard cannot be read where it is. Only such moves run beside another of their set.

@@ -35,6 +35,7 @@ type Fleet struct {
 	Settings cluster.Settings
 	// Salvages is set from cluster.SalvageLevel.
 	Salvages bool
+	Level    cluster.Level
 	// Clock is the log's.
 	Clock time.Duration
 	// Cooled is the last epoch whose moves have served their cooldown.

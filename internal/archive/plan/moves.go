@@ -170,7 +170,7 @@ func (f *Fleet) rebuildElsewhere(in Input, set *cluster.ShardSet, shard int, h H
 		return nil, "", TooFewShards
 	case f.MovesPaused:
 		return nil, "", Paused
-	case cause.Automatic() && set.Moved > f.Cooled:
+	case cause.Cools(f.Level) && set.Moved > f.Cooled:
 		return nil, "", Cooldown
 	}
 	if target := f.target(set, shard, nil); target != nil {

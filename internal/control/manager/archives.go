@@ -115,7 +115,7 @@ func fleetOf(e Evidence, failing func(n *placement.Node, fails bool) time.Durati
 	if failing != nil {
 		stamp, braked = e.Planner.Stamp(e.Now), e.Planner.Braked()
 	}
-	f := &plan.Fleet{Settings: s.Settings(), Clock: s.Clock(stamp), Cooled: s.Cooled(stamp),
+	f := &plan.Fleet{Settings: s.Settings(), Clock: s.Clock(stamp), Cooled: s.Cooled(stamp), Level: s.Level(),
 		MovesPaused: switches.MovesPaused, Rebalancing: switches.Rebalancing, Salvages: s.Level() >= cluster.SalvageLevel}
 	moving := map[cluster.NodeID]int{}
 	for _, u := range s.Moves() {

@@ -202,7 +202,7 @@ func (t *txn) changeMoves(set *cluster.ShardSet, c *plan.Change) (done []fact.Fa
 	}
 	cooling := was.Moved > t.Cooled(t.cmd.Stamp)
 	for _, m := range c.Start {
-		if t.mayStart(set, m) && (!cooling || !m.Cause.Automatic()) {
+		if t.mayStart(set, m) && (!cooling || !m.Cause.Cools(t.Level())) {
 			note(fact.ShardMoveStarted, m)
 			set.Moves = append(set.Moves, m)
 		}

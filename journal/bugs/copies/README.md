@@ -98,6 +98,7 @@
 - [Flattening and rollback could lose data](flattening-and-rollback.md)
 - [A flattening freed the parent that had a block's last copy](flattening-freed-a-blocks-last-copy.md)
 - [A manager forgot at a restart the writes that only it had heard of](floors-lost-at-a-managers-restart.md)
+- [Four shards in one rack waited for the cooldown](four-shards-in-a-rack-waited-for-the-cooldown.md)
 - [A copy that had just fallen behind inherited another's stall](fresh-copy-inherited-a-stall.md)
 - [With no leader, a full secondary stopped every unit of the pair](full-secondary-blocked-the-connection.md)
 - [With no leader, a full secondary stopped reads](full-secondary-stopped-reads.md)

@@ -228,6 +228,29 @@ func TestWithNoOtherMachineALostShardWaitsForItsDisk(t *testing.T) {
 	})
 }
 
+// A lost disk does not count in its rack, so another shard takes its place there. Then it is replaced.
+func TestFourShardsInOneRackWaitForNoCooldown(t *testing.T) {
+	tellArchived(t, tight, func(f *film) {
+		holders := f.holders()
+		replaced := holders[len(holders)-1]
+		rack := f.SameRack(replaced)
+		other := slices.DeleteFunc(holders, func(name string) bool { return slices.Contains(rack, name) })[0]
+		f.kill(replaced, other)
+		f.declareLost(replaced)
+		f.declareLost(other)
+		f.AddServer("s10", f.Address(replaced).Rack)
+		f.Await("the other's shard to move", func() bool { return !slices.Contains(f.holders(), other) })
+		f.Must(f.Wipe(replaced))
+		f.start(replaced)
+		f.awaitSpare(3)
+
+		f.AddServer("s11", f.Address(other).Rack)
+		f.AwaitWithin(time.Minute, "the fourth shard to leave", func() bool { return slices.Contains(f.holders(), "s11") })
+		f.awaitSpare(3)
+		f.expectSound()
+	})
+}
+
 func TestMoreThanThreeLostShardsAreBuiltFromTheSnapshot(t *testing.T) {
 	tell(t, wide, admin.NewVolume{Size: reel.Size, UnitSize: 32 * mib}, func(f *film) {
 		f.archive()
