@@ -34,10 +34,10 @@ func (p *primary) tellStuck(diskWaited time.Duration) {
 const stuckTimes = cluster.StallsAtMost + 2
 
 // stuckAfter is how long a primary's disk may keep it waiting. Where disks are so slow that the patience
-// has reached its bound, it leaves time for the syncs of the takeover.
+// has reached its bound, it leaves time for the takeover's two syncs, and for one that was under way as the disk stopped.
 func (e *env) stuckAfter() time.Duration {
 	stallAfter := e.Host.Settings().StallAfter
-	return max(e.Host.Patience(true)-stallAfter, stuckTimes*stallAfter)
+	return max(e.Host.Patience(true)-2*stallAfter, stuckTimes*stallAfter)
 }
 
 // PrimaryIsStuck takes that word from the named server. This copy's disk may have been nearly as slow, so it judges by its own patience.

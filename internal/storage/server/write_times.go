@@ -16,6 +16,9 @@ type writeTimes struct {
 
 	mu    sync.Mutex
 	began time.Time
+	// A primary's disk is idle while its secondary syncs, so the time of a slow write must outlast that wait. It counts until slowUntil.
+	slow      time.Duration
+	slowUntil time.Time
 }
 
 func (t *writeTimes) init() { t.ended.lasts = timing.Recent }
@@ -39,8 +42,14 @@ func (t *writeTimes) end(finished uint64) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.timed.Swap(0) != 0 {
-		t.ended.note(time.Since(t.began))
+	if t.timed.Swap(0) == 0 {
+		return
+	}
+	now := time.Now()
+	took := now.Sub(t.began)
+	t.ended.note(took)
+	if until := now.Add(raceTimes * took); until.After(t.slowUntil) {
+		t.slow, t.slowUntil = took, until
 	}
 }
 
@@ -48,8 +57,12 @@ func (t *writeTimes) end(finished uint64) {
 func (t *writeTimes) longest() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.timed.Load() == 0 {
-		return t.ended.worst()
+	longest := t.ended.worst()
+	if time.Now().Before(t.slowUntil) {
+		longest = max(longest, t.slow)
 	}
-	return max(t.ended.worst(), time.Since(t.began))
+	if t.timed.Load() == 0 {
+		return longest
+	}
+	return max(longest, time.Since(t.began))
 }

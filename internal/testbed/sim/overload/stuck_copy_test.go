@@ -71,6 +71,24 @@ func TestAHungPrimaryAmongSlowDisksIsDroppedWithinHalfTheDeadline(t *testing.T) 
 	})
 }
 
+// The first slow write may cost a copy, since nothing is known yet of the other disk.
+func TestDisksThatAreKnownToBeSlowAlikeDoNotDropEachOther(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.SlowDisks(800 * time.Millisecond)
+		for range 10 {
+			s.Write(c, '1')
+		}
+		before := s.Unit().Epoch
+		for range 30 {
+			s.Write(c, '2')
+		}
+		if u := s.Unit(); u.Epoch != before || u.Degraded {
+			s.Errorf("the unit was in epoch %d, and is now %+v", before, u)
+		}
+	})
+}
+
 // withOneStuckWrite runs a script in which the next large write sticks on one copy, whose disk goes on with another unit's work.
 func withOneStuckWrite(t *testing.T, role string, sticks time.Duration, script func(s *sim.Story, c *nbdclient.Client)) {
 	t.Helper()
