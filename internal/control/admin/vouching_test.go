@@ -167,21 +167,30 @@ func TestAManagersWordAgainstOthersStandsWhileItIsSilent(t *testing.T) {
 	var honestDown, revokedDown atomic.Bool
 	creds, file := folderOf(t, standIn{"m1", accusing(&revokedDown)}, standIn{"m2", accusing(&revokedDown)}, standIn{"m3", accusing(&honestDown, "m1", "m2")})
 	revokedDown.Store(true)
-	command := func() error {
+	command := func(timeout time.Duration) error {
 		c := Dial(creds, file)
-		c.Timeout = 3 * othersWait
+		c.Timeout = timeout
 		_, err := c.Revoke(t.Context(), Revocation{Names: []string{"edit-7"}})
 		return err
 	}
-	_ = command() // m3 lacks the others' word
+	// On a starved machine a command can time out before it has learnt anything.
+	repeatUntil := func(what string, done func(error) bool) {
+		for began := time.Now(); ; {
+			err := command(3 * othersWait)
+			if err == nil || time.Since(began) > time.Minute {
+				t.Fatalf("before %s, a command gives %v", what, err)
+			} else if done(err) {
+				return
+			}
+		}
+	}
+	repeatUntil("m3 was heard", func(error) bool { return file.Heard(creds).Recall(0, "m3").Extent() > 0 })
 	revokedDown.Store(false)
 	honestDown.Store(true)
-	if err := command(); err == nil || !strings.Contains(err.Error(), "m3 says that") {
-		t.Errorf("a later command gives %v", err)
-	}
+	repeatUntil("m3 was quoted", func(err error) bool { return strings.Contains(err.Error(), "its word is in") })
 
 	file.Managers = file.Managers[:2] // which is also the way to be rid of a false accuser
-	if err := command(); err != nil {
+	if err := command(time.Minute); err != nil {
 		t.Error(err)
 	}
 }
