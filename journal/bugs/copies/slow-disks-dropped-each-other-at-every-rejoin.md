@@ -7,7 +7,7 @@
 **Causes.** A race's loser must be far slower than the judge's own disk, whose writes were remembered for 200 ms. But a primary's disk is idle [while its secondary syncs](../../design/never-fork.md), so it had forgotten how slow it was.
 Apart from that, a hung primary was given 6.5 s. A sync that was under way as it hung, and the takeover's two, could add 2.4 s.
 
-**Fix.** A write's time is remembered for four times its length, if that is longer. A hung primary among slow disks gets 5.5 s.
+**Fix.** A write's time is remembered for four times its length, if that is longer. From level 9, a primary among slow disks gets 5.5 s if its disk has finished nothing at all.
 
 | change | schedules that fail | longest write |
 | --- | --- | --- |
@@ -17,6 +17,8 @@ Apart from that, a hung primary was given 6.5 s. A sync that was under way as it
 | **The longer memory, and 5.5 s** | 0 of 200 | under 8.5 s |
 
 **Wrong guess.** We first blamed the primary's word alone. A trace showed that in the failing runs the hung server was no longer the primary.
+
+**What failed.** With 5.5 s for a single overtaken write too, `TestLargeWritesThatAreLateOnEveryDiskCostNoCopy` lost copies. So the word now says which it is.
 
 **Cost.** For four times the length of a slow write, its server is slower to find a partner late. A primary whose sync takes 5.5 to 6.5 s beside a far quicker partner is now dropped.
 
