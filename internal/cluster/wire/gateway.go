@@ -25,8 +25,6 @@ type FailoverHint struct {
 type Stuck struct {
 	Session Session
 	For     time.Duration
-	// Stopped, from level 9, means that the disk has finished nothing else meanwhile.
-	Stopped bool `cbor:",omitempty"`
 }
 
 // HintHold is the longest that a server keeps a FailoverHint waiting.

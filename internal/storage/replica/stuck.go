@@ -25,32 +25,24 @@ func (p *primary) tellStuck(diskWaited time.Duration) {
 	p.toldStuck = p.now
 	for _, f := range p.followers {
 		if f.isSecondary() && f.state == streaming && f.unacked.Len() == 0 {
-			p.out.push(Stuck{f.id, wire.Stuck{Session: f.session, For: waited, Stopped: diskWaited == waited && p.Host.Level() >= stoppedLevel}})
+			p.out.push(Stuck{f.id, wire.Stuck{Session: f.session, For: waited}})
 		}
 	}
 }
-
-// stoppedLevel is the first at which the word says whether the whole disk has stopped.
-const stoppedLevel cluster.Level = 9
 
 // stuckTimes StallAfter is the least that a primary waits. That is longer than for a secondary, so two late copies do not race.
 const stuckTimes = cluster.StallsAtMost + 2
 
 // stuckAfter is how long a primary's disk may keep it waiting. Where disks are so slow that the patience
-// has reached its bound, it leaves time for the syncs of the takeover. The wait of a disk that has stopped began
-// only with the end of its last sync, so that one is allowed for too.
-func (e *env) stuckAfter(stopped bool) time.Duration {
+// has reached its bound, it leaves time for the syncs of the takeover.
+func (e *env) stuckAfter() time.Duration {
 	stallAfter := e.Host.Settings().StallAfter
-	left := stallAfter
-	if stopped {
-		left *= 2
-	}
-	return max(e.Host.Patience(true)-left, stuckTimes*stallAfter)
+	return max(e.Host.Patience(true)-stallAfter, stuckTimes*stallAfter)
 }
 
 // PrimaryIsStuck takes that word from the named server. This copy's disk may have been nearly as slow, so it judges by its own patience.
 func (r *Replica) PrimaryIsStuck(now time.Time, from string, word wire.Stuck) {
-	if r.Follows(from, word.Session) && word.For >= r.env.stuckAfter(word.Stopped) {
+	if r.Follows(from, word.Session) && word.For >= r.env.stuckAfter() {
 		r.failover.stuckUntil = now.Add(HintLasts)
 		r.Step(now)
 	}
