@@ -152,6 +152,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Reads beside stalled writes](reads-beside-stalled-writes.md)
 - [How fast a unit gets its second copy back](rebuild-pace.md)
 - [The managers keep each unit's highest receipt](receipts-at-the-managers.md)
+- [Receipts on the managers' disks](receipts-on-disk.md)
 - [Following the recipes, and aiming at lent pages, lists of disks and full archives](recipes-bays-and-full-archives.md)
 - [Releasing a volume, and changing its access](releasing-a-volume.md)
 - [Relief at size](relief-at-size.md)

@@ -54,7 +54,7 @@ That price [is now paid](managers-as-witnesses.md), which closes both cases abov
 2. At T the server is copied, and most managers fall silent. That gateway writes B, which must be acknowledged without them. The partner and the gateway die. The server is put back, and the managers return.
 
 Only the dead have heard from the server since T, so all who are left have the same state in both, and in the first they must serve A. The same holds if the managers did hear, and then restarted:
-counts are only in their memory, and so is a floor until the log has it. Syncing those before each acknowledgement would close that variant, and not the one above. It was not built.
+counts are only in their memory, and so is a floor until the log has it. Syncing those before each acknowledgement would close that variant, and not the one above. They are now [written, and synced a moment later](receipts-on-disk.md).
 
 If the partner is declared lost and not dead, it is the same pair of histories with an operator's consent (`TestOldDiskGoesOnWhileItsPartnerIsAway`). To refuse would stop a dead disk's units for good.
 

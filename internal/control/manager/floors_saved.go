@@ -72,6 +72,15 @@ func (k *floorFile) load(directory disk.FS) error {
 	return nil
 }
 
+// addFound takes the floors of the files of receipts, which keep them until the next save.
+func (k *floorFile) addFound(found savedFloors) {
+	saved := cmp.Or(k.saved.Load(), &savedFloors{Version: floorsVersion, Cluster: found.Cluster})
+	if !found.empty() && (found.Cluster == 0 || found.Cluster == saved.Cluster) {
+		saved.Early = append(saved.Early, found.Early...)
+		k.saved.Store(saved)
+	}
+}
+
 // unlogged returns the saved floors that a state lacks, or may lack because it has yet to catch up.
 func (k *floorFile) unlogged(s *placement.State) (lacked savedFloors) {
 	saved := k.saved.Load()
@@ -100,16 +109,21 @@ func (m *Manager) knownFloors() (known savedFloors) {
 	return known
 }
 
-// keepFloors runs until the manager stops. It writes nothing while the log works.
+// keepFloors runs until the manager stops.
 func (m *Manager) keepFloors() {
 	ctx, cancel := context.WithCancel(context.Background())
-	m.tasks.Go(func() { <-m.log.Done(); cancel() })
+	var helpers sync.WaitGroup
+	helpers.Go(func() { <-m.log.Done(); cancel() })
+	helpers.Go(func() { m.writeReceipts(ctx) })
+	helpers.Go(func() { m.receiptFiles.keepSynced(ctx, m.cfg.FS) })
+	defer m.receiptFiles.close()
+	defer helpers.Wait()
 	for failing, took := false, time.Duration(0); wait.Sleep(ctx, floorsEvery+floorsRest*took); {
 		began := time.Now()
-		err := m.saveFloors()
+		err := errors.Join(m.saveFloors(), m.receiptFiles.takeTurn(func() error { return m.writeFloors(m.knownFloors()) }))
 		took = min(time.Since(began), time.Second)
 		if err != nil && !failing {
-			m.cfg.Log.Warn("cannot save the file "+floorsFile+", which exposes servers' disks that were reverted; trying again", "error", err)
+			m.cfg.Log.Warn("cannot save the floors and receipts that expose servers' disks that were reverted; trying again", "error", err)
 		}
 		failing = err != nil
 	}
@@ -120,14 +134,10 @@ func (m *Manager) saveFloors() error {
 	if m.Healthy() != nil {
 		known := m.knownFloors()
 		unchanged := saved != nil && slices.Equal(known.Floors, saved.Floors) && slices.Equal(known.Early, saved.Early)
-		if known.empty() || unchanged {
+		if unchanged {
 			return nil
 		}
-		if err := disk.WriteFile(m.cfg.FS, floorsFile, wire.MarshalFile(known)); err != nil {
-			return err
-		}
-		m.floorFile.saved.Store(&known)
-		return nil
+		return m.writeFloors(known)
 	}
 	var lacked savedFloors
 	m.View(func(s *placement.State) { lacked = m.floorFile.unlogged(s) })
@@ -138,6 +148,17 @@ func (m *Manager) saveFloors() error {
 		return err
 	}
 	m.floorFile.saved.Store(nil)
+	return nil
+}
+
+func (m *Manager) writeFloors(known savedFloors) error {
+	if known.empty() {
+		return nil
+	}
+	if err := disk.WriteFile(m.cfg.FS, floorsFile, wire.MarshalFile(known)); err != nil {
+		return err
+	}
+	m.floorFile.saved.Store(&known)
 	return nil
 }
 

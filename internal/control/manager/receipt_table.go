@@ -18,7 +18,7 @@ const (
 	leastSwept = 64
 )
 
-// receiptTable has each unit's keptReceipt, in memory only. Their heads go into the log as floors.
+// receiptTable has each unit's keptReceipt. Their heads go into a file, and then into the log as floors.
 //
 // Nearly every receipt is simply the next one from a sender that is believed. That is taken without a look at the state,
 // whose lock is held for milliseconds at a time, and whose records are in no cache. The state's lock comes before a shard's.
@@ -34,6 +34,14 @@ type receiptShard struct {
 	unjudged map[cluster.UnitID]*unjudgedWord
 	// left is how many units there were after the last sweep.
 	left int
+	// save, unless nil, takes each head that rises, before any other round can see it.
+	save func(earlyFloor)
+}
+
+func (t *receiptTable) saveWith(save func(earlyFloor)) {
+	for i := range t {
+		t[i].save = save
+	}
 }
 
 type unjudgedWord struct {
@@ -149,7 +157,10 @@ func (shard *receiptShard) store(id cluster.UnitID, k keptReceipt) {
 	if k.unlogged && !k.listed {
 		k.listed, shard.raised = true, append(shard.raised, id)
 	}
-	if shard.of == nil {
+	if k.unsaved && shard.save != nil {
+		shard.save(earlyFloor{believed, floorOf(id, k.highest.Head)})
+	}
+	if k.unsaved = false; shard.of == nil {
 		shard.of = map[cluster.UnitID]keptReceipt{}
 	}
 	shard.of[id] = k

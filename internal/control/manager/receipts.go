@@ -36,6 +36,8 @@ type keptReceipt struct {
 	toldBy  teller
 	// unlogged is set until its head is taken as a floor, and listed while it is in its shard's list for that.
 	unlogged, listed bool
+	// unsaved is set from a rise until the table has stored that.
+	unsaved bool
 	// The unit has gone on in limitEpoch with what its primary inherited.
 	limitEpoch cluster.Epoch
 	inherited  cluster.Head
@@ -51,7 +53,7 @@ func (k *keptReceipt) take(from teller, r *wire.UnitReceipt) wire.KeptReceipt {
 	answer.Refused = answer.PastLimit || overtaken || from.isGateway && !sameWrite && !follows
 	isHigher := order > 0 || order == 0 && r.Receipt.Since > k.highest.Since
 	if isHigher && !answer.Refused {
-		k.highest, k.toldBy, k.unlogged = r.Receipt, from, true
+		k.highest, k.toldBy, k.unlogged, k.unsaved = r.Receipt, from, true, true
 	}
 	return answer
 }

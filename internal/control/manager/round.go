@@ -11,7 +11,7 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// This is the manager's side of a round. receipts.go has the rules. Requests wait for the answer, so it touches no disk.
+// This is the manager's side of a round. receipts.go has the rules. Requests wait for the answer, so it waits for no sync.
 
 // roundSpace is reused, since a busy fleet makes many rounds.
 type roundSpace struct {
@@ -27,17 +27,20 @@ var (
 
 func (m *Manager) answerRound(r *link.Request) {
 	space := roundSpaces.Get().(*roundSpace)
-	defer roundSpaces.Put(space)
 	code := space.question.Parse(r.Header)
 	if code == wire.OK {
 		code = m.exchange(r.From, &space.question, &space.answer)
 	}
 	if code != wire.OK {
+		roundSpaces.Put(space)
 		r.Reply(code, nil, buf.Buf{})
 		return
 	}
 	space.header = space.answer.Append(space.header[:0])
-	r.Reply(wire.OK, space.header, buf.Buf{})
+	m.unsaved.afterSaving(func() {
+		r.Reply(wire.OK, space.header, buf.Buf{})
+		roundSpaces.Put(space)
+	})
 }
 
 func (m *Manager) exchange(from cluster.Identity, q *wire.Round, a *wire.RoundReply) wire.Code {
@@ -86,6 +89,7 @@ func (m *Manager) judgeReceipt(from cluster.Identity, by teller, r *wire.UnitRec
 		kept = m.receipts.takeJudged(s, by, node, r)
 		if isEarly := r.Receipt.Head.Epoch > s.Epoch(); isEarly && !kept.Refused { // the leader may judge it before this manager can
 			m.floors.take(s, node, floorOf(r.Unit, r.Receipt.Head))
+			m.unsaved.add(earlyFloor{node, floorOf(r.Unit, r.Receipt.Head)})
 		}
 		return wire.OK
 	})

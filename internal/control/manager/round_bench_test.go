@@ -103,6 +103,7 @@ func (load *roundLoad) startManager(b *testing.B) *Manager {
 	l := loadLink(b, ca, load.Manager.Identity, noNetwork{})
 	l.Serve(port)
 	m := newManager(Config{Link: l})
+	go m.writeReceipts(b.Context())
 	m.log, err = consensus.Start(consensus.Config{Link: l, Self: load.Manager, Managers: managers, FS: disk.NewMem(1),
 		Log: slog.New(slog.DiscardHandler), Machine: machine{m}, Lead: m.lead})
 	check(b, err)

@@ -162,6 +162,7 @@
 - [A removed server's right disk stopped nothing](removed-servers-right-disk.md)
 - [A returning server deleted a block that `status` listed as missing](replaced-copy-had-a-missing-block.md)
 - [A returning server deleted the last good copy of a block that nobody had missed](replaced-copy-had-the-last-good-block.md)
+- [Restarted managers forgot the last writes](restarted-managers-forgot-the-last-writes.md)
 - [A resync behind a crawling link sometimes began again at its seal](resync-began-again-at-its-seal.md)
 - [A resync destroyed readable blocks that it could not prove to be up to date](resync-destroyed-what-it-could-not-prove.md)
 - [A resync filled the disk before it sent the trims](resync-filled-the-disk.md)
