@@ -119,7 +119,6 @@ func (f *receiptFiles) append(frame []byte, own cluster.Nonce) {
 	little.PutUint32(frame, crc32.Checksum(frame[4:], castagnoli))
 	if _, f.failure = f.inUse.WriteAt(frame, f.inUse.size); f.failure == nil {
 		f.inUse.size += int64(len(frame))
-		f.failure = f.inUse.Sync()
 		wait.Signal(f.written)
 	}
 }
