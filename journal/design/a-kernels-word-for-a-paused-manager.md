@@ -67,3 +67,16 @@ The longest write is 1 or 2 ms longer. Other requests that tell in those 200 ms 
 ## A reset threw the kernel's word away
 
 A later reading of this rule asked whether a manager really reads what its kernel has kept. It did not, if the server's machine had reset the connection during the pause: [the manager's first failed write closed the socket](../bugs/links/a-reset-threw-kept-receipts-away.md).
+
+## Looking sooner
+
+Since a write takes two syncs in a row, `TestPausedManagersCostUnderAFrame` failed in 11 to 16 of 60 schedules, at 10,000 writes a second through `attach`. It took up to 46 ms.
+The backlog of the first 30 ms is worked off a window at a time, and each window waited a whole millisecond for the look at its post.
+
+| change | schedules that fail, of 60 |
+| --- | --- |
+| **A new post is looked at every 250 µs.** Built | 5, by up to 2 ms |
+| Every 100 µs | 3 |
+| The server's patience is 15 ms, and not 20 | 41. With the quicker looks, 13 |
+
+We expected the shorter patience to win 5 ms. It did for the first window, but the later ones then ended later. We did not trace why.

@@ -20,8 +20,11 @@ import (
 // away, so a kernel's word counts only for a process that has shown that it takes receipts.
 
 const (
-	// postEvery is how often posts are sent and looked after. The kernel signals no acknowledgement.
+	// postEvery is the least time between posts while any is under way.
 	postEvery = time.Millisecond
+	// The kernel signals no acknowledgement, so a post is looked after each lookAtNewPost at first, and then each postEvery.
+	// A backlog of writes is worked off a window at a time, and each window waits for its post.
+	lookAtNewPost = postEvery / 4
 	// maxPosts may be under way. They span the longest that a manager's kernel holds an acknowledgement back.
 	maxPosts = 16
 )
@@ -76,15 +79,22 @@ func (r *Rounds) tendPosts() {
 	if r.noteArrivals(now) {
 		over = r.letGo()
 	}
-	if p.next != nil && len(p.underWay) < maxPosts && r.pace.early(now) <= 0 {
+	if p.next != nil && len(p.underWay) < maxPosts && r.pace.early(now) <= 0 && !p.hasNew(now) {
 		r.sendPost(p.next, now)
 		p.next, p.underWay = nil, append(p.underWay, p.next)
 	}
-	if p.next != nil || len(p.underWay) > 0 {
+	if p.hasNew(now) {
+		p.timer.Reset(lookAtNewPost)
+	} else if p.next != nil || len(p.underWay) > 0 {
 		p.timer.Reset(postEvery)
 	}
 	r.mu.Unlock()
 	over.deliver()
+}
+
+// hasNew reports whether a post that is under way was sent within postEvery.
+func (p *posts) hasNew(now time.Time) bool {
+	return len(p.underWay) > 0 && now.Sub(p.underWay[len(p.underWay)-1].sentAt) < postEvery
 }
 
 // noteArrivals also forgets the posts that no tell can still wait for.
