@@ -22,6 +22,8 @@ type TokenFile struct {
 	// Processes leaves out those that have exited. Newest is the highest generation in the file, theirs included.
 	Processes []HostProcess
 	Newest    cluster.Generation
+	// Exited has those of earlier answers' Neighbours that are known to have ended.
+	Exited []cluster.Nonce `cbor:",omitempty" json:",omitempty"`
 }
 
 // FileCopy names one reading of a token file.
@@ -29,6 +31,8 @@ type FileCopy struct {
 	// Place names the socket, and Attach the process that serves it. Number is higher for each later reading by that process.
 	Place, Attach cluster.Nonce
 	Number        uint64
+	// Host names this start of the socket's host.
+	Host cluster.Nonce `cbor:",omitempty" json:",omitempty"`
 }
 
 // HostProcess is a process and its token.

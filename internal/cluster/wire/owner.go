@@ -65,6 +65,8 @@ type Registered struct {
 	Listed bool `cbor:",omitempty"`
 	// Moves, from level 9, answers ListProcesses. The process has used another socket, so its token here now stands for that cache too.
 	Moves bool `cbor:",omitempty" json:",omitempty"`
+	// Neighbours does too. It has some processes of the host's other sockets, which may never be used again.
+	Neighbours []HostProcess `cbor:",omitempty" json:",omitempty"`
 	// MovedFrom, from level 9, comes with Retaken. It is the address of an earlier reader that this one may be.
 	MovedFrom string `cbor:",omitempty" json:",omitempty"`
 	// OwnerToken is the owner's, if that and this writer are processes of one identity.

@@ -26,13 +26,15 @@ type logHold struct {
 	since  time.Time
 	// excusedUntil gives managers that have been silent the time to catch up. They were as good as leaderless meanwhile.
 	excusedUntil time.Time
+	// ended is set once a gateway stops, and makes no more rounds.
+	ended bool
 }
 
 func (h *logHold) holds() bool { return h.behind || len(h.held) > 0 }
 
 // takes reports whether a write must wait, and keeps it if so.
 func (h *logHold) takes(write ended) bool {
-	if !h.behind || write.outcome.Verdict >= Refused {
+	if !h.behind || h.ended || write.outcome.Verdict >= Refused {
 		return false
 	}
 	if len(h.held) == 0 {
@@ -55,4 +57,15 @@ func (h *logHold) learn(logLag time.Duration) (free endings) {
 func (h *logHold) excuse(now time.Time) (free endings) {
 	h.excusedUntil = now.Add(timing.Retry)
 	return h.learn(0)
+}
+
+// endHold gives a stopping gateway its writes back as late, so that they fail. It waits for their ends, and no round would free them.
+func (r *Rounds) endHold() {
+	r.mu.Lock()
+	held := r.hold.held
+	r.hold.held, r.hold.ended = nil, true
+	r.mu.Unlock()
+	for _, write := range held {
+		write.waiter.RoundEnded(Outcome{Verdict: Late})
+	}
 }

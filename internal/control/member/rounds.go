@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -116,6 +117,9 @@ func newRounds(m *Member) *Rounds {
 	r.posts.ready = map[string]string{}
 	r.watch, r.starter = stoppedTimer(r.tick), stoppedTimer(r.start)
 	r.posts.timer = stoppedTimer(r.tendPosts)
+	if m.cfg.Self.Role == cluster.Gateway {
+		context.AfterFunc(m.ctx, r.endHold)
+	}
 	return r
 }
 

@@ -82,6 +82,24 @@ func (s View) processWith(v Volume, token cluster.Nonce) *wire.HostProcess {
 	return nil
 }
 
+// MaxNeighbours bounds wire.Registered.Neighbours, and the exits that one file can report.
+const MaxNeighbours = 128
+
+func (p *hostProcess) isOn(host cluster.Nonce) bool { return host != 0 && p.Listed.Host == host }
+
+// neighbours returns some processes of a host's other sockets, so that their exits are reported though those sockets have gone.
+// Each attach is given another stretch of them.
+func (s View) neighbours(v Volume, file *wire.TokenFile) (some []wire.HostProcess) {
+	all := s.clients.HostProcesses[v.Name]
+	for i := 0; i < len(all) && len(some) < MaxNeighbours && file.Host != 0; i++ {
+		p := &all[(uint64(i)+uint64(file.Attach>>1))%uint64(len(all))]
+		if p.isOn(file.Host) && p.Listed.Place != file.Place && p.Local != "" {
+			some = append(some, p.HostProcess)
+		}
+	}
+	return some
+}
+
 // listProcesses takes a socket's file, and vets the process that is connecting, if there is one.
 func (t Change) listProcesses(v Volume, q *wire.Register) wire.Refusal {
 	if t.before(9) {
@@ -95,10 +113,12 @@ func (t Change) listProcesses(v Volume, q *wire.Register) wire.Refusal {
 		listed[p.Name] = p
 	}
 	var kept []hostProcess
+	exited := file.Exited[:min(len(file.Exited), MaxNeighbours)]
 	for _, p := range t.clients.HostProcesses[v.Name] {
 		here := p.Listed.Place == file.Place
 		arrives := !here && p.Name == q.Process
 		switch {
+		case !here && p.isOn(file.Host) && slices.Contains(exited, p.Name):
 		case arrives && v.outdatesProcess(p) && !v.Ownership.lastWrittenBy(listed[p.Name].Token):
 			return wire.Outdated
 		case arrives, here && p.precedes(file):
@@ -194,7 +214,7 @@ func (t Change) copyProcesses(v Volume, to string) {
 	}
 }
 
-// makeRoomForProcesses is part of an idle volume's release. A socket that is never used again leaves its last processes here.
+// makeRoomForProcesses is part of an idle volume's release. A host that restarts leaves its last processes here.
 func (t Change) makeRoomForProcesses(name string) {
 	if len(t.clients.HostProcesses[name]) > MaxProcesses/2 {
 		t.setProcesses(name, nil)

@@ -30,6 +30,7 @@ func (t Change) Register(q *wire.Register) (a wire.Registered, err error) {
 	case q.Lists != 0:
 		a.Moves, a.MovedFrom = t.listedElsewhere(v, q), t.movedReader(v, q)
 		a.Refusal, a.Listed = t.list(v, q), true
+		a.Neighbours = t.neighbours(v, &q.File)
 	case o.bars(w.Identity):
 		a.Refusal = wire.Barred
 	case o.mayBar(w):

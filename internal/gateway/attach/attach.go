@@ -120,6 +120,7 @@ func Start(ctx context.Context, cfg Config) (*Attachment, error) {
 		}
 	}
 	a.learn(&found)
+	a.tokens.name = cfg.Volume
 	a.tokens.file, a.tokens.scope = cfg.Tokens, tokenScope{Boot: cfg.Tokens.Boot, Cluster: found.Cluster, Volume: found.Volume.ID}
 	if _, err := a.tokens.load(); err != nil {
 		return nil, err
@@ -166,6 +167,7 @@ func (a *Attachment) Serve(ctx context.Context, frontEnd func(context.Context) e
 func (a *Attachment) Close() {
 	a.stop()
 	a.remote.Wait()
+	a.listExits()
 	ctx, cancel := context.WithTimeout(context.Background(), 2*gateway.AskNextAfter)
 	defer cancel()
 	var telling sync.WaitGroup // otherwise the volume counts as open for gateway.AttachedFor, at each that has lately heard from it

@@ -21,12 +21,7 @@ func (a *Attachment) hostName(process frontend.Process) cluster.Nonce {
 
 // runsElsewhere reports whether an owner is another process of this host, which has not exited. It may use another socket.
 func (a *Attachment) runsElsewhere(owner *wire.HostProcess, connecting frontend.Process) bool {
-	if owner == nil {
-		return false
-	}
-	local := frontend.Process(owner.Local)
-	onThisHost := a.hostName(local) == owner.Name
-	return onThisHost && owner.Name != a.hostName(connecting) && !a.cfg.Exited(local)
+	return owner != nil && a.isLocal(owner) && owner.Name != a.hostName(connecting) && !a.cfg.Exited(frontend.Process(owner.Local))
 }
 
 // listing is what an attach remembers of giving the log its token file.
@@ -36,6 +31,9 @@ type listing struct {
 	// done is what the heartbeat has last listed it for, and busy is set while it does.
 	done atomic.Pointer[listedFor]
 	busy atomic.Bool
+	// lastFor is the volume of the last handshake that was listed, and exited is for wire.TokenFile.Exited.
+	lastFor atomic.Pointer[cluster.Volume]
+	exited  atomic.Pointer[[]cluster.Nonce]
 }
 
 type listedFor struct {
@@ -48,6 +46,10 @@ type listedFor struct {
 func (a *Attachment) listProcesses(ctx context.Context, v *cluster.Volume, connecting frontend.Process) (wire.Registered, error) {
 	q := wire.Register{Volume: v.ID, Shared: v.Shared, Lists: wire.ListProcesses}
 	q.File.FileCopy = wire.FileCopy{Place: a.cfg.Place, Attach: a.process, Number: a.listing.copies.Add(1)} // before the file is read
+	q.File.Host = gateway.NonceFor(a.cfg.Tokens.Boot)
+	if exited := a.listing.exited.Swap(nil); exited != nil {
+		q.File.Exited = *exited
+	}
 	list, err := a.tokens.of(v.ID)
 	if err != nil || len(list) == 0 {
 		return wire.Registered{}, err
@@ -57,11 +59,43 @@ func (a *Attachment) listProcesses(ctx context.Context, v *cluster.Volume, conne
 	}
 	for _, k := range list {
 		q.File.Newest = max(q.File.Newest, k.Generation)
-		if k.Process != "" && (a.tokenOf(connecting)(k) || !a.cfg.Exited(k.Process)) {
+		if k.Process != "" && k.concerns(v) && (a.tokenOf(connecting)(k) || !a.cfg.Exited(k.Process)) {
 			q.File.Processes = append(q.File.Processes, wire.HostProcess{Name: a.hostName(k.Process), Token: k.Token, Generation: k.Generation, Local: string(k.Process)})
 		}
 	}
-	return a.ListCache(ctx, q)
+	answer, err := a.ListCache(ctx, q)
+	if err == nil && connecting != "" {
+		a.listing.lastFor.Store(new(*v))
+	}
+	a.noteExits(answer.Neighbours)
+	return answer, err
+}
+
+// noteExits keeps the names of those that have ended for the next copy of the file.
+func (a *Attachment) noteExits(neighbours []wire.HostProcess) {
+	var exited []cluster.Nonce
+	for _, p := range neighbours {
+		if a.isLocal(&p) && a.cfg.Exited(frontend.Process(p.Local)) {
+			exited = append(exited, p.Name)
+		}
+	}
+	a.listing.exited.Store(&exited)
+}
+
+// isLocal reports whether a listed process is of this start of this host.
+func (a *Attachment) isLocal(p *wire.HostProcess) bool {
+	return a.hostName(frontend.Process(p.Local)) == p.Name
+}
+
+// listExits comes as the attach stops. Its socket may never be used again, and its processes would fill the log's list.
+func (a *Attachment) listExits() {
+	v := a.listing.lastFor.Load()
+	if v == nil || v.ID != a.remote.Named() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 2*gateway.AskNextAfter)
+	defer cancel()
+	_, _ = a.listProcesses(ctx, v, "") // another socket of this host then reports them
 }
 
 // vetProcess returns the log's refusal of a process that has just been given a token. Its client has yet to read.

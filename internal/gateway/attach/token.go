@@ -46,12 +46,21 @@ type token struct {
 	Generation cluster.Generation `json:"generation"`
 	// Outdated means that what it has read is of another volume.
 	Outdated bool `json:"outdated,omitempty"`
+	// OfName and OfVolume then say of which, if the file had the name.
+	OfName   string           `json:"of_name,omitempty"`
+	OfVolume cluster.VolumeID `json:"of_volume,omitempty"`
 	// DisconnectedCleanly means that it has left a shared volume in order.
 	DisconnectedCleanly bool `json:"parted,omitempty"`
 }
 
 // outdatedOn reports whether a process may not write to a shared volume. The log never sees its token there.
 func (k token) outdatedOn(v *cluster.Volume) bool { return k.Outdated || k.Generation <= v.SharedAt }
+
+// concerns reports whether a process may have cached a volume, or another of its name. On this socket it is outdated
+// in any case, since the empty export name has passed from one to the other.
+func (k token) concerns(v *cluster.Volume) bool {
+	return k.OfName == "" || k.OfName == v.Name || k.OfVolume == v.ID
+}
 
 // tokenScope is what the tokens hold for.
 type tokenScope struct {
@@ -63,6 +72,7 @@ type tokenScope struct {
 type storedTokens struct {
 	Version int `json:"version"`
 	tokenScope
+	Name   string  `json:"name,omitempty"`
 	Tokens []token `json:"tokens"`
 }
 
@@ -70,6 +80,7 @@ type storedTokens struct {
 type tokens struct {
 	file  TokenFile
 	scope tokenScope
+	name  string // the volume's
 	mu    sync.Mutex
 }
 
@@ -92,7 +103,10 @@ func (t *tokens) load() ([]token, error) {
 	} else if stored.tokenScope != t.scope { // the name is now another volume's, and those programs have cached the old one
 		stored.Tokens = slices.DeleteFunc(stored.Tokens, func(k token) bool { return k.Process == "" })
 		for i, k := range stored.Tokens {
-			stored.Tokens[i] = token{Process: k.Process, Token: k.Token, Outdated: true}
+			stored.Tokens[i] = token{Process: k.Process, Token: k.Token, Outdated: true, OfName: k.OfName, OfVolume: k.OfVolume}
+			if !k.Outdated && stored.Name != "" {
+				stored.Tokens[i].OfName, stored.Tokens[i].OfVolume = stored.Name, stored.Volume
+			}
 		}
 	}
 	return stored.Tokens, nil
@@ -121,7 +135,7 @@ func (t *tokens) change(volume cluster.VolumeID, f func([]token) []token) error 
 		err = t.file.Store.Remove()
 	default:
 		var data []byte
-		if data, err = json.Marshal(storedTokens{tokensVersion, t.scope, list}); err == nil {
+		if data, err = json.Marshal(storedTokens{tokensVersion, t.scope, t.name, list}); err == nil {
 			err = t.file.Store.Replace(data)
 		}
 	}

@@ -1,12 +1,14 @@
 package attach
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"causeway/internal/base/disk"
+	"causeway/internal/cluster"
 )
 
 func TestAReleasedWriterFileOpens(t *testing.T) {
@@ -25,5 +27,22 @@ func TestAReleasedWriterFileOpens(t *testing.T) {
 	want[1].Generation, want[1].Outdated = 0, true
 	if got, err := kept.of(4); err != nil || !slices.Equal(got, want) {
 		t.Fatalf("for another volume of the name, read %+v: %v", got, err)
+	}
+}
+
+func TestAProcessOfAnotherNameIsNotListedForAVolume(t *testing.T) {
+	file := TokenFile{Store: disk.Whole{FS: disk.OS(t.TempDir()), Name: "s.writer"}, Lock: func() (io.Closer, error) { return io.NopCloser(nil), nil }}
+	first := tokens{file: file, name: "v"}
+	if err := first.change(1, func([]token) []token { return []token{{Process: "p", Token: 1, Generation: 1}} }); err != nil {
+		t.Fatal(err)
+	}
+	later := tokens{file: file, name: "w"}
+	got, err := later.of(2)
+	if err != nil || len(got) != 1 || !got[0].Outdated {
+		t.Fatalf("read %+v: %v", got, err)
+	}
+	other, namesake, renamed := cluster.Volume{ID: 2, Name: "w"}, cluster.Volume{ID: 3, Name: "v"}, cluster.Volume{ID: 1, Name: "x"}
+	if k := got[0]; k.concerns(&other) || !k.concerns(&namesake) || !k.concerns(&renamed) {
+		t.Errorf("the token is %+v", k)
 	}
 }

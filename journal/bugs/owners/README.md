@@ -76,6 +76,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [An idle owner that a look had fenced got `EIO`](fenced-idle-owner.md)
 - [A fenced write to a shared volume got EIO, though it had never landed](fenced-sharers-could-not-repeat-a-write.md)
 - [A write that was fenced twice got `EPERM`](fenced-twice.md)
+- [Finished jobs filled a volume's list of processes](finished-jobs-filled-the-list-of-processes.md)
 - [A first write through attach got EIO for lost access](first-write-after-lost-access.md)
 - [A handshake that was given up kept a place on a shared volume](given-up-handshake-kept-its-place.md)
 - [A handshake that was given up outdated its client](given-up-handshake-outdated-its-client.md)

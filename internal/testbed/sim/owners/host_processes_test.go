@@ -273,3 +273,26 @@ func TestAnOwnerThatRunsKeepsItsVolumeFromAnotherSocket(t *testing.T) {
 		s.Write(s.Untagged(second), '2')
 	})
 }
+
+func TestTheLogForgetsTheProcessesOfSocketsThatHaveGone(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		job := func(socket string, exitsFirst bool, listedAfter int) {
+			s.Helper()
+			dial, detach := s.Socket(socket)
+			readAndLeave(s, dial)
+			s.Exited.Store(exitsFirst)
+			detach()
+			time.Sleep(2 * time.Second)
+			s.View(func(state *placement.State) {
+				if listed := len(state.DescribeProcesses("v")); listed != listedAfter {
+					s.Errorf("after %s the log has %d processes, want %d", socket, listed, listedAfter)
+				}
+			})
+		}
+		job("w1+a@p", true, 0)
+		s.Exited.Store(false)
+		job("w1+b@q", false, 1)
+		s.Exited.Store(true)
+		job("w1+c@r", true, 0)
+	})
+}
