@@ -59,21 +59,21 @@ type Config struct {
 // It belongs to the cluster that it started in, and names that in every call. Its volume's ID,
 // its generations and its receipts would mean something else in one that was made afresh.
 type Attachment struct {
-	outage          outage
-	cfg             Config
-	snapshot        string // if set, the only export: it was started for VOLUME@SNAPSHOT
-	process         cluster.Nonce
-	remote          *gateway.Remote
-	tokens          tokens
-	sharedWriters   sharedWriters
-	home            home
-	opening         opening
-	listing         listing
-	departedReaders departedReaders
-	turn            *semaphore.Weighted // held while a handshake chooses its writer
-	running         context.Context     // ends with stop
-	stop            context.CancelFunc
-	reached         atomic.Pointer[string] // the last gateway to have had its turn in a lap of questions
+	outage        outage
+	cfg           Config
+	snapshot      string // if set, the only export: it was started for VOLUME@SNAPSHOT
+	process       cluster.Nonce
+	remote        *gateway.Remote
+	tokens        tokens
+	sharedWriters sharedWriters
+	home          home
+	opening       opening
+	listing       listing
+	exits         exits
+	turn          *semaphore.Weighted // held while a handshake chooses its writer
+	running       context.Context     // ends with stop
+	stop          context.CancelFunc
+	reached       atomic.Pointer[string] // the last gateway to have had its turn in a lap of questions
 	// Since askSpares last looked, a gateway that hears a leader has answered, or one that hears none.
 	led, unled atomic.Bool
 
@@ -99,7 +99,7 @@ func Start(ctx context.Context, cfg Config) (*Attachment, error) {
 	}
 	cfg.Volume = volume
 	a := &Attachment{cfg: cfg, snapshot: snapshot, cluster: cfg.Cluster, process: cluster.NewNonce(), turn: semaphore.NewWeighted(1), sharedWriters: sharedWriters{open: map[sharedWriterKey]*sharedWriter{}}}
-	a.answeredAt, a.departedReaders.leaves = map[string]time.Time{}, map[departedReader]wire.Leave{}
+	a.answeredAt = map[string]time.Time{}
 	cfg.Link.Learn(cfg.Gateways...)
 	var names []string
 	for _, g := range cfg.Gateways {
@@ -174,8 +174,8 @@ func (a *Attachment) Close() {
 	for _, name := range a.leftLately() {
 		telling.Go(func() { _, _ = a.call(ctx, name, wire.Attach{Stopping: true}) })
 	}
-	for _, q := range a.takeExitedReaders() {
-		_ = a.Leave(ctx, q) // it then stays listed, as after a lost connection
+	for _, q := range a.exits.take(a.cfg.Exited) {
+		_ = a.Leave(ctx, q) // otherwise it counts as a lost connection
 	}
 	_, _ = a.ask(ctx, wire.Attach{Stopping: true})
 	telling.Wait()

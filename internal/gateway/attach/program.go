@@ -55,8 +55,8 @@ func (a *Attachment) watchExits(ctx context.Context) {
 				p.exited.Store(a.cfg.Exited(p.process))
 			}
 		}
-		for _, q := range a.takeExitedReaders() {
-			a.remote.Go(func() { _ = a.Leave(ctx, q) }) // it then stays listed, as after a lost connection
+		for _, q := range a.exits.take(a.cfg.Exited) {
+			a.remote.Go(func() { _ = a.Leave(ctx, q) }) // otherwise it counts as a lost connection
 		}
 	}
 }
@@ -348,9 +348,6 @@ func (p *program) Own(ctx context.Context, q wire.Own) (wire.Owning, error) {
 	p.noteRecorded(found, err)
 	return found.Owning, err
 }
-
-// Leave implements gateway.Registry.
-func (p *program) Leave(ctx context.Context, q wire.Leave) error { return p.a.Leave(ctx, q) }
 
 func (a *Attachment) connected(token cluster.Nonce) bool {
 	p := a.program(token)

@@ -69,3 +69,29 @@ Goodput is level or better. The longest wait beside busy loops is about 10% long
 ## What is left
 
 A client whose requests are all under 512 KiB has no trials. On a starved machine it can still be cut, unless its gateway also has a client with larger ones.
+
+## Dozens of senders
+
+**This is open.** A tester (a model) found it. With 36 `attach`es on two cores no large piece is ever quick, so each sender takes the others' queue for a narrow port.
+
+The load was fio with 70% reads, for 20 s, on a lab with 4 servers and 2 gateways in memory. These are single runs on a busy AMD EPYC, whose stolen time was not recorded.
+
+| | MiB/s | mean piece, KiB | longest wait, s |
+| --- | --- | --- | --- |
+| 4 `attach`es, 256 KiB to 4 MiB, two cores | 581 | 535 | 1.3 |
+| 36 of them | 84 | 15 | 20.9 |
+| 36, never under 128 KiB | 104 | 104 | 17.0 |
+| 36, never under 256 KiB | 222 | 230 | 9.2 |
+| 3 beside a plain client, 8 to 32 MiB, one core | 130 | 70 | 9.3 |
+| The same, never under 256 KiB | 187 | 247 | 4.3 |
+
+So a floor of 256 KiB helps, but on a narrow port it would bring back queues of seconds. It needs a sign that the processor is the cause, and we found none.
+
+| sign | what became of it |
+| --- | --- |
+| The `attach`'s or its gateway's timers are late (`link.Node.Starved`) | Measured. One of them said so in 27 to 36% of heartbeats with 36, and in 6% with 3. |
+| The machine's pressure on its processors | Not built. A busy machine with a narrow port would get the floor too. |
+| A trial piece takes no longer than a small one | Not built. That also holds on a narrow port that many senders share. |
+| The kernel's round trip is short, on the sender's link and on all of its gateway's | Not built, and the likeliest. Links read it only for pings of over 70 ms. |
+
+The same tester saw requests of 8 to 32 MiB take 27 to 98 s. These runs did not show that. [Slow flushes](a-small-writer-starved-a-large-one.md), which are fixed, may have been its cause.

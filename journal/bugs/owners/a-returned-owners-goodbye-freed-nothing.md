@@ -12,3 +12,8 @@ Four others failed and one hung, such as `TestALookerCostsAPausedGatewaysOwnerOn
 Those two histories send the same bytes. Keeping the owner costs a command, and freeing it can cost unwritten files. So the attempt was undone, and the manual states the rule.
 
 **Test.** `TestAReturnedOwnersGoodbyeFreesTheVolume` is expected to fail.
+
+## On a socket
+
+An `attach` has one more fact: it sees the process exit, and no cache outlasts that. So it repeats such a goodbye as a full one after the exit. The log ignores the repeat if the process has written again meanwhile.
+It costs one entry in the log. `TestAReturnedOwnersGoodbyeFreesTheVolumeOnceItsProcessHasExited` shows both cases. Over TCP nothing tells of an exit, so the rest stays open.

@@ -22,6 +22,37 @@ func TestAReturnedOwnersGoodbyeFreesTheVolume(t *testing.T) {
 	})
 }
 
+func TestAReturnedOwnersGoodbyeFreesTheVolumeOnceItsProcessHasExited(t *testing.T) {
+	for name, crashesLater := range map[string]bool{"it exits": false, "it writes again, and crashes": true} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+				dial, detach := s.Socket("w1")
+				defer detach()
+				writeAndLose := func() {
+					c := s.Untagged(dial)
+					s.Write(c, '1')
+					c.Close()
+					time.Sleep(time.Second)
+				}
+				writeAndLose()
+				returned := s.Untagged(dial)
+				s.Expect(returned, '1')
+				returned.Disconnect(s.Context())
+				time.Sleep(5 * time.Second)
+				expectReadOnly(s, s.Tagged(s.Dial("w2", "g2"), "early"))
+				if crashesLater {
+					writeAndLose()
+				}
+				s.Exited.Store(true)
+				time.Sleep(time.Second)
+				if owned := s.Tagged(s.Dial("w2", "g2"), "next").Info().ReadOnly; owned != crashesLater {
+					s.Errorf("for the next client, read-only is %v", owned)
+				}
+			})
+		})
+	}
+}
+
 func TestAViewersGoodbyeFailsNoWriteToASharedVolume(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		viewer := s.Untagged(s.Dial("w1", "g2"))
