@@ -8,7 +8,7 @@
 | --- | --- | --- | --- |
 | Memory, and the log every 200 ms | Forgets up to 0.4 s | The same | What we had |
 | **Write before the answer, and sync every 10 ms** | Forgets nothing | Forgets about 10 ms | Chosen |
-| Sync before the answer | Forgets nothing | Forgets nothing, if a sync takes under 2.5 ms | Built, and reverted |
+| Sync before the answer | Forgets nothing | Forgets nothing, if a sync takes under 2.5 ms | Built as 558fa48e, and reverted |
 | A file mapped into memory | As the second | As the second | It would spare a goroutine's wake-up. But a page fault on a hung disk would stop the link's reader, with no bound. Not built. |
 
 Both that were built wait at most 2.5 ms for the disk. With no bound, a slow disk makes the managers late. Writes then go on without them, and they lack even the receipts in memory that they have today.
