@@ -92,7 +92,8 @@ func (t *txn) freeLogs(u *Unit, lacks bool) {
 	u.settleLogs()
 }
 
-// correctLogs takes the keepers' word on their logs. No server is sent the list, so this takes no epoch.
+// correctLogs takes the keepers' word on their logs. No server is sent the list, so that takes no epoch.
+// But a stale copy is told of a log that was closed before the upgrade, so that it takes the log before its refill.
 func (t *txn) correctLogs(shown, gone []UnitLog) {
 	each := func(logs []UnitLog, correct func(*Unit, KeptLog)) {
 		for _, log := range logs {
@@ -105,6 +106,13 @@ func (t *txn) correctLogs(shown, gone []UnitLog) {
 	}
 	each(shown, (*Unit).listLog)
 	each(gone, func(u *Unit, log KeptLog) { u.unlistLog(log.Named) })
+	for _, log := range slices.Backward(shown) { // a unit's newest wins its epoch
+		u := t.at(log.Ref)
+		if u != nil && u.ListsLog(log.Named) && !log.OnlyRepairs && log.Named > u.Accepted && !u.HasDeputy() && u.FormerDeputy == nil {
+			t.edit(u, func() { u.FormerDeputy = &cluster.FormerDeputy{Server: log.Server, Named: log.Named} })
+		}
+	}
+	t.close()
 }
 
 // createdIn returns the epoch that created a unit, or zero if it is not known. A log from before then is of a namesake.

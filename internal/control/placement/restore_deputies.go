@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
@@ -45,10 +47,24 @@ func (r *restoration) isBehindOwnLog(u *Unit, newest found) bool {
 // keepDeputy takes a unit that has been placed on its newest copy, or that is lost and offers that copy.
 func (r *restoration) keepDeputy(u *Unit, newest found) {
 	switch l, isAhead := r.logAhead(u, newest); {
-	case !isAhead || l.server == newest.server:
+	case !isAhead:
+		r.keepClosedLog(u, l)
+	case l.server == newest.server:
 	case u.Lost:
 		u.Deputy = &cluster.Deputy{Server: l.server, Named: l.Named, MayBeShort: true}
 	default:
 		u.Deputy = &cluster.Deputy{Server: l.server, Named: l.Named, PrimaryFloor: newest.Head}
+	}
+}
+
+// keepClosedLog lists a log whose term the restore ends, if the stale copy lacks some of it. That copy then takes it before its refill.
+func (r *restoration) keepClosedLog(u *Unit, l foundLog) {
+	at := slices.IndexFunc(r.copies[u.ID], func(c found) bool { return c.server == u.Secondary })
+	if at < 0 || u.Lost || u.HasCopy(l.server) {
+		return
+	}
+	if _, isAhead := r.logAhead(u, r.copies[u.ID][at]); isAhead {
+		u.listLog(KeptLog{Server: l.server, Named: l.Named})
+		u.FormerDeputy = &cluster.FormerDeputy{Server: l.server, Named: l.Named}
 	}
 }

@@ -180,6 +180,7 @@
 - [Sector writes that began in an outage stopped the unit](sector-writes-that-began-in-an-outage-stopped-the-unit.md)
 - [Writes to part of a bad block stopped their unit's other writes](sector-writes-to-a-bad-block-stopped-the-unit.md)
 - [Short terms put a stalled copy's rebuild off](short-terms-put-a-rebuild-off.md)
+- [Disks that were slow alike dropped each other at every rejoin](slow-disks-dropped-each-other-at-every-rejoin.md)
 - [Slow disks failed requests under a short deadline](slow-disks-short-deadline.md)
 - [Slow managers, or a missed owner, let reverted copies serve](slow-managers-let-reverted-copies-serve.md)
 - [Managers that were slow, but never late, were awaited at every write](slow-managers-were-awaited-at-every-write.md)

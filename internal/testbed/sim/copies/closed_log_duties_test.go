@@ -41,7 +41,7 @@ func TestAcceptLossWaitsForAClosedLogWhoseKeeperIsAway(t *testing.T) {
 				s.Isolate(false, deputy)
 				time.Sleep(verdictTime)
 				s.AcceptLoss(s.B)
-				s.ExpectIn("v", map[int64]byte{0: '2', 4096: 0})
+				s.ExpectIn("v", map[int64]byte{0: '2'}) // the later write was on its way to the deputy, and may arrive at the heal
 			})
 		})
 	}
@@ -133,6 +133,9 @@ func TestALogThatWasClosedBeforeAnUpgradeIsListedAfterIt(t *testing.T) {
 		_, err := s.Admin().FinishUpgrade(s.Context())
 		s.Must(err)
 		time.Sleep(verdictTime)
+		if former := s.Record().FormerDeputy; former == nil {
+			s.Error("the stale copy would not take the log before its refill")
+		}
 		s.Must(s.Stop(deputy, true))
 		expectRemovalRefused(s, deputy)
 	})

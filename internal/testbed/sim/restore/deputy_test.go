@@ -155,3 +155,25 @@ func TestARestoreUsesTheLogOfAUnitThatIsNewerThanItsBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestAfterARestoreACopyTakesAClosedLogBeforeItsRefill(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.Must(s.Stop(s.B, true))
+		s.Must(c.Write(sim.BlockOf('2'), 15*sim.MiB))
+		s.Restart(s.Deputy())
+		s.Fill(c, 14, '3')
+		s.CopyRate("256KiB")
+		s.BackUp()(true)
+		s.FinishRestore()
+		if u := s.Unit(); u.Current != 1 || s.Copied(s.A) == 0 {
+			s.Fatalf("no refill is under way: %+v", u)
+		}
+		s.Must(s.Stop(s.A, true))
+		s.GiveUpDisk(s.A)
+		time.Sleep(sim.Recovery)
+		s.AcceptLoss(s.B)
+		s.ExpectIn("v", map[int64]byte{15 * sim.MiB: '2'})
+	})
+}
