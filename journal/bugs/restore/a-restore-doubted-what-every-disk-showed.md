@@ -12,4 +12,4 @@
 The quarantine had been put down to drains that were under way, and stayed untraced for that reason. A tester then saw it in 5 of 5 copies after a drain that had ended.
 The first story for it passed without the fix, since the simulated server had deleted its copy within a second.
 
-**Not fixed.** A second restore, with a disk that the first went without, still makes the unit wait. The first restore keeps neither the floor nor the reason for which it called the unit lost, so nothing shows that this disk is enough. `status` now says that its copy must be accepted.
+**Not fixed.** A second restore, with a disk that the first went without, still makes the unit wait. The first restore keeps neither the floor nor the reason for which it called the unit lost, so nothing shows that this disk is enough. `status` now says that its copy must be accepted (`TestASecondRestoreServesTheDiskThatTheFirstWentWithout`).
