@@ -196,20 +196,24 @@ func TestAServerWhoseClosedLogsFillItsRoomIsNotChosenAsADeputy(t *testing.T) {
 		keeper := s.Deputy()
 		fillLog(s, c, 0)
 		s.Set("deputy-log", "1MiB")
+		for _, neighbour := range s.SameRack(keeper) { // or else chance could choose those
+			_, err := s.Admin().Maintenance(s.Context(), neighbour, neighbour != keeper)
+			s.Must(err)
+		}
 		time.Sleep(time.Minute)
 		before := unitsOfV(s)
 		s.Must(s.Stop(s.Besides("s", slices.Concat(s.SameRack(keeper), s.SameRack(s.A), []string{keeper, s.A, s.B})...)[0], true))
 		time.Sleep(time.Minute)
-		named := 0
+		dropped := 0
 		for i, u := range unitsOfV(s) {
-			if u.Deputy != "" && before[i].Deputy == "" {
-				if named++; u.Deputy == keeper {
-					s.Errorf("unit %d got the full deputy", i)
+			if u.Current == 1 && before[i].Current == 2 {
+				if dropped++; u.Deputy == "" || u.Deputy == keeper { // a full one is dismissed at once
+					s.Errorf("unit %d has the deputy %q", i, u.Deputy)
 				}
 			}
 		}
-		if named == 0 {
-			s.Error("no deputy was named")
+		if dropped == 0 {
+			s.Error("no copy was dropped")
 		}
 	})
 }
