@@ -143,7 +143,7 @@ func TestIdleUnitsThatTakeTurnsToCompareAreNoOutage(t *testing.T) {
 
 func TestARestartedServerCallsEveryGatewayAtOnceOnlyIfNoPartnerVouches(t *testing.T) {
 	const gateways, atOnce = 12, 5 * time.Millisecond
-	shape := sim.Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: gateways}
+	shape := sim.Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: gateways, AsIfLarge: true}
 	for name, alone := range map[string]bool{"vouched for": false, "an only copy": true} {
 		t.Run(name, func(t *testing.T) {
 			sim.TellOn(t, shape, admin.NewVolume{Size: 200 * sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
