@@ -153,7 +153,8 @@ func (g *Gateway) askForAttach(ctx context.Context, from cluster.Caller, v *clus
 		q.List.Name = v.Name
 		vouch(&q.List.Writer)
 		a.Registered, err = direct{g.member, g}.ListCache(ctx, *q.List)
-		a.Registered = wire.Registered{Listed: a.Registered.Listed, Refusal: a.Registered.Refusal, Moves: a.Registered.Moves, Neighbours: a.Registered.Neighbours} // the rest is not for readers
+		a.Registered = wire.Registered{Listed: a.Registered.Listed, Refusal: a.Registered.Refusal, Moves: a.Registered.Moves, Neighbours: a.Registered.Neighbours,
+			MovedFrom: a.Registered.MovedFrom} // the rest is not for readers
 	case len(q.Siblings) > 0:
 		foreign := func(s wire.Sibling) bool { // a tag's siblings may have any certificate
 			return cluster.Principal(s.Writer.Identity) != name && cluster.TagOf(s.Writer.Identity) == ""

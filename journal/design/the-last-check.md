@@ -118,7 +118,7 @@ The check began on 72b691c5, and went on with 16d38ae7, which adds one fix for r
 Before those, 45 recorded runs on earlier commits had 2,138,774 requests and 1,544 faults, and no wrong answer.
 
 - **Seed 910293 left no leader.** Two managers had 428 entries, and each waited for a leader to send it the 429th. `status` offered `managers release`. It repeated in 1 run of 4, and is not traced.
-- **Seed 910082 hangs once its checks are over.** A stopping gateway waits for two writers whose writes never end, in `Writer.leave`. Four repeats did not end in twice the usual time. It is not traced, and may be the simulation's fault.
+- **Seed 910082 hangs once its checks are over.** A stopping gateway waits for two writers whose writes never end, in `Writer.leave`. Four repeats did not end in twice the usual time. It was [traced later](../bugs/operators/a-stopping-gateway-waited-for-held-writes.md).
 - Seed 910428 stopped a unit for an old disk's writes, as in the known issue of a snapshot with an unanswered write.
 - One alarm was a wait of over 30 s behind throttled ports, which is allowed. In the other, a healthy gateway was called `slow` seconds after its lab began, on shared cores.
 - The roll's four passes on 72b691c5 stalled for 63 to 106 s, with a load average of up to 345. Stalls count from when a request fell due, so that is probably a backlog, but it was not traced. On c3cdd73c they stalled for 0.4 to 0.8 s.

@@ -67,7 +67,7 @@ type Registered struct {
 	Moves bool `cbor:",omitempty" json:",omitempty"`
 	// Neighbours does too. It has some processes of the host's other sockets, which may never be used again.
 	Neighbours []HostProcess `cbor:",omitempty" json:",omitempty"`
-	// MovedFrom, from level 9, comes with Retaken. It is the address of an earlier reader that this one may be.
+	// MovedFrom, from level 9, comes with Retaken. It is the identity of an earlier reader that this one may be.
 	MovedFrom string `cbor:",omitempty" json:",omitempty"`
 	// OwnerToken is the owner's, if that and this writer are processes of one identity.
 	OwnerToken cluster.Nonce `cbor:",omitempty"`

@@ -1,6 +1,7 @@
 package owners
 
 import (
+	"cmp"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -29,7 +30,13 @@ func (h *hashedReaders) isUnder(volume string) bool {
 	return name == volume
 }
 
-func hashOfReader(identity string, boot cluster.Nonce) uint64 { return hashTag(identity, boot, true) }
+// hash goes by the name that the reader keeps when it moves.
+func (r *SnapshotReader) hash() uint64 {
+	if r.Process != 0 {
+		return hashTag("", r.Process, true)
+	}
+	return hashTag(cmp.Or(cluster.TagOf(r.Identity), r.Identity), r.Boot, true)
+}
 
 // hashReader takes a reader that leaves the list. A schedule never uses a name again.
 func (t Change) hashReader(r SnapshotReader) {
@@ -42,7 +49,7 @@ func (t Change) hashReader(r SnapshotReader) {
 		at, all = len(all), append(all, hashedReaders{Export: r.Export, Volume: r.Volume, Snapshot: r.Snapshot})
 	}
 	if !all[at].Anybody {
-		all[at].Readers = insertHash(all[at].Readers, hashOfReader(r.Identity, r.Boot))
+		all[at].Readers = insertHash(all[at].Readers, r.hash())
 	}
 	ofName := 0
 	for _, h := range all {
@@ -60,7 +67,7 @@ func (t Change) hashReader(r SnapshotReader) {
 
 // hashedReadersRefuse reports whether a reader may be one of another snapshot of the name.
 func (s View) hashedReadersRefuse(r SnapshotReader) bool {
-	own := hashOfReader(r.Identity, r.Boot)
+	own := r.hash()
 	return slices.ContainsFunc(s.clients.HashedReaders, func(h hashedReaders) bool {
 		if h.Export != r.Export || h.isOf(r) {
 			return false
@@ -72,7 +79,7 @@ func (s View) hashedReadersRefuse(r SnapshotReader) bool {
 
 // unhashReader reports whether the identity was hashed. Its mounts and processes stay so, but a new one is another reader.
 func (t Change) unhashReader(c *Readmit) (hashed bool) {
-	own := hashOfReader(c.Identity, 0)
+	own := (&SnapshotReader{Identity: c.Identity}).hash()
 	for i, h := range t.clients.HashedReaders {
 		if at, found := slices.BinarySearch(h.Readers, own); found && h.isUnder(c.Name) {
 			t.clients.HashedReaders[i].Readers, hashed = slices.Delete(h.Readers, at, at+1), true

@@ -23,6 +23,8 @@ type SnapshotReader struct {
 	Identity string
 	// Token names the connection. Boot, if set, names the mount, the process or the start of a host that its cache does not outlast.
 	Token, Boot cluster.Nonce `cbor:",omitempty"`
+	// Process, from level 9, is the name on its host of a process that gave no tag.
+	Process cluster.Nonce `cbor:",omitempty" json:",omitempty"`
 	// Export is the name that it gave. The rest is what that meant.
 	Export   string
 	Volume   cluster.VolumeID
@@ -42,6 +44,9 @@ func (r *SnapshotReader) mayBe(e SnapshotReader) bool {
 func (t Change) listSnapshotReader(v Volume, q *wire.Register) wire.Refusal {
 	own := SnapshotReader{Identity: q.Writer.Identity, Token: q.Writer.Token, Boot: q.Boot,
 		Export: cluster.SnapshotExport(v.Name, q.Reads.Name), Volume: v.ID, Snapshot: q.Reads.ID}
+	if t.amended() {
+		own.Process = q.Process
+	}
 	systemInitiator := q.Reinstates && q.Boot != 0
 	own.Stays = !q.Writer.Untagged && !systemInitiator
 	named, _ := t.cluster.Export(v.ID, q.Reads.Name)
@@ -72,14 +77,21 @@ func (t Change) listSnapshotReader(v Volume, q *wire.Register) wire.Refusal {
 	return 0
 }
 
-// movedReader returns the address of a reader of another snapshot of the name, which may be this one at a new address.
-func (t Change) movedReader(v Volume, q *wire.Register) (address string) {
+// movedReader returns the identity of a reader of another snapshot of the name, which may be this one under a new identity.
+// A client keeps its tag or its process when it moves, and one that has neither may have any address.
+func (t Change) movedReader(v Volume, q *wire.Register) (identity string) {
 	if q.Lists != wire.ListSnapshotReader || !t.amended() {
 		return ""
 	}
 	export := cluster.SnapshotExport(v.Name, q.Reads.Name)
+	tag := cluster.TagOf(q.Writer.Identity)
 	for _, e := range t.clients.SnapshotReaders {
-		if e.Export == export && (e.Volume != v.ID || e.Snapshot != q.Reads.ID) && q.Writer.MayHaveMovedFrom(e.Identity) {
+		if e.Export != export || e.Volume == v.ID && e.Snapshot == q.Reads.ID {
+			continue
+		}
+		sameTag := tag != "" && cluster.TagOf(e.Identity) == tag && e.Boot == q.Boot
+		sameProcess := q.Process != 0 && e.Process == q.Process
+		if sameTag || sameProcess || q.Writer.MayHaveMovedFrom(e.Identity) {
 			return e.Identity
 		}
 	}

@@ -279,7 +279,7 @@ func (a *Attachment) export(ctx context.Context, found *wire.Attached, name gate
 	joinable := client.Process != "" && !isPlain(&found.Volume, name, client)
 	e := a.remote.NewExport(name, served, w, client.Session, joinable)
 	if w == nil || client.Process == "" {
-		return a.remote.ListReader(ctx, e, &served, name, a.listerFor(name, client))
+		return a.remote.ListReader(ctx, e, &served, name, a.listerFor(found, name, client))
 	}
 	if found.Volume.Shared {
 		if e, err = a.share(e, w, client.Process); err != nil {

@@ -58,13 +58,25 @@ type readingProcess struct {
 	*Attachment
 	process  frontend.Process
 	snapshot string
+	// name is its hostName, if the log takes that.
+	name cluster.Nonce
 }
 
-func (a *Attachment) listerFor(name gateway.ExportName, client frontend.ClientInfo) gateway.Lister {
+func (a *Attachment) listerFor(found *wire.Attached, name gateway.ExportName, client frontend.ClientInfo) gateway.Lister {
 	if name.Snapshot == "" || name.Tag != "" || client.Process == "" {
 		return a
 	}
-	return readingProcess{a, client.Process, name.Snapshot}
+	reader := readingProcess{Attachment: a, process: client.Process, snapshot: name.Snapshot}
+	if found.ListsProcesses {
+		reader.name = a.hostName(client.Process)
+	}
+	return reader
+}
+
+// ListCache implements gateway.Lister.
+func (r readingProcess) ListCache(ctx context.Context, q wire.Register) (wire.Registered, error) {
+	q.Process = r.name
+	return r.Attachment.ListCache(ctx, q)
 }
 
 // Leave implements gateway.Lister. It keeps the latest disconnect back, and passes on the one before.

@@ -30,6 +30,8 @@ Over NBD the refused copy ends with an error. Over iSCSI, QEMU was still waiting
 | A process on a socket that has said goodbye | `attach` tells the log of the goodbye only once the process has exited. Listing every process for good would have filled the list with tools' runs. | A daemon needs a new tag for each snapshot of a name. |
 | One that 16,384 later readers pushed out | It is kept as a hash. Past 65,536 of one name, that name stands for no other snapshot. A Bloom filter would have refused more and more strangers, and refusing at the bound would have closed a popular snapshot. | 8 bytes a reader, and a record for each snapshot, until an idle release. |
 
+A tester (a model) then showed that the process got the later snapshot on a second socket with another credential. So did a tag, as we found from that. A reader now goes by its tag, or by its process's name on its host, under any credential, as a writer does.
+
 Their tests are in `sim/snapshots/retaken_test.go` and `placement/hashed_readers_test.go`.
 
 **Left.** A reader with no tag that says goodbye over TCP sends the same bytes as the next run of a tool. To refuse it would stop every job that reads `v@nightly`. A restore [needs a rule of its own](../restore/restore-forgot-snapshots-readers.md).

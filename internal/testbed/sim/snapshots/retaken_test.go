@@ -120,6 +120,31 @@ func TestAProcessThatHasDisconnectedIsNotGivenAnotherSnapshotOfTheName(t *testin
 	})
 }
 
+func TestAReaderUnderAnotherCredentialIsNotGivenAnotherSnapshotOfTheName(t *testing.T) {
+	for export, secondSocket := range map[string]string{"v@nightly": "w2+b@p", "v@nightly/guest": "w2+b@q"} {
+		t.Run(export, func(t *testing.T) {
+			sim.Tell(t, oneUnit, func(s *sim.Story) {
+				o := &operator{Story: s}
+				first, detach := s.Socket("w1+a@p")
+				defer detach()
+				second, detachSecond := s.Socket(secondSocket)
+				defer detachSecond()
+				s.Must(o.create("nightly", 0))
+				c, err := s.OpenExport(first, export)
+				s.Must(err)
+				c.Disconnect(s.Context())
+				o.delete("nightly")
+				s.Must(o.create("nightly", 0))
+				_, err = s.OpenExport(second, export)
+				s.ExpectRefusal(err, "an earlier snapshot of that name")
+				s.Readmit(refusedIdentity.FindStringSubmatch(err.Error())[1])
+				_, err = s.OpenExport(second, export)
+				s.Must(err)
+			})
+		})
+	}
+}
+
 func TestAReaderAtANewAddressIsNotGivenAnotherSnapshotOfTheName(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
 		readAndRetake(s, s.Dial("w1", "g1"), func(c *nbdclient.Client) { c.Close() })
