@@ -20,6 +20,8 @@ type workstation struct {
 	attach        *exec.Cmd
 	// port, if set, is the loopback address that it serves in place of its socket.
 	port string
+	// boot, if set, is a file that its attach finds in place of this machine's boot ID.
+	boot string
 }
 
 // workstation issues a credential, and attaches the volume with it.
@@ -58,6 +60,10 @@ func (w *workstation) startWith(flags ...string) {
 		network, address, listen = "tcp", w.port, w.port
 	}
 	cmd := exec.Command(t.binary, "--dir", w.dir, "attach", w.v.name, "--listen", listen, "--gateway", "g1")
+	if w.boot != "" {
+		const script = `mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"`
+		cmd = exec.Command("unshare", append([]string{"--map-root-user", "--mount", "sh", "-c", script, w.boot}, cmd.Args...)...)
+	}
 	cmd.Args, cmd.Stderr = append(cmd.Args, flags...), log
 	t.must(errors.Join(cmd.Start(), log.Close()))
 	w.attach = cmd
@@ -65,6 +71,15 @@ func (w *workstation) startWith(flags ...string) {
 		socket, err := net.Dial(network, address)
 		return err == nil && socket.Close() == nil
 	})
+}
+
+// onAnotherMachine restarts the attach with a boot ID of its own, so that it knows none of the other attaches' processes.
+func (w *workstation) onAnotherMachine() *workstation {
+	w.boot = filepath.Join(w.dir, "boot_id")
+	w.v.t.must(os.WriteFile(w.boot, []byte(filepath.Base(w.dir)+"\n"), 0o600))
+	w.stop(syscall.SIGTERM)
+	w.start()
+	return w
 }
 
 // moveToAPort restarts the attach on a free port, which the trial then takes for a gateway of the workstation's name.

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -96,8 +97,23 @@ func (s *Story) FenceAttach() {
 	s.Helper()
 	rival, detach := s.Socket("w1+b")
 	defer detach()
-	looker := s.Open(rival)
-	if looker.Disconnect(s.Context()); looker.Info().ReadOnly {
+	s.ExpectAttachFencedBy(func() { s.Open(rival).Disconnect(s.Context()) })
+}
+
+// ExpectAttachFencedBy ends the story if a writer of w1's attach outlasts a look.
+func (s *Story) ExpectAttachFencedBy(look func()) {
+	s.Helper()
+	writers := func() (all []cluster.Writer) {
+		s.View(func(state *placement.State) { all = state.Ownership(state.VolumeNamed("v").ID).Writers })
+		return all
+	}
+	before := writers()
+	look()
+	after := writers()
+	unfenced := func(w cluster.Writer) bool {
+		return w.Attach && w.Identity == "w1" && slices.ContainsFunc(after, w.Same)
+	}
+	if slices.ContainsFunc(before, unfenced) {
 		s.Fatal("the attach was not fenced, so this test shows nothing")
 	}
 }

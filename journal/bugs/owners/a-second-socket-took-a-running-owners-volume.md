@@ -12,3 +12,6 @@ Having the log refuse while the owner is listed was rejected. Nothing tells the 
 **Cost.** About 60 bytes for each listed process. An owner in another PID namespace counts as running, as on its own socket. It needs level 9, and this release's `attach` on both sockets.
 
 **Test.** `TestAnOwnerThatRunsKeepsItsVolumeFromAnotherSocket`, and the tester's script.
+
+**What failed.** Three stories took a writable export on a second socket as their proof of a fence, and now read the log. A scenario of `outside` had such a socket stand for another machine.
+It now checks the refusal first, and then gives that `attach` a boot ID of its own.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/control/placement"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/sim"
 )
@@ -119,14 +118,11 @@ func TestAnAttachThatWasFencedForNothingCarriesOn(t *testing.T) {
 		defer detachRival()
 		s.Write(c, '1')
 		s.Isolate(true, "w1")
-		looker := s.Open(rival)
-		s.Expect(looker, '1')
-		looker.Disconnect(s.Context())
-		var unfenced int
-		s.View(func(state *placement.State) { unfenced = len(state.Ownership(state.VolumeNamed("v").ID).Writers) })
-		if unfenced > 0 {
-			s.Fatal("the attach was not fenced, so this test shows nothing")
-		}
+		s.ExpectAttachFencedBy(func() {
+			looker := s.Open(rival)
+			s.Expect(looker, '1')
+			looker.Disconnect(s.Context())
+		})
 		s.Isolate(false, "w1")
 		s.Write(c, '2')
 		s.Expect(c, '2')
