@@ -62,9 +62,11 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 		status.Floors = append(status.Floors, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
 		listed = true
 	}
-	if head := r.local.head; (e.rec.Lost || e.rec.Lacking && e.Host.Level() >= 9) && head != (cluster.Head{}) {
-		status.Lost = append(status.Lost, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
-		listed = true
+	if e.rec.Lost || e.rec.Lacking && e.Host.Level() >= 9 {
+		if head := r.local.wholeUpTo(); head != (cluster.Head{}) {
+			status.Lost = append(status.Lost, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
+			listed = true
+		}
 	}
 	if e.rec.MayRelieve(e.Self) && !r.TakesLog() && e.Host.Level() >= 9 {
 		status.LogsTaken = append(status.LogsTaken, e.rec.ID)
@@ -87,6 +89,14 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 	}
 	listed = r.primary.reportBehind(status) || listed
 	return r.primary.reportCopies(status) || listed
+}
+
+// wholeUpTo returns the copy's head, or for a mixed copy the one that it had before its refill began.
+func (l *local) wholeUpTo() cluster.Head {
+	if Mixed(l.Store, l.rec.ID, l.head) {
+		return l.Store.Reached(l.rec.ID)
+	}
+	return l.head
 }
 
 // Requires reports whether this primary acknowledges no write until a server has it.

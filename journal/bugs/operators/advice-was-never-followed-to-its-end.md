@@ -13,6 +13,8 @@ An operator who can bring nobody back runs what `status` prints. The wait must e
 | It advised `disk-lost` of that primary, so that the other copy could take a log which had been wiped. | The advice did not ask what the copy had gained. | The heads decide, once the copy has taken all that it can. |
 | It said only "bring it back" of a server that was gone for good. | Only the refusal of `accept-loss` named the way on. | Those sentences name `disk-lost`, and when to run it. |
 
+The first of those fixes made a bug of its own, which a tester (a model) found. A copy that is being refilled has no head, so an older disk seemed to be ahead of it. It now reports the head at which its refill began (`TestNoOlderDiskIsOfferedOverACopyThatIsBeingRefilled`).
+
 An offer also came while the copy was still taking a closed log, and was then refused. `status` now says to wait for that.
 
 **Test.** `TestFollowingTheAdviceOfStatusLosesNoMoreThanItMust` plays one disaster in seven, and with `CAUSEWAY_ALL_DISASTERS=1` all of them. It does not cover restores of the managers, or three copies.

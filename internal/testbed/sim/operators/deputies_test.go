@@ -359,3 +359,23 @@ func TestADeputyThatKeptRunningGivesReliefAfterTheManagersRestart(t *testing.T) 
 		s.ExpectIn("v", logged)
 	})
 }
+
+// A copy that is being refilled has no head, but still has all that it had.
+func TestNoOlderDiskIsOfferedOverACopyThatIsBeingRefilled(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.FailDeputies()
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		revert := s.Snapshot(s.A)
+		s.Must(c.Write(sim.BlockOf('2'), 15*sim.MiB))
+		s.Must(s.Stop(s.B, true))
+		s.Fill(c, 8, '3')
+		c.Disconnect(s.Context())
+		s.CopyRate("1MiB")
+		s.Must(s.Start(s.B))
+		s.Await("the refill", func() bool { return s.Copied(s.A) > 2*sim.MiB })
+		revert()
+		followAdvice(s, nil)
+		s.ExpectIn("v", map[int64]byte{15 * sim.MiB: '2'})
+	})
+}
