@@ -58,6 +58,8 @@ type loggedChanges struct {
 	// Since the last snapshot, it has been replaced, or these of its chunks have changed.
 	replaced bool
 	unsaved  []int64
+	// noted is for layersWithNotes.
+	noted *Mask
 }
 
 func (l *loggedChanges) replace(with ChangeLog) {

@@ -166,6 +166,7 @@ func (x *index) changeChunk(r *record, free func(slot)) effect {
 	u := x.touch(r.Unit)
 	if r.Kind != Repair {
 		u.changes.note(r.chunk(), c.version, r.Changed)
+		u.followMerges(r, c.version)
 	}
 	u.missing.apply(r, u.recent.stillBad(r, c.version))
 	placed := r.creates() && !c.hasSlot() || r.staged() && r.whole()

@@ -2,6 +2,9 @@ package snapshots
 
 import (
 	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -61,6 +64,62 @@ func TestAStaleCopyRepairsMergedBlocksThoughOthersOfTheirChunkWereWrittenSince(t
 			time.Sleep(time.Second)
 		}
 		stopAndEraseChecksums(o)
+		startBothWithSpace(o)
+		s.ExpectAt(s.Connect("w2", "g1"), map[int64]byte{15*sim.MiB + block: 'y', 15*sim.MiB + 2*block: sim.Failing})
+	})
+}
+
+// The dropped write is no longer among the latest, and the server has restarted since the merge.
+func TestAStaleCopyDoesNotUndoAWriteThatWasDroppedLongAfterAMerge(t *testing.T) {
+	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
+		o, c := &operator{Story: s}, s.Connect("w1", "g1")
+		snapshot, _ := crowdOutWith(o, c)
+		s.Must(s.Kill(s.B))
+		o.delete(snapshot)
+		s.Must(c.Write(sim.BlockOf('w'), 15*sim.MiB+2*block))
+		s.Restart(s.A)
+		s.Must(c.Write(sim.BlockOf('z'), 15*sim.MiB+block))
+		for range 8 {
+			s.Must(c.Write(sim.BlockOf('w'), 15*sim.MiB+2*block))
+		}
+		stopAndEraseChecksums(o)
+		s.ReplaceBlocks(s.A, 'z', 'y')
+		startBothWithSpace(o)
+		s.ExpectAt(s.Connect("w2", "g1"), map[int64]byte{15 * sim.MiB: 'x', 15*sim.MiB + block: sim.Failing})
+	})
+}
+
+func TestAStaleCopyRepairsRelinkedBlocksThoughOthersOfTheirChunkWereWrittenSince(t *testing.T) {
+	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
+		o, c := &operator{Story: s}, s.Connect("w1", "g1")
+		snapshot, _ := crowdOutWith(o, c)
+		s.Must(s.Kill(s.B))
+		s.Must(c.Write(bytes.Repeat([]byte{'z'}, 200*block), 15*sim.MiB+2*block)) // so the merge goes upwards
+		o.delete(snapshot)
+		for range 8 {
+			s.Must(c.Write(sim.BlockOf('w'), 15*sim.MiB+block))
+		}
+		stopAndEraseChecksums(o)
+		s.ReplaceBlocks(s.A, 'w', 'y')
+		startBothWithSpace(o)
+		s.ExpectAt(s.Connect("w2", "g1"), map[int64]byte{15 * sim.MiB: 'x', 15*sim.MiB + block: sim.Failing})
+	})
+}
+
+// These may as well be the checksums of a merge's write that the disk has dropped.
+func TestAStaleCopyRepairsMergedBlocksWhoseChecksumsTurnIntoOthers(t *testing.T) {
+	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
+		o, c := &operator{Story: s}, s.Connect("w1", "g1")
+		snapshot, _ := crowdOutWith(o, c)
+		s.Must(s.Kill(s.B))
+		o.delete(snapshot)
+		stopAndEraseChecksums(o)
+		sums, err := s.Disk(s.A).Open("sums")
+		s.Must(err)
+		size, err := sums.Size()
+		s.Must(err)
+		_, err = io.CopyN(io.NewOffsetWriter(sums, 0), rand.NewChaCha8([32]byte{}), size)
+		s.Must(errors.Join(err, sums.Sync(), sums.Close()))
 		startBothWithSpace(o)
 		got := s.ByteAt(s.Connect("w2", "g1"), 15*sim.MiB+block)
 		if got == sim.Failing {
