@@ -116,7 +116,9 @@ func (c *copier) copySegment(ctx context.Context, segment, counted int64) (strin
 	if err != nil {
 		return "", nil, err
 	}
-	maps.DeleteFunc(present, func(name string, _ int64) bool { return c.found[segment].against(name) != nil })
+	maps.DeleteFunc(present, func(name string, size int64) bool {
+		return size == place.UnknownSize || c.found[segment].against(name) != nil
+	})
 	if c.wary {
 		if err := c.forgetRotten(ctx, segment, present); err != nil {
 			return "", nil, err

@@ -158,7 +158,7 @@ func (s *sweep) free(ctx context.Context, segment int64, u usage) (freed int64, 
 	}
 	names := slices.Collect(maps.Keys(u.unused))
 	for _, name := range names {
-		freed += u.unused[name]
+		freed += max(u.unused[name], 0)
 		if strings.HasSuffix(name, place.Partial) {
 			continue
 		}

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"strings"
 	"testing"
+
+	"causeway/internal/backup/place"
 )
 
 // refusing returns the place as it is while it does not serve the objects whose keys contain some text.
@@ -58,5 +60,12 @@ func TestDamageShowsBesideAnUnreadableObject(t *testing.T) {
 		if err != nil || checked[0].State != Damaged || len(checked[0].Faults) != 2 {
 			t.Errorf("got %v, %v", checked, err)
 		}
+	}
+}
+
+func TestAPackOfUnknownSizeIsNoDamage(t *testing.T) {
+	err := newRig(t).checkListed(0, pack{Name: "a", Size: block}, map[string]int64{"a": place.UnknownSize})
+	if err == nil || isDamage(err) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -3,10 +3,13 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+
+	"causeway/internal/backup/place"
 )
 
 // Verify reads every object that some finished backups need, each once, and records what it finds in the place.
@@ -187,7 +190,12 @@ func (a *Archive) verifyListed(ctx context.Context, segment int64, packs []pack)
 	return results, nil
 }
 
+var errUnexamined = errors.New("the place did not give its size")
+
 func (a *Archive) checkListed(segment int64, p pack, present map[string]int64) error {
+	if present[p.Name] == place.UnknownSize {
+		return a.bad(a.objectKey(segment, p.Name), errUnexamined)
+	}
 	if present[p.Name] != p.Size {
 		return fmt.Errorf("%s %w", a.place.Name(a.objectKey(segment, p.Name)), errNotPresent)
 	}

@@ -260,7 +260,7 @@ func (f *Directory) List(ctx context.Context, dir string) (map[string]int64, err
 		case err != nil && dir == "": // it may be a volume's directory, whose backups would go unmentioned
 			return nil, err
 		case f.isOutage(filepath.Join(dir, name), err): // a size of zero would call the file damaged
-			return nil, f.unlessOutage(filepath.Join(dir, name), err)
+			sizes[name] = UnknownSize
 		case err != nil: // one bad inode must not hide the rest, and whoever needs this file will find it unusable
 			sizes[name] = 0
 		case info.Mode&unix.S_IFMT == unix.S_IFDIR:

@@ -27,6 +27,9 @@ type Place interface {
 	Name(key string) string
 }
 
+// UnknownSize is what List gives for an object that it could not examine, for a reason that may pass.
+const UnknownSize = -1
+
 // MaxObject bounds an object, and so the memory that a damaged one can take.
 const MaxObject = 1 << 30
 

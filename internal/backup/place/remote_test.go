@@ -41,7 +41,7 @@ func TestATimeOutOfANetworkFileSystemIsNoDiskError(t *testing.T) {
 	if _, err := d.Get(t.Context(), "v/pack", nil); err == nil || errors.Is(err, syscall.EIO) {
 		t.Errorf("a read gives %v", err)
 	}
-	if sizes, err := d.List(t.Context(), "v"); err == nil || errors.Is(err, syscall.EIO) {
+	if sizes, err := d.List(t.Context(), "v"); err != nil || sizes["pack"] != UnknownSize {
 		t.Errorf("a listing gives %v and %v", sizes, err)
 	}
 }

@@ -28,10 +28,12 @@ type device struct {
 	name   string
 	room   *semaphore.Weighted
 	export *workstation.Connection
+	// filling must be set before a write.
+	filling *filling
 }
 
 // open fails unless an export is still the volume or the snapshot that the managers named.
-func (c *Cluster) open(ctx context.Context, name string, v cluster.VolumeID, s cluster.SnapshotID) (backup.Device, error) {
+func (c *Cluster) open(ctx context.Context, name string, v cluster.VolumeID, s cluster.SnapshotID) (*device, error) {
 	o := c.options
 	o.Volume = name
 	export, err := workstation.Connect(ctx, o, c.id)
@@ -111,11 +113,9 @@ func transfers(op frontend.Op, pieces []backup.Piece) (calls []*call) {
 	return calls
 }
 
-var errServerFull = errors.New("a server's disk is full")
-
 var failures = map[frontend.Result]error{
 	frontend.Denied:  errors.New("access was denied"),
-	frontend.NoSpace: errServerFull,
+	frontend.NoSpace: fmt.Errorf("%w, since a server's disk is full: %s", errNoSpace, spaceAdvice),
 	frontend.IOError: backup.ErrUnreadable,
 }
 
@@ -129,12 +129,20 @@ func (d *device) run(ctx context.Context, calls []*call) error {
 		if err := d.room.Acquire(ctx, cost); err != nil {
 			return err
 		}
-		if c.request.Op == frontend.OpWrite {
+		writes, offset := c.request.Op == frontend.OpWrite, c.request.Offset
+		if writes {
+			if err := d.filling.awaitSpace(ctx); err != nil {
+				d.room.Release(cost)
+				return err
+			}
 			c.request.Data = buf.Get(len(c.memory))
 			copy(c.request.Data.B, c.memory)
 		}
 		c.request.Reply = c
 		c.finish = func() {
+			if writes {
+				d.filling.wrote(offset, int64(len(c.memory)))
+			}
 			c.request.Data.Release()
 			d.room.Release(cost)
 			finished <- c

@@ -31,7 +31,9 @@ type Restored struct {
 	Holes []backup.Hole `json:"holes,omitempty"`
 }
 
-func (t Target) unfinishedPrefix() string { return fmt.Sprintf("%.100s.restoring-", t.Name) }
+const unfinishedMark = ".restoring-"
+
+func (t Target) unfinishedPrefix() string { return fmt.Sprintf("%.100s%s", t.Name, unfinishedMark) }
 
 // unfinished returns what the volume is called while a cluster's backup is restored into it.
 func (t Target) unfinished(cluster, ref string) string {
@@ -269,17 +271,16 @@ func (c *Cluster) fill(ctx context.Context, v admin.Volume, from *backup.Archive
 		return nil, err
 	}
 	defer to.Close()
-	f, err := c.planFilling(ctx, v, from, b, to)
-	if err != nil {
+	if to.filling, err = c.planFilling(ctx, v, from, b, to); err != nil {
 		return nil, err
 	}
 	writing, stop := context.WithCancel(ctx)
 	shortage := make(chan error, 1)
 	go func() {
 		defer stop()
-		shortage <- f.watch(writing)
+		shortage <- to.filling.watch(writing)
 	}()
-	err = from.Restore(writing, b, f)
+	err = from.Restore(writing, b, to)
 	stop()
 	if short := <-shortage; short != nil && err != nil {
 		return nil, short
@@ -292,7 +293,7 @@ func (c *Cluster) fill(ctx context.Context, v admin.Volume, from *backup.Archive
 }
 
 // openAlone opens an unfinished volume at a size, and closes it to every other client.
-func (c *Cluster) openAlone(ctx context.Context, v admin.Volume, size int64) (backup.Device, error) {
+func (c *Cluster) openAlone(ctx context.Context, v admin.Volume, size int64) (*device, error) {
 	if v.Size > size {
 		return nil, fmt.Errorf("%s has been resized", v.Name)
 	}

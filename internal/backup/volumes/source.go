@@ -75,5 +75,8 @@ func (s source) Open(ctx context.Context, of backup.Snapshot) (backup.Device, er
 	if errors.Is(err, frontend.ErrDenied) || errors.Is(err, frontend.ErrUnknownExport) { // a gateway tells a stranger no more
 		err = fmt.Errorf("%w (add it with `causeway volume access %s --add-reader %s`)", err, s.volume.Name, s.client)
 	}
-	return device, err
+	if err != nil {
+		return nil, err
+	}
+	return device, nil
 }

@@ -6,7 +6,9 @@
 
 **Cause.** Every `EIO` counted as a bad sector. A listing also gave a size of zero for a file that it could not examine.
 
-**Fix.** `EIO` is damage only if `statfs` answers, and names a local file system. On NFS, SMB, Ceph, 9P, AFS and FUSE the backup is `unreadable`, and such a listing fails.
+**Fix.** `EIO` is damage only if `statfs` answers, and names a local file system. On NFS, SMB, Ceph, 9P, AFS and FUSE the backup is `unreadable`, and a listing calls such a file's size unknown.
 A bad sector behind such a mount is thus treated as S3's are: it is recorded, the next backup stores that data again, and `prune` does not count on it.
 
-**Test.** `TestATimeOutOfANetworkFileSystemIsNoDiskError`, on FUSE. It was not tried on NFS itself.
+**What failed.** At first such a file failed its whole listing. An independent tester (a model) showed that one bad inode behind a mount then stopped every backup of its volume, or every restore.
+
+**Tests.** `TestAPackOfUnknownSizeIsNoDamage`, and `TestATimeOutOfANetworkFileSystemIsNoDiskError`, on FUSE. It was not tried on NFS itself.

@@ -6,8 +6,12 @@
 
 **Cause.** The check ran once, at the start. Any other writer could overtake it in the same way.
 
-**Fix.** A restore counts what each unit has yet to gain, and compares that with the servers' reports every second. It stops once the rest no longer fits, or if it meets `ENOSPC`. If it made its volume in this run, it deletes that, as a refusal at the start does.
-Of two restores, the one with more left stops first, and the other can then finish.
+**Fix.** A restore counts what each unit has yet to gain, and compares that with the servers' reports every second. It pauses once the rest no longer fits.
+It gives up if that lasts 3 s, and 15 s more for each newer restore, or if it meets `ENOSPC`. If it made its volume in this run, it deletes that, as a refusal at the start does.
+
+**The first form failed,** as an independent tester (a model) showed on real processes. It stopped at the first short report, so two equal restores both deleted their volumes.
+It also counted writes as done while they still queued, so that it would never stop for its own. Two restores that missed by 112 MiB then filled the servers.
+The pause mends both. The count can now err on the safe side, since a false alarm costs only a moment.
 
 | option | what became of it |
 | --- | --- |
@@ -17,6 +21,6 @@ Of two restores, the one with more left stops first, and the other can then fini
 
 **Cost.** One question to the managers each second. A restore that is stopped loses its progress.
 
-**Limit.** Reports are about a second old. Two restores that miss by less than a second's writing still touch `ENOSPC`, until one has deleted its volume. A resumed restore keeps its volume, and says how to delete it.
+**Limit.** Reports are about a second old. Two restores that miss by only a few seconds' writing can still touch `ENOSPC`, and both then give up. A resumed restore keeps its volume, and says how to delete it.
 
-**Test.** `TestARestoreStopsOnceAnotherHasTakenItsSpace`, on real processes.
+**Tests.** `TestARestoreStopsOnceAnotherHasTakenItsSpace`, on real processes, and `TestOfTwoRestoresThatAreShortOfSpaceOnlyTheNewerGivesUp`.

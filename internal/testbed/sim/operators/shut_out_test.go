@@ -68,7 +68,7 @@ func askG1(s *sim.Story, q wire.Attach) (wire.Attached, error) {
 
 // lyingGateway revokes g1, which goes on answering as if it heard a leader, with revocations of its own.
 // The function starts an attach and a client of it, and reports whether g1 was asked to let that client in.
-func lyingGateway(s *sim.Story, claimed *cluster.Revocations) (isUsed func() bool) {
+func lyingGateway(s *sim.Story, claimed *cluster.Revocations) (isUsed func(mayNotStart bool) bool) {
 	lie, err := askG1(s, wire.Attach{Volume: "v", LookUp: true})
 	s.Must(err)
 	lie.Revoked = claimed
@@ -79,11 +79,11 @@ func lyingGateway(s *sim.Story, claimed *cluster.Revocations) (isUsed func() boo
 		used.CompareAndSwap(false, started.Load() && q.LookUp)
 		return lie, wire.OK
 	})
-	return func() bool {
+	return func(mayNotStart bool) bool {
 		ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
 		defer cancel()
 		dial, err := s.Attach(ctx, "w1", "v")
-		if err != nil && (claimed != nil || strings.Contains(err.Error(), "refused as revoked")) {
+		if err != nil && mayNotStart {
 			return false
 		}
 		s.Must(err)
@@ -110,7 +110,7 @@ func TestAStartingAttachUsesNoRevokedGateway(t *testing.T) {
 						claimed.Names = append(claimed.Names, cluster.RevokedName{Name: other, Epoch: 1 << 50})
 					}
 				}
-				if lyingGateway(s, claimed)() {
+				if lyingGateway(s, claimed)(accuses) { // it cannot tell who lies
 					s.Errorf("it used a revoked gateway that claimed %v", claimed)
 				}
 			})
@@ -128,7 +128,7 @@ func TestAnAttachRemembersThatAGatewayIsRevoked(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		stop()
 		s.CutBetween(true, []string{"w1"}, s.Named("g")[1:])
-		if isUsed() {
+		if isUsed(true) {
 			s.Errorf("it used a gateway that its workstation had heard to be revoked")
 		}
 	})
@@ -138,7 +138,7 @@ func TestAnAttachThatReachesOnlyARevokedGatewayDoesNotUseIt(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		isUsed := lyingGateway(s, nil)
 		s.CutBetween(true, []string{"w1"}, s.Named("g")[1:])
-		known.Bug(s, known.Always, isUsed(), "nobody could tell it of the revocation")
+		known.Bug(s, known.Always, isUsed(false), "nobody could tell it of the revocation")
 	})
 }
 
