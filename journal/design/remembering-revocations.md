@@ -52,5 +52,6 @@ While `attach` serves clusters of level 8, a liar need only claim that level. Th
 
 ## Cost
 
-A command asks its own manager the two questions that it asked only the others, at the same time. It reads one small file for each manager, and writes one only when a list has changed. Not measured.
+A command asks its own manager the two questions that it asked only the others, at the same time. It reads one small file for each manager, and writes one only when a list has changed.
+With three managers and no revocation, `volume list` took 35 to 39 ms before, and 28 to 34 ms after: no cost showed. Those are the medians of three alternate runs on three busy EPYC cores, with 0.7 s stolen.
 A gateway's list costs an `attach` one synced file for each revocation. A start with a saved list looks its volume up twice, as one with a fresh list does.

@@ -19,7 +19,7 @@ The pause mends both. The count can now err on the safe side, since a false alar
 | Count other unfinished volumes at their full size | Not built. It would refuse thin volumes that are restored side by side after a disaster. |
 | **Check again while writing** | Chosen. It covers every other writer too. |
 
-**Cost.** One question to the managers each second. A restore that is stopped loses its progress.
+**Cost.** One question to the managers each second. A restore that is stopped loses its progress. In three alternate runs, 256 MiB took 0.70 to 1.12 s before, and 0.67 to 0.81 s after. That was on three busy EPYC cores, with 0.7 s stolen.
 
 **Limit.** Reports are about a second old. Two restores that miss by only a few seconds' writing can still touch `ENOSPC`, and both then give up. A resumed restore keeps its volume, and says how to delete it.
 
