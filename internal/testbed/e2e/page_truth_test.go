@@ -80,7 +80,7 @@ func TestThePageFollowsAVolumeThroughItsTroubles(t *testing.T) {
 	page.Shows("volume-list", "vm1 on one copy")
 	page.Shows("volume-detail", "vm1 is a clone of os@gold")
 	page.Visit("volumes?search=volume%3Dos")
-	page.Shows("volume-detail", "Leads "+server+" ", " down ")
+	page.Shows("volume-detail", "Deputy of "+server+" ", " down ")
 	page.Visit("incidents?search=volume%3Dvm1")
 	page.Shows("incident-list", server+" could not be reached")
 }

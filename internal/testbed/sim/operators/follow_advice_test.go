@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -25,18 +26,39 @@ const (
 	isReverted fate = "is reverted"
 )
 
+// restFate is what becomes of all other nodes.
+type restFate string
+
+const (
+	restRuns restFate = "runs"
+	powerCut restFate = "loses power"
+	// restored also loses the managers' disks. They are restored without the disks that are gone.
+	restored restFate = "is restored"
+)
+
 // disaster strikes a unit whose secondary has '1', and is stopped. Its primary and its deputy have '2' and then '3'.
 // If the deputy is dismissed, the primary alone has '4'.
 type disaster struct {
 	primary, dropped, deputy fate
-	dismissed, powerCut      bool
+	dismissed                bool
+	rest                     restFate
 }
 
 func (d disaster) String() string {
-	return fmt.Sprintf("primary %s, copy %s, deputy %s, dismissed %v, power cut %v", d.primary, d.dropped, d.deputy, d.dismissed, d.powerCut)
+	return fmt.Sprintf("primary %s, copy %s, deputy %s, dismissed %v, the rest %s", d.primary, d.dropped, d.deputy, d.dismissed, d.rest)
 }
 
 func (f fate) keepsDisk() bool { return f == runs || f == restarts }
+
+// leavesNoTrace reports whether no node is left that knows of the last write, which the guarantees except.
+func (d disaster) leavesNoTrace() bool {
+	return d.primary == isReverted && d.dismissed && d.rest == restored
+}
+
+// needsClosedLogForPrimary reports whether only the reverted primary could take the closed log, which is a known issue.
+func (d disaster) needsClosedLogForPrimary() bool {
+	return d.primary == isReverted && d.dismissed && d.deputy.keepsDisk() && !d.dropped.keepsDisk()
+}
 
 // best returns the last write, and the latest that the disks which are left can give together. That is Failing if they have no copy.
 func (d disaster) best() (last, left byte) {
@@ -46,7 +68,7 @@ func (d disaster) best() (last, left byte) {
 	switch {
 	case d.primary.keepsDisk():
 		return last, last
-	case d.deputy.keepsDisk() && (d.dropped.keepsDisk() || d.primary == isReverted && !d.dismissed):
+	case d.deputy.keepsDisk() && (d.dropped.keepsDisk() || d.primary == isReverted):
 		return last, '3'
 	case d.primary == isReverted:
 		return last, '2'
@@ -58,6 +80,7 @@ func (d disaster) best() (last, left byte) {
 
 // strike returns the servers that are gone for good.
 func (d disaster) strike(s *sim.Story) (dead []string) {
+	restore := s.BackUp()
 	s.WriteTo("v", map[int64]byte{0: '1'})
 	s.Must(s.Stop(s.B, true))
 	s.WriteTo("v", map[int64]byte{0: '2'})
@@ -72,11 +95,12 @@ func (d disaster) strike(s *sim.Story) (dead []string) {
 
 	fates, stopped := map[string]fate{s.A: d.primary, s.B: d.dropped, deputy: d.deputy}, []string{s.B}
 	for _, name := range s.Names {
-		if f, struck := fates[name]; name != s.B && (d.powerCut || struck && f != runs) {
+		if f, struck := fates[name]; name != s.B && (d.rest != restRuns || struck && f != runs) {
 			s.Must(s.Stop(name, true))
 			stopped = append(stopped, name)
 		}
 	}
+	var emptied []string
 	for _, name := range stopped {
 		switch fates[name] {
 		case dies:
@@ -84,10 +108,17 @@ func (d disaster) strike(s *sim.Story) (dead []string) {
 			continue
 		case isEmptied:
 			s.Must(s.Wipe(name))
+			emptied = append(emptied, name)
 		case isReverted:
 			s.Must(revert())
 		}
-		s.Must(s.Start(name))
+		if d.rest != restored {
+			s.Must(s.Start(name))
+		}
+	}
+	if d.rest == restored {
+		restore(true, dead...)
+		s.FinishRestore(append(emptied, dead...)...)
 	}
 	return dead
 }
@@ -146,9 +177,10 @@ func allDisasters() (all []disaster) {
 		for _, dropped := range []fate{restarts, dies, isEmptied} {
 			for _, deputy := range []fate{runs, restarts, dies, isEmptied} {
 				for _, dismissed := range []bool{false, true} {
-					all = append(all, disaster{primary, dropped, deputy, dismissed, deputy == restarts})
-					if deputy == dies {
-						all = append(all, disaster{primary, dropped, deputy, dismissed, true})
+					for _, rest := range []restFate{restRuns, powerCut, restored} {
+						if d := (disaster{primary, dropped, deputy, dismissed, rest}); (deputy != runs || rest == restRuns) && !d.leavesNoTrace() {
+							all = append(all, d)
+						}
 					}
 				}
 			}
@@ -158,11 +190,11 @@ func allDisasters() (all []disaster) {
 }
 
 // The advice must end the wait, keep all that the disks still have, and lose nothing without having said so.
-// One disaster in seven is played, and with CAUSEWAY_ALL_DISASTERS set, each.
+// One disaster in thirteen is played, and with CAUSEWAY_ALL_DISASTERS set, each.
 func TestFollowingTheAdviceOfStatusLosesNoMoreThanItMust(t *testing.T) {
 	t.Parallel()
 	for i, d := range allDisasters() {
-		if i%7 != 0 && os.Getenv("CAUSEWAY_ALL_DISASTERS") == "" {
+		if i%13 != 0 && os.Getenv("CAUSEWAY_ALL_DISASTERS") == "" {
 			continue
 		}
 		t.Run(d.String(), func(t *testing.T) {
@@ -172,7 +204,7 @@ func TestFollowingTheAdviceOfStatusLosesNoMoreThanItMust(t *testing.T) {
 				s.Must(err)
 				got := s.ByteAt(c, 0)
 				last, left := d.best()
-				if got != left {
+				if got != left && (got != '2' || !d.needsClosedLogForPrimary()) {
 					s.Errorf("the block reads %q, and the disks had %q, after %q", got, left, losses)
 				}
 				if got != last && len(losses) == 0 {
@@ -181,4 +213,13 @@ func TestFollowingTheAdviceOfStatusLosesNoMoreThanItMust(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARevertedPrimaryTakesAClosedLogBeforeItIsAccepted(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		followAdvice(s, disaster{isReverted, isEmptied, runs, true, restRuns}.strike(s))
+		c, err := s.TryToOpen("v")
+		s.Must(err)
+		known.Bug(s, known.Always, s.ByteAt(c, 0) != '3', "a write is lost that the running former deputy has")
+	})
 }
