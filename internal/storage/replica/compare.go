@@ -21,7 +21,8 @@ type comparison struct {
 func (c *comparison) compare(with cluster.NodeID, head cluster.Head, trusted bool) (equal bool, missed []tailChange) {
 	equal = c.trust.compare(with, head, trusted)
 	higher, spare := head.Compare(c.local.head) < 0, c.rec.hasSpare()
-	if higher && c.trust.trusted && (c.rec.levelsCopies() || trusted && c.levelsPartner()) {
+	mayLead := c.isPrimary() || c.rec.ofThree() // the log lets no other secondary lead, even beside a copy that is being added
+	if higher && mayLead && c.trust.trusted && (c.rec.levelsCopies() || trusted && c.levelsPartner()) {
 		c.local.tail.mustEndAt(c.local.head)
 		missed = c.local.tail.after(head, trusted)
 		c.mustResign = c.mustResign || missed == nil && trusted && spare

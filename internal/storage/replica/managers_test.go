@@ -79,7 +79,7 @@ func (m *managers) decide(from *process, p replica.Propose) {
 	case p.Claim.Epoch != r.Epoch || from.joined != m.nodes[from.id].Joined:
 		m.w.printf("log: %s's request from epoch %d is too late", name, p.Claim.Epoch)
 	case m.decideForDeputy(from.id, p):
-	case p.Kind == wire.Lead && r.Current(from.id):
+	case p.Kind == wire.Lead && r.Current(from.id) && len(r.InSync)+len(r.Stale) > cluster.MinCopies:
 		m.commit(name+" asks to lead", func(r *replica.Record) { lead(r, from.id) })
 	case p.Kind == wire.Degrade && r.Current(from.id) && p.Partner == from.id && spare:
 		m.commit(name+" resigns", func(r *replica.Record) {

@@ -280,6 +280,8 @@ func (s *script) decide(words []string) {
 		m.commit(why, func(r *replica.Record) { lead(r, s.node(words[1])) })
 	case "move": // from one server to another
 		m.commit(why, func(r *replica.Record) { r.Leaving, r.Target = s.node(words[1]), s.node(words[2]) })
+	case "add": // a further copy
+		m.commit(why, func(r *replica.Record) { r.Target = s.node(words[1]) })
 	case "accept": // a copy, at an operator's word, perhaps as incomplete
 		m.commit(why, func(r *replica.Record) {
 			id := s.node(words[1])

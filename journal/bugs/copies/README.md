@@ -45,6 +45,7 @@
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
 - [A returning copy gave up a sound log](a-returning-copy-gave-up-a-sound-log.md)
 - [A second relief failed after a power cut](a-second-relief-failed-after-a-power-cut.md)
+- [A secondary asked to lead during a raise, and its unit stopped](a-secondary-asked-to-lead-in-a-raise.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [A volume's short last block, once lost, could never be written](a-short-last-block-could-never-be-written.md)
 - [A successor's receipt stopped a sound copy](a-successors-receipt-stopped-a-sound-copy.md)

@@ -19,7 +19,7 @@ A closed log misses later merges, just as a stale copy does. A stale copy has tw
 A log answers which other layers it has the block's place in, and the repair uses the same `askOtherLayers` as for a copy. What fits the checksum is taken, and the rest goes into a kept file before the log does.
 That alone still lost a block whose checksum had rotted. So a closed log now also counts as a former copy, and a merge waits for it while a block is missing, unless its keeper has been given up.
 
-**Tests:** `TestAClosedLogRepairsABlockThatAMergeHasMoved` and `TestASnapshotsDeletionLosesNoMissingBlockThatAClosedLogHas`. The first fails without the first half, whether the merge copies or relinks, and the second's rotten checksum without the second half.
+**Tests:** `TestAClosedLogRepairsABlockThatAMergeHasMoved` and `TestASnapshotsDeletionLosesNoMissingBlockThatAClosedLogHas`. The first fails without the first half, whether the merge copies or relinks, and `TestASnapshotsDeletionLosesNoLoggedBlockWhoseChecksumHasRotted` without the second half.
 
 ## What failed
 

@@ -77,31 +77,40 @@ func TestAClosedLogRepairsABlockThatAMergeHasMoved(t *testing.T) {
 
 func TestASnapshotsDeletionLosesNoMissingBlockThatAClosedLogHas(t *testing.T) {
 	t.Parallel()
-	for name, spoil := range map[string]func(*sim.Story){
-		"the block rots": func(s *sim.Story) {
-			s.Rot(s.A, sim.BlockOf('2'))
-			s.Disk(s.A).DropCache()
-		},
-		"its checksum rots": func(s *sim.Story) { // so only the chunk's version proves the log's block
-			s.Must(s.Stop(s.A, false))
-			sums, err := disk.ReadFile(s.Disk(s.A), "sums")
-			s.Must(err)
-			s.Must(disk.WriteFile(s.Disk(s.A), "sums", bytes.Repeat([]byte{0x5a}, len(sums))))
-			s.Must(s.Start(s.A))
-		},
-	} {
+	for name, blocks := range map[string]int{"one block": 1, "a whole chunk": 256} {
 		t.Run(name, func(t *testing.T) {
-			tellOfAClosedLogAway(t, 256, func(o *operator, c *nbdclient.Client, snapshot, deputy string) {
-				spoil(o.Story)
+			tellOfAClosedLogAway(t, blocks, func(o *operator, c *nbdclient.Client, snapshot, deputy string) {
+				o.Rot(o.A, sim.BlockOf('2'))
+				o.Disk(o.A).DropCache()
 				o.Must(o.Start(o.B))
-				o.Await("missing blocks", func() bool { return !o.Unit().Degraded && o.Status().MissingBytes > 0 })
+				o.AwaitMissing(4096)
 				o.Must(o.beginDelete(snapshot))
 				time.Sleep(20 * time.Second)
 				o.Must(o.Start(deputy))
-				o.Await("the merge", o.pruned)
-				o.Await("the log to go", func() bool { return len(o.DeputyFiles(deputy)) == 0 })
+				o.AwaitNothingMissing()
 				o.Expect(c, '2')
+				o.Await("the merge", o.pruned)
 			})
 		})
 	}
+}
+
+// Only the chunk's version proves the log's block. The write that the log never had stays missing.
+func TestASnapshotsDeletionLosesNoLoggedBlockWhoseChecksumHasRotted(t *testing.T) {
+	tellOfAClosedLogAway(t, 256, func(o *operator, c *nbdclient.Client, snapshot, deputy string) {
+		o.Must(o.Stop(o.A, false))
+		sums, err := disk.ReadFile(o.Disk(o.A), "sums")
+		o.Must(err)
+		o.Must(disk.WriteFile(o.Disk(o.A), "sums", bytes.Repeat([]byte{0x5a}, len(sums))))
+		o.Must(o.Start(o.A))
+		o.Must(o.Start(o.B))
+		o.AwaitMissing(sim.MiB + 4096)
+		o.Must(o.beginDelete(snapshot))
+		time.Sleep(20 * time.Second)
+		o.Must(o.Start(deputy))
+		o.Await("the merge", o.pruned)
+		o.Await("the log to go", func() bool { return len(o.DeputyFiles(deputy)) == 0 })
+		o.AwaitMissing(4096)
+		o.Expect(c, '2')
+	})
 }
