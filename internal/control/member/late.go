@@ -11,9 +11,10 @@ import (
 // This file finds out when the managers are too late for a round to be awaited, and when they are prompt again.
 
 const (
-	// A request can meet both patiences in turn, and must still be answered within a frame of film.
-	gatewayPatience = 2 * timing.Tick
-	serverPatience  = timing.Stall
+	// A request can meet a gateway's patience and a server's in turn, and must still be answered within a frame of film, two syncs included.
+	leastPatience = 2 * timing.Tick
+	// A server has serverPatience once its managers have taken half as long as that. It goes on without them only if they are steadily slower still.
+	serverPatience = timing.Stall
 	// Either grows to jitterTimes the longest that rounds have lately taken.
 	jitterTimes = 2
 	// Once gateways give up, every node has calls in the managers' ports, and that queue alone would keep them late.
@@ -54,9 +55,9 @@ func (r *Rounds) planRecheck() {
 // patience covers the rounds' jitter. Giving up moves a gateway's rounds to all its servers, and a server's quorums to all the
 // gateways. Where delays are common that only adds calls, which keep the managers late. See journal/design/rounds-among-jitter.md.
 func (r *Rounds) patience() time.Duration {
-	least := serverPatience
-	if r.member.cfg.Self.Role == cluster.Gateway {
-		least = gatewayPatience
+	least := leastPatience
+	if r.member.cfg.Self.Role != cluster.Gateway && (r.late || r.lastTook >= leastPatience/2) {
+		least = serverPatience
 	}
 	forFleet := time.Duration(len(r.member.View().Nodes())) * patiencePerNode
 	forJitter := jitterTimes * r.jitter.Delay(time.Since(r.origin))
@@ -73,7 +74,7 @@ func (r *Rounds) patienceNow() time.Duration {
 // noteTime takes how long most managers took over a round.
 func (r *Rounds) noteTime(took time.Duration) {
 	r.jitter.Note(time.Since(r.origin), min(took, timing.QuorumRead), briskAnswer)
-	if r.late && took < r.patience() {
+	if r.lastTook = took; r.late && took < r.patience() {
 		r.late, r.outage, r.recheckAfter = false, nil, 0
 	} else if r.outage != nil && took < briefOutage {
 		r.renewOutage()
@@ -149,11 +150,12 @@ func (r *Rounds) isDeaf(waited time.Duration) bool {
 // giveUp finds the managers late.
 func (r *Rounds) giveUp() endings {
 	if !r.late {
+		waited := min(r.patience(), serverPatience)
 		r.late = true
 		r.FoundLate.Add(1)
 		go r.redialManagers()
 		if r.member.cfg.Self.Role == cluster.Server && r.member.ctx.Err() == nil {
-			r.outage = newOutage()
+			r.outage = newOutage(waited)
 			r.holdUnanswered()
 			r.seekDetours()
 		}

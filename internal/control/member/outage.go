@@ -28,8 +28,8 @@ type outage struct {
 	canvass canvass
 }
 
-func newOutage() *outage {
-	return &outage{waited: serverPatience, canvass: canvass{called: map[string]bool{}, silent: map[string]bool{}}}
+func newOutage(waited time.Duration) *outage {
+	return &outage{waited: waited, canvass: canvass{called: map[string]bool{}, silent: map[string]bool{}}}
 }
 
 // holds reports whether a wait goes on although the managers are late. A gateway has no outage: it has its requests repeated.

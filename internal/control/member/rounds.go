@@ -98,6 +98,8 @@ type Rounds struct {
 	refusing map[string]bool
 	// late is set from a round that outlasts the node's patience until one that does not.
 	late bool
+	// lastTook is how long most managers took over the last round that they answered.
+	lastTook time.Duration
 	// jitter's clock counts from origin.
 	jitter health.Jitter
 	origin time.Time
