@@ -211,6 +211,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Three copies on real processes](three-copies-timed.md)
 - [Three copies](three-copies.md)
 - [Three questions for many machines](three-questions-for-many-machines.md)
+- [Three waits that stay](three-waits-that-stay.md)
 - [TLS for clients](tls-for-clients.md)
 - [Backups that can be trusted: watched, encrypted and archived](trusting-backups.md)
 - [The cipher and the block checksum in vector instructions](vector-cipher.md)
