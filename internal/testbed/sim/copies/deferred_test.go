@@ -229,3 +229,31 @@ func TestARestartedCopyOfAnIdleUnitIsServedThoughItsPartnerIsLostAtOnce(t *testi
 		s.Expect(c, '1')
 	})
 }
+
+// The log and the holder go back to before a waiver, after which the dropped copy wrote alone. No deputy is there to notice.
+func TestADropWhoseWaiverIsForgottenServesNoOldData(t *testing.T) {
+	shape := sim.TwoServers
+	shape.AsIfLarge = true
+	sim.TellOn(t, shape, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		loseServer(s, s.B)
+		var reverts []func() error
+		for _, name := range append(s.Named("m"), s.A) {
+			revert, err := s.CopyDisk(name)
+			s.Must(err)
+			reverts = append(reverts, revert)
+		}
+		s.Must(s.Start(s.B))
+		s.Whole()
+		cutPower(s, s.A)
+		s.Write(c, '2')
+		s.PowerCut(s.B, func() {
+			for _, revert := range reverts {
+				s.Must(revert())
+			}
+		})
+		s.ExpectIn("v", map[int64]byte{0: sim.Failing})
+		s.ExpectOneWayOut(s.B)
+	})
+}
