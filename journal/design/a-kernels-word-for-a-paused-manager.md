@@ -80,3 +80,7 @@ The backlog of the first 30 ms is worked off a window at a time, and each window
 | The server's patience is 15 ms, and not 20 | 41. With the quicker looks, 13 |
 
 We expected the shorter patience to win 5 ms. It did for the first window, but the later ones then ended later. We did not trace why.
+
+**A patience of 10 ms** did end it: the longest request took 33 to 37 ms in ten schedules. As a constant, that would have had servers do without managers that are steadily 10 to 20 ms away.
+So it holds only while the last round took under 5 ms, and the managers are prompt again at 20 ms as before. In the 10 ms between, a write still waits for its post and a read for the gateways.
+The price is that a hiccup of 10 to 20 ms now starts one such outage, with its posts and its poll. [The bug's page](../bugs/overload/paused-managers-cost-more-than-a-frame.md) has the test's figures.
