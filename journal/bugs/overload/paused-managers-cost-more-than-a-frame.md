@@ -8,4 +8,4 @@
 
 **Fix.** A server whose managers have been prompt waits 10 ms, and looks at a new post four times as often. [The design page](../../design/a-kernels-word-for-a-paused-manager.md#looking-sooner) has what each gained.
 
-**Test.** The same, unchanged. SWEEP
+**Test.** The same, unchanged. It now passes 100 schedules of 100.
