@@ -68,17 +68,7 @@ func (u *unit) stream(session wire.Session) *stream {
 
 func (u *unit) open(open replica.Open) {
 	st := u.addStream(open.To, open.Msg.Session)
-	if u.partnerHasRecord(open.To) {
-		open.Msg.Record = nil
-	}
 	u.openInLine(st, opening{wire.KindOpen, &open.Msg, st.copyOpened})
-}
-
-// partnerHasRecord guesses that an idle unit's Open can do without the signed records, which are nine tenths of it. Every unit opens
-// after a start, and a record from before that is seldom news. A partner that lacks it answers Busy, and is then sent it.
-func (u *unit) partnerHasRecord(partner cluster.NodeID) bool {
-	rec, started := u.replica.Record(), max(u.s.joined, u.s.member.View().Node(partner).Joined)
-	return rec.Epoch < started && !rec.Lent && !u.openWasRefused && !u.replica.Awaited()
 }
 
 func (u *unit) openInLine(st *stream, o opening) {
@@ -131,7 +121,6 @@ func (st *stream) copyOpened(r *replica.Replica, code wire.Code, header []byte) 
 	if len(header) > 0 && wire.Unmarshal(header, &reply) != nil {
 		code = wire.Invalid
 	}
-	st.u.openWasRefused = code == wire.Busy
 	newer := st.noteOpened(code, reply.NeverReverted, reply.Record)
 	r.Opened(time.Now(), st.session, code, &reply, newer)
 }

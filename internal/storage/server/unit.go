@@ -39,8 +39,6 @@ type unit struct {
 	pages   unitPages
 	usedAt  time.Duration // on the adviser's clock: when it last had a part in a client's request, or zero
 
-	// openWasRefused is set if the answer to its last Open was Busy.
-	openWasRefused bool
 	// waived is the epoch of the last deferred drop that the copy will never use.
 	waived cluster.Epoch
 	// told is a receipt that most managers are known to have.
