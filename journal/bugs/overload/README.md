@@ -71,6 +71,7 @@
 - [One of two servers returns behind a narrow port](one-of-two-servers-returns-behind-a-narrow-port.md)
 - [Overload took healthy units to one copy](overload-drops-healthy-copies.md)
 - [Padded probes filled a gateway's narrow port](padded-probes-filled-a-narrow-port.md)
+- [Paused managers cost more than a frame](paused-managers-cost-more-than-a-frame.md)
 - [A paused primary put off errors](paused-primary-put-off-errors.md)
 - [Pausing routine probes does not start a starved fleet in time](pausing-probes-in-a-starved-fleet.md)
 - [Pieces with no route held up a workstation's healthy ones](pieces-with-no-route-fill-a-gateway.md)
