@@ -32,8 +32,9 @@ const (
 
 // putsOff reports whether the copy refuses a session, so as to take the log first.
 func (t *relief) putsOff(open *wire.Open) bool {
+	mayUseTail := t.trust.trusted || t.rec.HasDeputy()
 	switch {
-	case open.TailFrom == nil || t.local.head.Seq >= open.TailFrom.Seq:
+	case open.TailFrom == nil || mayUseTail && t.local.head.Seq >= open.TailFrom.Seq:
 		return false
 	case t.rec.hasClosedLog(t.Self):
 		if !t.putsOffForClosedLog(open) {
@@ -117,7 +118,7 @@ func (p *primary) followReturn(id cluster.NodeID, tailFrom cluster.Head, code wi
 	// The log's trims may lie behind writes that the copy has no space for. It could not relieve either, and a refill frees some.
 	onlyRefillFits := reply.FullWith > 0 && p.storedBytes()+leastFreed <= reply.FullWith
 	switch {
-	case onlyRefillFits, code == wire.OK && (isHalfFilled || reply.Trusted && !tailHasMoved || !p.rec.HasDeputy()):
+	case onlyRefillFits, code == wire.OK && (isHalfFilled || reply.Trusted && !tailHasMoved || !reply.Trusted && !p.rec.HasDeputy()):
 		p.chase = chase{needsRefill: true}
 		p.wantTick()
 		return
@@ -125,7 +126,6 @@ func (p *primary) followReturn(id cluster.NodeID, tailFrom cluster.Head, code wi
 		p.chase.note(p.now, reply, p.local.head)
 		p.local.awaitAnew(id)
 		p.noteChaseProgress(id, reply)
-		p.doubtChaser(id, reply.Joined)
 		p.fillAt = p.now.Add(p.chase.pause)
 	default:
 		p.fillAt = p.now.Add(p.nextRefillPause())
@@ -157,15 +157,6 @@ func (c *chase) spend(head cluster.Head, size int) {
 // holdsWriters reports whether writers have used up their share, and the copy is gaining.
 func (c *chase) holdsWriters(now time.Time, own cluster.Head) bool {
 	return own.Seq >= c.freeUpTo && c.credit <= 0 && now.Sub(c.movedAt) < chaseSilence
-}
-
-// doubtChaser is tellAwaited for a copy that takes long over the log. One that has kept running may have been dropped for a narrow port.
-func (p *primary) doubtChaser(id cluster.NodeID, joined cluster.Epoch) {
-	isLate := p.now.Sub(p.chase.movedAt) >= lateAfter && p.now.Sub(p.chase.began) >= lateAfter
-	isOutrun := p.local.head.Seq >= p.chase.freeUpTo && p.chase.credit <= 0
-	if p.rec.HasDeputy() && isLate && (joined < p.rec.Deputy.Named || isOutrun) {
-		p.out.push(Awaited{id})
-	}
 }
 
 // noteChaseProgress tells the managers how the copy gains.

@@ -1,8 +1,9 @@
 package server
 
 import (
+	"maps"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -22,17 +23,10 @@ const (
 	pagesTogether, unstoredPages = 16, 16 << 20
 	// idlePagesTogether is the bound for calls that no client waits for. An awaited page queues behind those in the port.
 	idlePagesTogether = 6
+	// Returning copies begin with one call, and get fewer while a large page takes longer than promptPage.
+	// A longer queue in their port would delay clients, and have the server taken for a slow one.
+	promptPage = 30 * time.Millisecond
 )
-
-// pageCalls counts all of a server's calls for pages, by their purpose.
-type pageCalls struct{ toReturn, toLead atomic.Int32 }
-
-func (p *pageCalls) of(q *replica.TakeLog) *atomic.Int32 {
-	if q.Returning {
-		return &p.toReturn
-	}
-	return &p.toLead
-}
 
 // pageCall is a replica.TakeLog on its way. The lock of its line guards it.
 type pageCall struct {
@@ -42,6 +36,7 @@ type pageCall struct {
 	q      replica.TakeLog
 	// goesOn is set if its unit has had a page in this epoch. left is set once it no longer waits for a turn.
 	goesOn, left bool
+	sentAt       time.Time
 }
 
 // unitPages is a unit's part in the line.
@@ -64,6 +59,10 @@ type pageLine struct {
 	awaited, idle, returning pageQueue
 	flying                   map[*pageCall]link.CallID
 	unstored                 int
+	// moreReturning is how many calls beyond the first the returning copies may have.
+	moreReturning int
+	// givesWay is set while their pages wait for a check of this server's link.
+	givesWay bool
 }
 
 // takeLog carries out a replica.TakeLog. The unit is locked.
@@ -73,7 +72,9 @@ func (u *unit) takeLog(q replica.TakeLog) {
 	}
 	deputy := u.s.partner(q.To)
 	u.pages.call = &pageCall{u: u, line: &deputy.pages, deputy: deputy.main, q: q, goesOn: u.pages.answeredIn == q.Msg.Epoch}
-	u.s.pageCalls.of(&q).Add(1)
+	if !q.Returning {
+		u.s.pagesToLead.Add(1)
+	}
 	queue := &deputy.pages.idle
 	if q.Returning {
 		queue = &deputy.pages.returning
@@ -100,7 +101,9 @@ func (u *unit) cancelPage() {
 func (u *unit) endPageCall() *pageCall {
 	c := u.pages.call
 	u.pages.call = nil
-	u.s.pageCalls.of(&c.q).Add(-1)
+	if !c.q.Returning {
+		u.s.pagesToLead.Add(-1)
+	}
 	return c
 }
 
@@ -139,10 +142,11 @@ func (q *pageQueue) next() *pageCall {
 func (l *pageLine) advance() {
 	for len(l.flying) < pagesTogether && l.unstored < unstoredPages {
 		c := l.awaited.next()
-		for _, queue := range []*pageQueue{&l.idle, &l.returning} {
-			if c == nil && len(l.flying) < idlePagesTogether {
-				c = queue.next()
-			}
+		if c == nil && len(l.flying) < idlePagesTogether {
+			c = l.idle.next()
+		}
+		if c == nil && len(l.flying) <= l.moreReturning && !l.givesWay {
+			c = l.returning.next()
 		}
 		if c == nil {
 			return
@@ -150,6 +154,7 @@ func (l *pageLine) advance() {
 		if l.flying == nil {
 			l.flying = map[*pageCall]link.CallID{}
 		}
+		c.sentAt = time.Now()
 		l.flying[c] = c.deputy.Call(wire.KindTakeLog, wire.Marshal(&c.q.Msg), buf.Buf{}, c.answered)
 	}
 }
@@ -165,11 +170,35 @@ func (c *pageCall) answered(code wire.Code, header []byte, changes buf.Buf) {
 	l.change(func() {
 		delete(l.flying, c)
 		l.unstored += size
+		l.paceReturns(size, time.Since(c.sentAt))
 	})
 	stored := func(error) { l.change(func() { l.unstored -= size }) }
 	if size > 0 && s.store.Submit(store.Op{Kind: store.Barrier, Unit: c.u.id, Done: stored}) != nil {
 		stored(nil)
 	}
+}
+
+// paceReturns takes the size of a page, and the time that it took. l.mu is held.
+func (l *pageLine) paceReturns(size int, took time.Duration) {
+	if size < replica.LogPage/2 || took <= promptPage {
+		l.moreReturning = min(l.moreReturning+1, idlePagesTogether-1)
+	} else {
+		l.moreReturning = max(l.moreReturning-1, 0)
+	}
+}
+
+// holdReturns asks for no returning copy's page until the result is called. A refill gives way to any queue in the same way.
+func (s *Server) holdReturns() (release func()) {
+	s.mu.RLock()
+	partners := slices.Collect(maps.Values(s.partners))
+	s.mu.RUnlock()
+	set := func(givesWay bool) {
+		for _, p := range partners {
+			p.pages.change(func() { p.pages.givesWay = givesWay })
+		}
+	}
+	set(true)
+	return func() { set(false) }
 }
 
 func (l *pageLine) change(f func()) {
@@ -186,7 +215,20 @@ func (c *pageCall) end(code wire.Code, page wire.LogPage, changes []byte) {
 		}
 		if code == wire.OK {
 			c.u.pages.answeredIn = c.q.Msg.Epoch
+			c.doubtLink(r.Record(), len(changes))
 		}
 		r.LogTaken(time.Now(), c.q, code, page, changes)
 	})
+}
+
+// doubtLink has the server check its port if a returning copy's page has crawled. A server that has kept running may have been
+// dropped for that port, and one with no current copy has no other cause to look.
+func (c *pageCall) doubtLink(rec *replica.Record, size int) {
+	s := c.u.s
+	keptRunning := rec.HasDeputy() && s.joined < rec.Deputy.Named
+	allowed := wire.Allowance(wire.Work{Steps: 4, Bytes: wire.SlowTimes * int64(size)}, s.settings().StallAfter)
+	if c.q.Returning && keptRunning && time.Since(c.sentAt) > allowed {
+		s.speed.pageCrawled.Store(true)
+		s.speed.doubt(&s.speed.ofLink)
+	}
 }

@@ -20,7 +20,7 @@ const (
 	linkLooks = 8
 	// linkCheckEvery is the pause after a check that found the link quick.
 	linkCheckEvery = 200 * time.Millisecond
-	// loadedEcho is the size of an echo while the server takes a log. One page at a time makes no queue for an empty echo to find.
+	// loadedEcho is the size of an echo after a page of a log has crawled. One page at a time makes no queue for an empty echo to find.
 	loadedEcho = 32 << 10
 	// fleetLinkChecks is the fleet's budget of checks in a second. Each is up to 24 echoes.
 	fleetLinkChecks = 100
@@ -59,9 +59,10 @@ func (s *Server) checkLink(c *linkChecks) *wire.Slowness {
 	defer cancel()
 	panel, trips := s.panel(0), new(pauses)
 	var body buf.Buf
-	if s.pageCalls.toReturn.Load() > 0 {
+	if s.speed.pageCrawled.Swap(false) {
 		body.B = make([]byte, loadedEcho)
 	}
+	defer s.holdReturns()() // any port can be filled with those
 	late := func() bool { return s.echoesAreLate(ctx, panel, body, trips) }
 	var work wire.Work
 	lossy := s.wasLossy(c)

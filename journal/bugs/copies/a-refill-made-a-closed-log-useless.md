@@ -13,3 +13,5 @@
 **What it costs.** The refill begins later, by the time that the log takes, and writes since the dismissal have one disk for that much longer. So the copy waits for no keeper that is down, silent or slow, and the logged writes are then at risk during the refill, as before.
 
 **Test:** `TestACopyTakesAClosedLogBeforeItsRefill`.
+
+**Later,** a second tester (a model) found that a copy which restarted within 10 s skipped the log. The primary's tail reached its head, but a restarted copy may use that only beside a deputy. Such a copy now takes the log in any case (`TestACopyThatRestartsQuicklyTakesAClosedLogBeforeItsRefill`).

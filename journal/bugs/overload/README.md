@@ -18,6 +18,7 @@
 - [One narrow server passed for a gateway's narrow port](a-narrow-server-passed-for-a-slow-gateway.md)
 - [A needless race cost an owner its rounds](a-needless-race-cost-an-owner-its-rounds.md)
 - [A queue on the way in had no length until it had passed](a-queue-on-the-way-in.md)
+- [A return through the log had its server evacuated](a-return-had-its-server-evacuated.md)
 - [A slow return through the log gets no verdict](a-slow-return-gets-no-verdict.md)
 - [A small writer starved a large one of disks with slow flushes](a-small-writer-starved-a-large-one.md)
 - [A starved node, and a flood's first moment](a-starved-node-and-a-floods-start.md)
@@ -41,6 +42,7 @@
 - [A hundred capped servers kept light clients waiting for 14 s](hundred-narrow-ports.md)
 - [A gateway forgot the managers' jitter while it went on](jitter-was-forgotten-while-it-went-on.md)
 - [Requests with no route hold up other volumes' large ones](large-requests-wait-for-stuck-ones.md)
+- [Large writes are slow beside small ones on slow disks](large-writes-beside-small-ones-on-slow-disks.md)
 - [Large writes fail on evenly capped disks](large-writes-fail-on-capped-disks.md)
 - [A window's last byte was held back, and then gave a proof](last-byte-of-a-window.md)
 - [A limit charged for requests that were never served](limits-charged-in-advance.md)

@@ -13,7 +13,7 @@
 
 The server then checks its link three times a second, and finds nothing. A check needs late echoes at every look, and we believe that the port's queue empties after each page.
 
-**Fix.** The primary casts doubt as in the second attempt. While a server takes a log, the echoes of its check carry 32 KiB each way, and so make the queue that they look for. One quick echo still clears the link, so a deputy's narrow port is not held against the copy's. 60 of 60 schedules have the verdict.
-We did not take a page's own time as the measure, since that cannot tell the two ports apart.
+**Fix.** A server that has kept running doubts its link when a page crawls. The echoes of that check carry 32 KiB each way, and so make the queue that they look for. One quick echo still clears the link, so a deputy's narrow port is not held against the copy's. A page's own time only raises the doubt, since it cannot tell the two ports apart.
+At first the primary raised it, as in the second attempt. That [blamed sound ports](a-return-had-its-server-evacuated.md), since a unit that waits its turn gains nothing either.
 
 **Tests.** `TestAServerThatTakesALogThroughANarrowPortIsNamedSlow`, and `slow-server`, which no longer excuses this.

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"bytes"
 	"strings"
 	"syscall"
 	"testing"
@@ -110,5 +111,27 @@ func TestACopyTakesAClosedLogBeforeItsRefill(t *testing.T) {
 		time.Sleep(sim.Recovery)
 		s.AcceptLoss(s.B)
 		s.ExpectIn("v", map[int64]byte{15 * sim.MiB: '2'})
+	})
+}
+
+// The primary's tail still reaches back to the copy's head, but a restarted copy may use that only beside a deputy.
+func TestACopyThatRestartsQuicklyTakesAClosedLogBeforeItsRefill(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.Must(s.Stop(s.B, true))
+		s.Must(c.Write(sim.BlockOf('2'), 15*sim.MiB))
+		deputy := s.Deputy()
+		s.Must(s.Stop(deputy, true))
+		s.Must(s.Start(deputy))
+		s.Await("the dismissal", func() bool { return s.Unit().Deputy == "" })
+		for chunk := range int64(3) {
+			s.Must(c.Write(bytes.Repeat([]byte{'3'}, 256<<10), chunk*sim.MiB))
+		}
+		s.Must(s.Start(s.B))
+		s.Whole()
+		if taken := s.Copied(s.B); taken < 4096 {
+			s.Errorf("the copy took %d bytes from the log", taken)
+		}
 	})
 }

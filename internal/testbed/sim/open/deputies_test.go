@@ -38,3 +38,25 @@ func TestAnOnlyCopyIsServedWithoutItsDeputyAndTheManagers(t *testing.T) {
 		known.Bug(s, known.Always, s.GaveEIO(c.Write(sim.BlockOf('4'), 0)), "an only copy gives EIO though it reaches every gateway")
 	})
 }
+
+// The keeper is away as the copy returns, so the refill begins without its log.
+func TestAClosedLogServesACopyWhoseRefillBeganWhileItsKeeperWasAway(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.Must(s.Stop(s.B, true))
+		s.Must(c.Write(sim.BlockOf('2'), 15*sim.MiB))
+		keeper := s.Deputy()
+		s.Must(s.Stop(keeper, true))
+		s.Fill(c, 8, '3')
+		s.CopyRate("1MiB")
+		s.Must(s.Start(s.B))
+		s.Await("the refill", func() bool { return s.Copied(s.A) > 2*sim.MiB })
+		s.Must(s.Stop(s.A, true))
+		s.Must(s.Start(keeper))
+		s.GiveUpDisk(s.A)
+		time.Sleep(sim.Recovery)
+		s.AcceptLoss(s.B)
+		known.Bug(s, known.Always, s.ByteAt(s.Connect("w2", "g2"), 15*sim.MiB) != '2', "a write that the closed log has is lost")
+	})
+}

@@ -301,3 +301,22 @@ func TestAServerThatTakesALogThroughANarrowPortIsNamedSlow(t *testing.T) {
 		s.Whole()
 	})
 }
+
+// The port has one queue, as at a switch, and two deputies' pages fill it.
+func TestAServerIsNotNamedSlowForTheQueueOfItsOwnReturn(t *testing.T) {
+	const chunks = 120
+	shape := sim.Shape{Managers: 3, Racks: 3, Servers: 3, Gateways: 1}
+	sim.TellOn(t, shape, admin.NewVolume{Size: chunks << 20, UnitSize: 8 << 20}, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Must(s.Pause("s1", true))
+		s.Fill(c, chunks, '2')
+		s.Net.Choke("s1", 40<<20)
+		s.Must(s.Pause("s1", false))
+		s.AwaitWithin(10*time.Second, "the return", func() bool {
+			if s.StateOf("s1") == "slow" {
+				s.Fatal("it is called slow")
+			}
+			return s.Status().Units.Degraded == 0
+		})
+	})
+}
