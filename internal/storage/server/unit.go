@@ -49,7 +49,7 @@ type unit struct {
 
 func newUnit(s *Server, rec *replica.Record) *unit {
 	u := &unit{s: s, id: rec.ID}
-	st := &unitStore{s.store, s, &u.entry, &u.tail, &u.changedBefore, u.durable, 0, 0, 0}
+	st := &unitStore{s.store, s, &u.entry, &u.tail, &u.changedBefore, u.durable}
 	u.replica = replica.New(replica.Config{Self: s.id, Joined: s.joined, Host: unitHost{host{s}, u}, Store: st}, rec)
 	return u
 }
@@ -238,9 +238,6 @@ type unitStore struct {
 	tail          *unitTail
 	changedBefore *member.Round
 	done          func(error)
-	// The changes up to the Seq witnessed came before an answered round, and those up to beforeRound before round.
-	witnessed, beforeRound uint64
-	round                  member.Round
 }
 
 // codeOfRefusal takes the store's answer to an op.
@@ -277,21 +274,8 @@ func (st *unitStore) noteChange(op *store.Op) {
 	}
 }
 
-// keepUnwitnessed has the store keep the versions of the changes since the last answered round, which the salts are made of.
-func (st *unitStore) keepUnwitnessed(op *store.Op) {
-	const most = 256
-	if op.Head == (cluster.Head{}) || st.s.neverPutBack {
-		return
-	}
-	if st.round == 0 || st.s.countRounds.Answered(st.round) {
-		st.witnessed, st.beforeRound, st.round = st.beforeRound, op.Head.Seq, st.s.countRounds.NextRound()
-	}
-	op.Unagreed = max(op.Unagreed, uint32(min(op.Head.Seq-min(st.witnessed, op.Head.Seq), most)))
-}
-
 func (st *unitStore) Submit(op store.Op) wire.Code {
 	op.Done = st.done
-	st.keepUnwitnessed(&op)
 	if err := st.Store.Submit(op); err != nil {
 		return codeOfRefusal(err)
 	}

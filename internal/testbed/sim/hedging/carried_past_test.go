@@ -1,7 +1,6 @@
 package hedging
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -181,22 +180,6 @@ func TestARevertedPrimaryDoesNotOutbidItsSecondary(t *testing.T) {
 				s.EachManager(func(name string) error { return s.Pause(name, false) })
 				time.Sleep(20 * time.Second)
 				s.Expect(s.Connect("w3", "g2"), '2')
-			})
-		})
-	}
-}
-
-// This measures how far the kept salts reach.
-func TestHowFarKeptSaltsReach(t *testing.T) {
-	for _, writes := range []int{5, 200, 600} {
-		t.Run(fmt.Sprint(writes), func(t *testing.T) {
-			sim.Tell(t, sharedUnit, func(s *sim.Story) {
-				other := carryPast(s, writes)
-				s.Restart(s.A, s.B)
-				s.CutBetween(false, s.Besides(""), s.Besides(""))
-				s.Must(s.Start("g1"))
-				time.Sleep(10 * time.Second)
-				s.Logf("after %d writes, old data is served: %v", writes, s.ByteAt(other, 0) == '1')
 			})
 		})
 	}
