@@ -60,6 +60,6 @@ The price is that two gateways which tell of one unit at once are refused. They 
 
 All of these need snapshots of the memory of every current copy, or of two of three.
 
-- A copy knows the salts of 256 changes, and after a crash those of its last one or two, or all that were in flight.
+- A copy knows the salts of 256 changes, and after a crash those of its last one or two, or all that were in flight. A primary also keeps [those that the managers were late for](salts-of-unheard-writes.md).
 - A server's receipt replaces the managers' before the server weighs that. It could die between the two.
 - Two copies compare heads, and not salts, as their session opens.

@@ -24,7 +24,7 @@ type salts struct {
 
 func saltsOf(head cluster.Head, versions []store.Version) salts {
 	s := salts{last: head.Seq}
-	for _, v := range versions[max(len(versions)-keptSalts, 0):] {
+	for _, v := range versions {
 		s.list = append(s.list, uint32(v))
 	}
 	return s

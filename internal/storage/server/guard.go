@@ -70,5 +70,9 @@ func (u *unit) finish(q *request) {
 // noGuard makes no round.
 type noGuard struct{}
 
-func (noGuard) admit(u *unit, q *request)   { u.begin(q) }
+func (noGuard) admit(u *unit, q *request) {
+	u.unheard.isLate = false
+	u.begin(q)
+}
+
 func (noGuard) release(u *unit, q *request) { u.s.answer(u, q) }

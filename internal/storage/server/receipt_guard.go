@@ -16,6 +16,7 @@ type receiptGuard struct{}
 func (receiptGuard) admit(u *unit, q *request) {
 	isStale := q.IO.Epoch < u.replica.Record().Epoch // its refusal has the record, whatever this copy lacks
 	if isStale || !u.s.member.Rounds().Ask(u.id, member.Terms{Read: !q.IO.Op.Writes()}, u.afterRound(q, u.begin)) {
+		u.unheard.isLate = u.unheard.isLate || !isStale
 		u.begin(q)
 	}
 }
@@ -47,6 +48,7 @@ func (u *unit) afterRound(q *request, goOn func(*request)) member.Waiter {
 				u.s.answer(u, q)
 				return
 			}
+			u.unheard.isLate = o.Verdict == member.Late
 			if o.Verdict == member.Heard && q.Receipt.Supersedes(u.told) {
 				u.told = q.Receipt
 			}

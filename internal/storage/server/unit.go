@@ -37,6 +37,7 @@ type unit struct {
 	need    fair.Need // of its last writer
 	traced  traced
 	pages   unitPages
+	unheard unheard
 	usedAt  time.Duration // on the adviser's clock: when it last had a part in a client's request, or zero
 
 	// waived is the epoch of the last deferred drop that the copy will never use.
@@ -48,8 +49,8 @@ type unit struct {
 }
 
 func newUnit(s *Server, rec *replica.Record) *unit {
-	u := &unit{s: s, id: rec.ID}
-	st := &unitStore{s.store, s, &u.entry, &u.tail, &u.changedBefore, u.durable}
+	u := &unit{s: s, id: rec.ID, unheard: unheard{inAll: &s.unheardSalts}}
+	st := &unitStore{s.store, s, &u.entry, &u.tail, &u.changedBefore, &u.unheard, u.durable}
 	u.replica = replica.New(replica.Config{Self: s.id, Joined: s.joined, Host: unitHost{host{s}, u}, Store: st}, rec)
 	return u
 }
@@ -162,6 +163,7 @@ func (u *unit) perform(out replica.Output) {
 	case replica.OldDisk:
 		s.log.Error("this copy lacks writes that were acknowledged, and stops serving: see `causeway status`", "unit", u.id)
 	case replica.Delete:
+		u.unheard.forget()
 		u.leave()
 	default:
 		panic(fmt.Sprintf("server: unknown output %T", out))
@@ -237,6 +239,7 @@ type unitStore struct {
 	entry         *entry
 	tail          *unitTail
 	changedBefore *member.Round
+	unheard       *unheard
 	done          func(error)
 }
 
@@ -276,6 +279,9 @@ func (st *unitStore) noteChange(op *store.Op) {
 
 func (st *unitStore) Submit(op store.Op) wire.Code {
 	op.Done = st.done
+	if op.Head != (cluster.Head{}) {
+		st.unheard.keepSalts(&op)
+	}
 	if err := st.Store.Submit(op); err != nil {
 		return codeOfRefusal(err)
 	}

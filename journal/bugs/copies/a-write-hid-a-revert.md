@@ -28,3 +28,4 @@
 
 **What remains.** The disk has the salts of the last one or two changes, and of those that were in flight. More changes in turn, and then a kill, still hide the revert (`TestRevertedCopiesTakeSeveralWritesAndAreKilledBeforeTheyAreFoundOut`). At level 7 the managers have no salts.
 The store could keep every change since the last answered round, with no new format. That was not built: it takes 56 bytes of index, and space in each checkpoint, for each change on every busy unit, and needs a bound that only moves the limit.
+It was [tried later](../../design/salts-of-unheard-writes.md), and a narrower form kept. That test now passes.

@@ -1,6 +1,7 @@
 package hedging
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -99,14 +100,32 @@ func TestRevertedCopiesThatAreFoundOutLateGiveUpTheirHeads(t *testing.T) {
 	})
 }
 
+// readAfterAKill kills the reverted copies after some writes, and reads the block of the forgotten one.
+func readAfterAKill(s *sim.Story, writes int) byte {
+	other := carryPast(s, writes)
+	s.Restart(s.A, s.B)
+	s.CutBetween(false, s.Besides(""), s.Besides(""))
+	s.Must(s.Start("g1"))
+	time.Sleep(10 * time.Second)
+	return s.ByteAt(other, 0)
+}
+
 func TestRevertedCopiesTakeSeveralWritesAndAreKilledBeforeTheyAreFoundOut(t *testing.T) {
-	atEachLevel(t, func(s *sim.Story) {
-		other := carryPast(s, 5)
-		s.Restart(s.A, s.B)
-		s.CutBetween(false, s.Besides(""), s.Besides(""))
-		s.Must(s.Start("g1"))
-		time.Sleep(10 * time.Second)
-		known.Bug(s, known.Always, s.ByteAt(other, 0) == '1', "the writes hide that both copies were reverted")
+	t.Parallel()
+	for _, writes := range []int{5, 600} {
+		t.Run(fmt.Sprint(writes), func(t *testing.T) {
+			atEachLevel(t, func(s *sim.Story) {
+				if got := readAfterAKill(s, writes); got != sim.Failing {
+					s.Errorf("the read gave %q", got)
+				}
+			})
+		})
+	}
+}
+
+func TestRevertedCopiesTakeThousandsOfWritesAndAreKilledBeforeTheyAreFoundOut(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		known.Bug(s, known.Always, readAfterAKill(s, 2200) == '1', "the writes hide that both copies were reverted")
 	})
 }
 
