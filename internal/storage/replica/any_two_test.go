@@ -210,3 +210,26 @@ func (r *run) goesOnOnceDeclaredLost(partner *server) string {
 	}
 	return "the primary restarted while the other copy was its partner"
 }
+
+// B's catch-up point follows a write that A never stores. B's own deputy must get that write, or A could not relieve B in turn.
+func TestACopyThatRelievesJustAfterItsCatchUpPointBeginsItsLogAtTheOldPrimarysHead(t *testing.T) {
+	s := &script{t: t}
+	s.play("create 2", "deputies 100", "write A 0 1", "cut A B", "write A 0 2", "wait 20ms", "leaderless", "cut A D", "write A 1 9")
+	a := s.servers[1]
+	s.do([]string{"heal", "A", "B"}, false)
+	for s.tick(); !slices.Contains(a.disk.pendingReplicas.Servers, 2) && (s.deliver(0) || a.sync() || s.servers[2].sync()); {
+	}
+	s.play("hang A unnoticed", "wait 20ms")
+	if !a.process.replica.Requires(2) || a.disk.head == s.servers[2].disk.head {
+		t.Fatalf("B has no catch-up point beyond A's disk\n%s", &s.out)
+	}
+	s.do([]string{"crash", "A"}, false)
+	s.play("lose A", "resume A", "heal", "leader", "wait 20ms", "hint B", "wait 200ms", "write B 2 3")
+	if !strings.Contains(s.out.String(), "write B 2 3: ok") {
+		t.Fatalf("B has not taken over\n%s", &s.out)
+	}
+	s.play("crash B", "start A", "wait 20ms", "hint A", "wait 200ms", "read A 2")
+	if !strings.Contains(s.out.String(), "read A 2: 3") {
+		t.Errorf("A has not taken over with the write\n%s", &s.out)
+	}
+}

@@ -107,8 +107,11 @@ func (l *local) submitOrGate(op *store.Op, after then, awaitsHeirs bool) wire.Co
 		l.salts = salts{}
 	}
 	if replacesTerms {
-		l.tail.keep(0)
 		l.gate.takenBack = nil
+	}
+	// The catch-up point of a replay leaves the head as it is. The tail then has changes that the primary may not have stored.
+	if replacesTerms && (op.Head != l.head || op.Head == cluster.Head{}) {
+		l.tail.keep(0)
 	}
 	l.tookLast = advances || l.tookLast && !replacesTerms
 	if setsHead {
