@@ -245,8 +245,8 @@ func (r *Replica) Sweep() {
 	case p.leading:
 		committed, _ := p.consent()
 		settled = p.inStep() && committed >= p.lastOrdered
-	case following != nil: // a primary that lives has dealt with any copy that lagged
-		settled = t.Host.Peer(following.primary.ID).Answers()
+	case following != nil: // a primary that lives has dealt with any copy that lagged, unless it has restarted
+		settled = t.Host.Peer(following.primary.ID).Answers() && !r.receiver.replaced(following.primary.ID, following.session)
 		if !settled && t.isLarge() {
 			t.out.push(Probe{following.primary.ID})
 		}

@@ -50,6 +50,7 @@
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [A volume's short last block, once lost, could never be written](a-short-last-block-could-never-be-written.md)
 - [A successor's receipt stopped a sound copy](a-successors-receipt-stopped-a-sound-copy.md)
+- [A sweep freed the next log's beginning](a-sweep-freed-the-next-logs-beginning.md)
 - [A deputy passed for a second disk during a refill](a-useless-deputy-passed-for-a-second-disk.md)
 - [A write hid that its copies were reverted with their memory](a-write-hid-a-revert.md)
 - [An absence was counted after the server had caught up](absence-counted-after-catching-up.md)

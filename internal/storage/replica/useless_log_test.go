@@ -33,3 +33,32 @@ func TestCopiesThatDifferAfterARestartPutNoWriteOnOneDisk(t *testing.T) {
 	}
 	known.Bug(t, known.Always, !record.HasDeputy(), "the log approves one disk during the refill")
 }
+
+// relievesAfterSweeps has B store a write that A does not, sweeps B's tail after a fault of A's, and has B take over and then die.
+func relievesAfterSweeps(t *testing.T, fault ...string) bool {
+	s := &script{t: t}
+	s.play("create 2", "deputies 100", "write A 0 1", "hang A unnoticed", "write A 0 2")
+	for _, command := range fault {
+		s.do(strings.Fields(command), false)
+	}
+	s.do([]string{"sweep"}, false)
+	s.do([]string{"sweep"}, false)
+	s.do([]string{"crash", "A"}, false)
+	s.play("lose A", "resume A", "wait 20ms", "hint B", "wait 200ms", "write B 1 3")
+	if !strings.Contains(s.out.String(), "write B 1 3: ok") || !s.log.record.HasDeputy() {
+		t.Fatalf("B has not taken over with a deputy\n%s", &s.out)
+	}
+	s.play("crash B", "start A", "wait 20ms", "hint A", "wait 200ms", "read A 1")
+	return strings.Contains(s.out.String(), "read A 1: 3")
+}
+
+func TestASecondaryKeepsItsTailForAPrimaryThatHasRestarted(t *testing.T) {
+	if !relievesAfterSweeps(t, "crash A", "start A") {
+		t.Error("the log begins above A's disk")
+	}
+}
+
+// No client waits any longer, or its gateway's hints would keep the tail.
+func TestASecondaryKeepsItsTailForAPrimaryWhoseDiskHangs(t *testing.T) {
+	known.Bug(t, known.Always, !relievesAfterSweeps(t), "the log begins above A's disk")
+}
