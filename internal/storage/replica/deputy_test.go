@@ -90,10 +90,10 @@ func (l *memoryLog) crash() {
 
 // page gives two changes at a time.
 func (l *memoryLog) page(after cluster.Head) (changes []byte) {
-	if len(l.marks) == 0 || after.Seq < l.marks[0].Head.Seq {
+	if len(l.marks) == 0 {
 		return nil
 	}
-	rest := l.changes[min(int(after.Seq-l.marks[0].Head.Seq), len(l.changes)):]
+	rest := l.changes[min(int(after.Seq-min(after.Seq, l.marks[0].Head.Seq)), len(l.changes)):]
 	return slices.Concat(rest[:min(2, len(rest))]...)
 }
 

@@ -46,9 +46,6 @@ type meeting struct {
 	// logEnd is where the deputy's log ended, and logBegun whether there was one.
 	logEnd   cluster.Head
 	logBegun bool
-	// unlogged has changes that follow the log's end, and that the primary's disk has already. hasNone is set if the copy lacks them.
-	unlogged []wire.LoggedChange
-	hasNone  bool
 	met      bool
 }
 
@@ -84,36 +81,11 @@ func (r *Replica) BeginsLog() bool {
 
 // meetAfter returns the head after which the primary wants the copy's changes. A log that ends below its own needs those between.
 func (t *relief) meetAfter() cluster.Head {
-	switch m := &t.meeting; {
-	case m.hasNone || !m.logBegun || m.logEnd.Seq >= t.local.head.Seq || t.local.tail.changes.Len() > 0:
+	m := &t.meeting
+	if t.recall.isOver || !m.logBegun || m.logEnd.Seq >= t.local.head.Seq || t.local.tail.changes.Len() > 0 {
 		return t.local.head
-	case len(m.unlogged) > 0:
-		return m.unlogged[len(m.unlogged)-1].Head
-	default:
-		return m.logEnd
 	}
-}
-
-// takeUnlogged takes a page that begins below the primary's head. Once those changes lead to its very mark, they are its tail again.
-func (t *relief) takeUnlogged(page []byte) {
-	m, l := &t.meeting, t.local
-	m.hasNone = len(page) == 0
-	for rest := slices.Clone(page); len(rest) > 0; {
-		var c wire.LoggedChange
-		var code wire.Code
-		if rest, code = c.Cut(rest); code != wire.OK {
-			m.hasNone = true
-			return
-		}
-		if m.unlogged = append(m.unlogged, c); c.Head.Seq < l.head.Seq {
-			continue
-		}
-		if sameMark(markAfter(c.Before, c.Term, &c.Apply), l.mark()) {
-			l.tail.restore(m.unlogged)
-		}
-		m.unlogged, m.hasNone = nil, true
-		return
-	}
+	return t.recall.after(m.logEnd)
 }
 
 // weighTail takes the dropped copy's mark, once the changes that came with it have been applied.

@@ -38,6 +38,8 @@ type TakeLog struct {
 	Unpaid int
 	// attempt tells the answer to this request from those to earlier ones.
 	attempt int
+	// recalls is set if the copy's disk has the first changes that it asks for. See recall.go.
+	recalls bool
 }
 
 func (TakeLog) output() {}
@@ -90,6 +92,7 @@ type relief struct {
 	// lacksSpace is set if the last page did not fit on this disk.
 	lacksSpace bool
 	meeting    meeting
+	recall     recall
 	primarys   primaryHistory
 }
 
@@ -103,12 +106,14 @@ const (
 	toReturn
 	// toMeet asks the dropped copy, and not the deputy.
 	toMeet
+	toRecall
 )
 
 // forget runs when the copy takes a newer record, or a session.
 func (t *relief) forget() {
 	t.state, t.asking, t.notBefore = behindLog, false, time.Time{}
 	t.returning, t.lacksSpace, t.meeting, t.taken, t.unpaid = false, false, meeting{}, 0, 0
+	t.recall = recall{}
 	if !t.rec.MayRelieve(t.Self) {
 		t.pause = 0
 	} else if t.shut {
@@ -135,6 +140,8 @@ func (t *relief) takeToRelieve() bool {
 	case t.state == behindLog, t.state == apartFromLog && t.awaitsEntry:
 		t.ask(toLead)
 	case t.state == levelWithLog && t.restarted && (!t.rec.Deputy.PrimaryGivenUp || t.rec.Deputy.MayBeShort):
+	case t.state == levelWithLog && t.mustRecall():
+		t.ask(toRecall)
 	case t.state == levelWithLog && !t.Host.HearsLeader(): // with none, a primary that is shut out could not go on either
 		t.wantTick()
 	case t.state == levelWithLog:
@@ -200,6 +207,8 @@ func (t *relief) ask(why purpose) {
 	switch {
 	case why == toMeet:
 		giver, msg.After, msg.Meeting = t.Host.Node(t.rec.lastDropped()), t.meetAfter(), new(t.local.head)
+	case why == toRecall:
+		giver, msg.After = t.Host.Node(t.rec.Deputy.Server), t.recallAfter()
 	case t.rec.HasDeputy():
 		giver = t.Host.Node(t.rec.Deputy.Server)
 	default:
@@ -214,7 +223,7 @@ func (t *relief) ask(why purpose) {
 	t.receiver.close()
 	t.asking, t.attempt, t.shut = true, t.attempt+1, t.shut || msg.Shut
 	t.askedToReturn = why == toReturn
-	t.out.push(TakeLog{giver.ID, msg, why == toReturn, t.unpaid, t.attempt})
+	t.out.push(TakeLog{giver.ID, msg, why == toReturn, t.unpaid, t.attempt, msg.After != t.local.head})
 }
 
 // AwaitsPage reports whether the answer to a TakeLog is still of use.
@@ -232,9 +241,7 @@ func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wi
 	t.now = now
 	t.asking, t.taken = false, t.taken+int64(len(changes))
 	var applied int
-	meets := asked.Msg.Meeting != nil
-	isUnlogged := meets && asked.Msg.After != *asked.Msg.Meeting
-	if code == wire.OK && !isUnlogged {
+	if code == wire.OK && !asked.recalls {
 		applied, code = t.applyAll(changes)
 		t.lacksSpace = code == wire.NoSpace
 	}
@@ -244,9 +251,9 @@ func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wi
 		if code != wire.OK || applied == 0 {
 			t.state = apartFromLog
 		}
-	case code == wire.OK && isUnlogged:
-		t.takeUnlogged(changes)
-	case code == wire.OK && meets:
+	case code == wire.OK && asked.recalls:
+		t.takeRecalled(changes)
+	case code == wire.OK && asked.Msg.Meeting != nil:
 		t.weighTail(page.End, applied > 0)
 	case code == wire.OK:
 		t.weigh(page, asked.Msg.Shut, applied > 0)

@@ -99,15 +99,18 @@ func (l *local) remember(before cluster.Head, msg *wire.Apply, data buf.Buf) {
 	t.overflowed = tooMany || t.overflowed && t.changes.Len() <= int(msg.Unagreed)
 }
 
-// restore begins an empty tail with the copy's last changes, which its deputy lacks.
+// restore makes the copy's last changes its tail. A primary keeps them until its deputy has been sent them.
 func (t *tail) restore(changes []wire.LoggedChange) {
+	t.keep(0)
 	for _, logged := range changes {
 		c := tailChange{logged.Before, logged.Term, logged.Apply, buf.Buf{B: slices.Clip(logged.Data)}}
 		t.changes.Push(c)
 		t.bytes += c.weight()
 		t.Host.HoldTail(c.weight())
 	}
-	t.keptFor = t.rec.Deputy.Named
+	if t.isPrimary() {
+		t.keptFor = t.rec.Deputy.Named
+	}
 }
 
 // mostAwaited bounds the tail while it is kept for the copy that was dropped first.

@@ -62,3 +62,21 @@ func TestASecondaryKeepsItsTailForAPrimaryThatHasRestarted(t *testing.T) {
 func TestASecondaryKeepsItsTailForAPrimaryWhoseDiskHangs(t *testing.T) {
 	known.Bug(t, known.Always, !relievesAfterSweeps(t), "the log begins above A's disk")
 }
+
+// The log has three writes that A never stored. B takes them, and restarts before it can take over.
+func TestACopyThatRestartsBeforeItsReliefBeginsItsLogAtTheOldPrimarysHead(t *testing.T) {
+	s := &script{t: t}
+	s.play("create 2", "deputies 100", "write A 0 1", "cut A B", "write A 0 2", "wait 20ms",
+		"hang A unnoticed", "write A 1 9", "write A 3 9", "write A 4 9", "leaderless", "crash A", "resume A", "heal", "wait 20ms", "hint B", "wait 100ms")
+	if s.servers[2].disk.values[4] != 9 || s.log.record.Primary != 1 {
+		t.Fatalf("B has not just taken the log\n%s", &s.out)
+	}
+	s.play("crash B", "start B", "leader", "wait 20ms", "hint B", "wait 200ms", "write B 2 3")
+	if !strings.Contains(s.out.String(), "write B 2 3: ok") {
+		t.Fatalf("B has not taken over\n%s", &s.out)
+	}
+	s.play("crash B", "start A", "wait 20ms", "hint A", "wait 200ms", "read A 2")
+	if !strings.Contains(s.out.String(), "read A 2: 3") {
+		t.Errorf("A has not taken over with the write\n%s", &s.out)
+	}
+}

@@ -42,6 +42,7 @@
 - [A refill made a closed log useless](a-refill-made-a-closed-log-useless.md)
 - [A refill made the deputy's log useless](a-refill-made-the-deputys-log-useless.md)
 - [A replay landed on an older disk than the one that had shown its head](a-replay-landed-on-an-older-disk.md)
+- [A restart before a relief lost the next log's beginning](a-restart-before-a-relief-lost-the-next-logs-beginning.md)
 - [A restarted primary forked its dropped copy](a-restarted-primary-forked-its-dropped-copy.md)
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
 - [A returning copy gave up a sound log](a-returning-copy-gave-up-a-sound-log.md)
