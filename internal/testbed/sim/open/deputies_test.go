@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
 	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/load"
+	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
 
@@ -58,5 +61,27 @@ func TestAClosedLogServesACopyWhoseRefillBeganWhileItsKeeperWasAway(t *testing.T
 		time.Sleep(sim.Recovery)
 		s.AcceptLoss(s.B)
 		known.Bug(s, known.Always, s.ByteAt(s.Connect("w2", "g2"), 15*sim.MiB) != '2', "a write that the closed log has is lost")
+	})
+}
+
+// The unit as it is now would fit, but the log has its writes before its trim.
+func TestAFullCopyRelievesItsPrimaryIfItsUnitHasBeenTrimmed(t *testing.T) {
+	const size = 64 << 20
+	sim.Tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Fill(c, 16, '1')
+		s.Must(s.Stop(s.B, false))
+		s.Disk(s.B).SetCapacity(s.Disk(s.B).Used() + 8<<20)
+		s.Fill(c, 64, '2')
+		trimmed := make(chan error, 1)
+		s.Must(c.Start(&nbdclient.Request{Command: load.Trim, Offset: sim.MiB, Length: size - sim.MiB, Done: func(err error) { trimmed <- err }}))
+		s.Must(<-trimmed)
+		s.Must(s.Stop(s.A, true))
+		s.Must(s.Start(s.B))
+		time.Sleep(10 * time.Second)
+		known.Bug(s, known.Always, s.Unit().Copies[0] != s.B, "the copy has no space for writes that were trimmed later")
+		s.Disk(s.B).SetCapacity(1 << 30)
+		s.AwaitRelief(s.B)
+		s.ExpectIn("v", map[int64]byte{0: '2'})
 	})
 }
