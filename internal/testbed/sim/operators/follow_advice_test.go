@@ -50,7 +50,7 @@ func (d disaster) String() string {
 
 func (f fate) keepsDisk() bool { return f == runs || f == restarts }
 
-// leavesNoTrace reports whether no node is left that knows of the last write, which the guarantees except.
+// leavesNoTrace reports whether no node is left that knows of the last write, which is a known issue of reverted disks.
 func (d disaster) leavesNoTrace() bool {
 	return d.primary == isReverted && d.dismissed && d.rest == restored
 }
