@@ -7,7 +7,7 @@ That head may be anywhere behind the copy's own, and the disk had the salts of t
 
 | option | result |
 | --- | --- |
-| Every copy keeps the salts since its server's last answered round, up to 256 | **Built, and reverted** (bd33f8e5). It found the revert after 5 and 200 writes, and not after 600. But a round takes up to 250 ms, and the store trims its list only at the next write. So every unit would keep its last burst for good: by calculation 14 to 28 KiB each, and over 800 MB for a server with 60,000. |
+| Every copy keeps the salts since its server's last answered round, up to 256 | **Built, and reverted** (2b458209). It found the revert after 5 and 200 writes, and not after 600. But a round takes up to 250 ms, and the store trims its list only at the next write. So every unit would keep its last burst for good: by calculation 14 to 28 KiB each, and over 800 MB for a server with 60,000. |
 | **A primary keeps those of the writes that it admitted while the managers were late** | Chosen. It costs nothing while the managers answer. A unit keeps 1,024, and a server 262,144, which is at most 28 MiB of memory and index. It finds the revert after 5 and 600 writes, and not after 2,200. No format or level changes. |
 | Derive salts from a secret, so that none need be kept | Rejected on paper. The secret is reverted too, and both histories then have the same salts. |
 | Stop a restarted unit whose managers' receipt is too old to check | Rejected on paper. Every power cut during an outage of the managers would need `accept-loss`. |

@@ -77,6 +77,8 @@ func (l *Learner) openToCatchUp() {
 	}
 	if l.p.rec.hasClosedLog(l.f.id) {
 		open.Msg.Terms = l.p.local.terms
+	} else if l.tailFrom != nil {
+		open.Msg.Added = l.p.chase.added
 	}
 	l.p.out.push(open)
 }

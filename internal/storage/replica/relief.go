@@ -87,8 +87,8 @@ type relief struct {
 	askedToReturn bool
 	taken         int64
 	unpaid        int
-	// primarySeq is that of the primary's head, and leastLag the least that the copy has been behind it.
-	primarySeq, leastLag uint64
+	// added is as in the primary's last Open. The copy has yet to take free bytes of that.
+	added, free int64
 	// lacksSpace is set if the last page did not fit on this disk.
 	lacksSpace bool
 	meeting    meeting
@@ -113,7 +113,7 @@ const (
 func (t *relief) forget() {
 	t.state, t.asking, t.notBefore = behindLog, false, time.Time{}
 	t.returning, t.lacksSpace, t.meeting, t.taken, t.unpaid = false, false, meeting{}, 0, 0
-	t.recall = recall{}
+	t.recall, t.added, t.free = recall{}, 0, 0
 	if !t.rec.MayRelieve(t.Self) {
 		t.pause = 0
 	} else if t.shut {
@@ -245,7 +245,7 @@ func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wi
 		applied, code = t.applyAll(changes)
 		t.lacksSpace = code == wire.NoSpace
 	}
-	t.unpaid = t.charge(len(changes), applied)
+	t.unpaid = t.charge(len(changes))
 	switch {
 	case asked.Msg.Closed && code != wire.Busy:
 		if code != wire.OK || applied == 0 {

@@ -43,9 +43,10 @@ func (t *relief) putsOff(open *wire.Open) bool {
 	case !t.rec.MayRelieve(t.Self) || t.state == apartFromLog || t.mayBeHalfFilled():
 		return false
 	}
-	if t.primarySeq = open.Head.Seq; !t.returning {
-		t.leastLag = t.lag()
+	if open.Added < t.added { // the primary has begun to count anew
+		t.added = 0
 	}
+	t.free, t.added = t.free+open.Added-t.added, open.Added
 	t.state, t.returning = behindLog, true
 	t.out.push(WantStep{})
 	return true
@@ -66,18 +67,12 @@ func (e *env) storedBytes() (sum int64) {
 	return sum
 }
 
-// lag counts the changes by which the copy is behind its primary, as of that one's last Open.
-func (t *relief) lag() uint64 { return t.primarySeq - min(t.local.head.Seq, t.primarySeq) }
-
 // charge returns the part of a page that counts against an operator's copy rates. Those bound what the copy gains on its primary.
 // What only makes up for newer writes is free, as a learner's forwarded writes are, or writers could outrun any capped return.
-func (t *relief) charge(size, applied int) int {
-	if applied == 0 || !t.returning || !t.rec.HasDeputy() {
-		return size
-	}
-	gained := t.leastLag - min(t.lag(), t.leastLag)
-	t.leastLag -= gained
-	return size * int(min(gained, uint64(applied))) / applied
+func (t *relief) charge(size int) int {
+	free := min(t.free, int64(size))
+	t.free -= free
+	return size - int(free)
 }
 
 // takeToReturn runs at each step while there is no cause to relieve the primary.
@@ -99,6 +94,8 @@ type chase struct {
 	// half of the bytes that it takes. So it arrives, and the log need not fill up.
 	freeUpTo      uint64
 	taken, credit int64
+	// added is the bytes of the changes since the chase began.
+	added int64
 }
 
 // returnsThroughLog reports whether a stale copy does so if it can.
@@ -149,7 +146,10 @@ func (c *chase) note(now time.Time, reply *wire.Opened, own cluster.Head) {
 
 // spend takes a change that has been ordered. What writers add while the copy stands still is not held against them later.
 func (c *chase) spend(head cluster.Head, size int) {
-	if !c.began.IsZero() && head.Seq > c.freeUpTo {
+	if c.began.IsZero() {
+		return
+	}
+	if c.added += int64(size + tailOverhead); head.Seq > c.freeUpTo {
 		c.credit = max(c.credit-int64(size+tailOverhead), -cluster.ChunkSize)
 	}
 }

@@ -8,6 +8,8 @@
 
 **Fix.** The cap bounds what a copy gains on its primary. A page that only makes up for newer writes is free, as the writes that are forwarded to a learner always were.
 
+**What failed.** The first fix counted changes. A tester (a model) then lifted a cap of 2 MiB/s with 50 small writes a second, since each freed a page of a MiB. The primary now says how many bytes were added (`TestSmallWritesDoNotFreeAReturnFromItsCap`).
+
 **Not taken.** Holding writers for as long as the copy waits for its budget would let a cap on copying starve clients.
 
 **Test:** `TestWritersDoNotOutrunACappedReturn`.

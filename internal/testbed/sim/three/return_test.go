@@ -211,3 +211,17 @@ func TestAFullCopyReturnsOnceItsUnitIsTrimmed(t *testing.T) {
 		s.Whole()
 	})
 }
+
+func TestSmallWritesDoNotFreeAReturnFromItsCap(t *testing.T) {
+	tellOfASlowReturn(t, func(s *sim.Story, c *nbdclient.Client) {
+		s.Fill(c, missedChunks, '3')
+		s.Isolate(false, s.B)
+		s.Await("its return", func() bool { return s.CopiedByAll() > 0 })
+		for began := time.Now(); time.Since(began) < time.Second; time.Sleep(20 * time.Millisecond) {
+			s.Write(c, '4')
+		}
+		if copied := s.CopiedByAll(); copied > 8*sim.MiB {
+			s.Errorf("%d MiB were copied in a second, under a cap of 4", copied/sim.MiB)
+		}
+	})
+}
