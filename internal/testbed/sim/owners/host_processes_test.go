@@ -82,6 +82,20 @@ func TestAProcessThatWroteLastMovesToAnotherSocket(t *testing.T) {
 	}
 }
 
+func TestAProcessThatWroteLastReturnsToItsFirstSocket(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		first, second, detach := twoSockets(s, otherAttaches[0])
+		defer detach()
+		for _, dial := range []load.Dialer{first, second} {
+			c := s.Untagged(dial)
+			s.Write(c, '1')
+			c.Disconnect(s.Context())
+			time.Sleep(time.Second)
+		}
+		known.Bug(s, known.Always, s.Untagged(first).Info().ReadOnly, "its own write on the second socket has outdated it")
+	})
+}
+
 func TestAnOwnerThatLookedThroughAnotherSocketReturnsToItsOwn(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		first, second, detach := twoSockets(s, "w2+b@p")
