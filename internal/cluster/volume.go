@@ -72,6 +72,7 @@ type Description struct {
 // SocketProcess is a process as the log lists it. The fields are those of wire.HostProcess and wire.FileCopy.
 type SocketProcess struct {
 	Name, Token, Place, Attach Nonce
+	OwnsAs                     Nonce `cbor:",omitempty" json:",omitempty"`
 	Number                     uint64
 	Local                      string `cbor:",omitempty" json:",omitempty"`
 	Generation                 Generation

@@ -29,6 +29,12 @@ type hostProcess struct {
 	// Listed is the copy of the file that last had it.
 	Listed wire.FileCopy
 	Volume cluster.VolumeID
+	// OwnsAs is the token under which it owns the volume, which is another socket's if it has moved and not written since.
+	OwnsAs cluster.Nonce `cbor:",omitempty" json:",omitempty"`
+}
+
+func (p *hostProcess) hasToken(token cluster.Nonce) bool {
+	return p.Token == token || p.OwnsAs == token
 }
 
 // processesByName go by a volume's name, since a process may return to a later volume of that name.
@@ -75,7 +81,7 @@ func (t Change) listedElsewhere(v Volume, q *wire.Register) bool {
 // processWith returns the process that is listed with a token, if its socket has said which that is on its host.
 func (s View) processWith(v Volume, token cluster.Nonce) *wire.HostProcess {
 	for _, p := range s.clients.HostProcesses[v.Name] {
-		if p.Token == token && p.Local != "" {
+		if p.hasToken(token) && p.Local != "" {
 			return &p.HostProcess
 		}
 	}
@@ -113,8 +119,12 @@ func (t Change) listProcesses(v Volume, q *wire.Register) wire.Refusal {
 		listed[p.Name] = p
 	}
 	var kept []hostProcess
+	ownsAs := map[cluster.Nonce]cluster.Nonce{}
 	exited := file.Exited[:min(len(file.Exited), MaxNeighbours)]
 	for _, p := range t.clients.HostProcesses[v.Name] {
+		if owner := v.Ownership.Owner; owner != nil && p.hasToken(owner.Token) && t.amended() {
+			ownsAs[p.Name] = owner.Token
+		}
 		here := p.Listed.Place == file.Place
 		arrives := !here && p.Name == q.Process
 		switch {
@@ -128,7 +138,7 @@ func (t Change) listProcesses(v Volume, q *wire.Register) wire.Refusal {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(listed)) {
-		kept = append(kept, hostProcess{listed[name], file.FileCopy, v.ID})
+		kept = append(kept, hostProcess{listed[name], file.FileCopy, v.ID, ownsAs[name]})
 	}
 	if len(kept) > MaxProcesses {
 		return wire.Crowded
@@ -157,7 +167,7 @@ func (s View) DescribeProcesses(name string) (described []cluster.SocketProcess)
 	all := s.clients.HostProcesses[name]
 	for _, p := range all[max(len(all)-maxDescribed, 0):] {
 		described = append(described, cluster.SocketProcess{
-			Name: p.Name, Token: p.Token, Generation: p.Generation, Volume: p.Volume, Local: p.Local,
+			Name: p.Name, Token: p.Token, Generation: p.Generation, Volume: p.Volume, Local: p.Local, OwnsAs: p.OwnsAs,
 			Place: p.Listed.Place, Attach: p.Listed.Attach, Number: p.Listed.Number,
 		})
 	}
@@ -170,7 +180,7 @@ func (t Change) RecallProcesses(name string, described []cluster.SocketProcess) 
 	for _, d := range described {
 		p := hostProcess{
 			wire.HostProcess{Name: d.Name, Token: d.Token, Generation: d.Generation, Local: d.Local},
-			wire.FileCopy{Place: d.Place, Attach: d.Attach, Number: d.Number}, d.Volume,
+			wire.FileCopy{Place: d.Place, Attach: d.Attach, Number: d.Number}, d.Volume, d.OwnsAs,
 		}
 		switch at := slices.IndexFunc(all, func(listed hostProcess) bool { return listed.Name == p.Name }); {
 		case at < 0:

@@ -15,3 +15,5 @@ Having the log refuse while the owner is listed was rejected. Nothing tells the 
 
 **What failed.** Three stories took a writable export on a second socket as their proof of a fence, and now read the log. A scenario of `outside` had such a socket stand for another machine.
 It now checks the refusal first, and then gives that `attach` a boot ID of its own.
+
+A second tester (a model) found that the guard ended once the owner had itself moved to another socket, and not yet written. Its entry then had a new token. The entry now keeps the one under which it owns the volume (`TestAnOwnerThatHasMovedToAnotherSocketKeepsItsVolume`).

@@ -288,6 +288,22 @@ func TestAnOwnerThatRunsKeepsItsVolumeFromAnotherSocket(t *testing.T) {
 	})
 }
 
+func TestAnOwnerThatHasMovedToAnotherSocketKeepsItsVolume(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		first, second, detach := twoSockets(s, otherAttaches[0])
+		defer detach()
+		third, detachThird := s.Socket("w1+c@q")
+		defer detachThird()
+		owner := s.Untagged(first)
+		s.Write(owner, '1')
+		owner.Close()
+		time.Sleep(time.Second)
+		owner = s.Untagged(second)
+		expectReadOnly(s, s.Untagged(third))
+		s.Write(owner, '2')
+	})
+}
+
 func TestTheLogForgetsTheProcessesOfSocketsThatHaveGone(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		job := func(socket string, exitsFirst bool, listedAfter int) {
