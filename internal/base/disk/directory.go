@@ -27,6 +27,8 @@ type osFS struct {
 	// hasQuotas spares the others a call that waits while their file system is being frozen or remounted.
 	hasQuotas atomic.Bool
 	bulk      bulkWriters
+	// writes knows when the last write to any of its files ended.
+	writes quickness
 }
 
 func (d *osFS) path(name string) string { return filepath.Join(d.dir, name) }

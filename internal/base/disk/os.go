@@ -38,7 +38,7 @@ func (d *osFS) open(name string, flags int) (File, error) {
 	if err := unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM); err != nil {
 		return nil, errors.Join(&os.PathError{Op: "fadvise", Path: f.Name(), Err: err}, f.Close())
 	}
-	return &osFile{File: f, fd: fd, inBay: d.inBay}, nil
+	return &osFile{File: f, fd: fd, writes: fileQuickness{directory: &d.writes}, inBay: d.inBay}, nil
 }
 
 func (d *osFS) WriteEach(writes []Write) error {
@@ -118,7 +118,7 @@ func misalignment(p []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.Slice
 type osFile struct {
 	*os.File
 	fd     int // valid until Close, which callers order after every other call
-	writes quickness
+	writes fileQuickness
 	inBay  bool // see Bay
 }
 
@@ -130,15 +130,15 @@ func orFull(err error) error {
 	return err
 }
 
-func (f *osFile) WriteAt(p []byte, off int64) (n int, err error) {
-	began := time.Now()
-	defer f.writes.noteCall(began)
-	if f.writes.shown(began) {
-		n, err = f.File.WriteAt(p, off)
-	} else {
-		n, err = transfer(f.File, "write", rawio.WriteDisk, p, off)
-	}
+func (f *osFile) WriteAt(p []byte, off int64) (int, error) {
+	n, err := transfer(f.File, "write", f.writeOnce, p, off)
 	return n, orFull(err)
+}
+
+func (f *osFile) writeOnce(fd uintptr, p []byte, off int64) (int, syscall.Errno) {
+	n, errno, took := rawio.TimedWrite(f.writes.shown(time.Now()), fd, p, off)
+	f.writes.note(took)
+	return n, errno
 }
 
 func (f *osFile) TryReadAt(p []byte, off int64) bool { return f.readCached(p, off) == len(p) }
@@ -175,13 +175,12 @@ func (f *osFile) Truncate(size int64) error {
 
 // Allocate takes a small range as WriteAt does: on some file systems, each first write comes with one.
 func (f *osFile) Allocate(off, length int64) error {
-	if began := time.Now(); length <= procs.Small {
-		defer f.writes.noteCall(began)
-		if f.writes.shown(began) {
-			return call(f.File, "fallocate", func() error { return unix.Fallocate(f.fd, 0, off, length) })
-		}
+	if length > procs.Small {
+		return call(f.File, "fallocate", func() error { return fallocate(f.fd, 0, off, length) })
 	}
-	return call(f.File, "fallocate", func() error { return fallocate(f.fd, 0, off, length) })
+	_, errno, took := rawio.Timed(f.writes.shown(time.Now()), unix.SYS_FALLOCATE, uintptr(f.fd), 0, uintptr(off), uintptr(length))
+	f.writes.note(took)
+	return orFull(failure(f.File, "fallocate", errno))
 }
 
 func (f *osFile) Punch(off, length int64) error {

@@ -33,17 +33,22 @@ func (q *quickness) shown(now time.Time) bool {
 	return now.Sub(q.ended) < quickDisk && !now.Before(q.distrustedUntil)
 }
 
+func (q *quickness) distrusts(now time.Time) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return now.Before(q.distrustedUntil)
+}
+
 // noteCall takes a system call that has just ended, and that need not have waited.
-func (q *quickness) noteCall(began time.Time) { q.note(began, quickCall) }
+func (q *quickness) noteCall(began time.Time) { q.note(time.Since(began), quickCall) }
 
 // noteRequest takes a request that the disk has just finished.
-func (q *quickness) noteRequest(began time.Time) { q.note(began, quickDisk) }
+func (q *quickness) noteRequest(began time.Time) { q.note(time.Since(began), quickDisk) }
 
-func (q *quickness) note(began time.Time, limit time.Duration) {
+func (q *quickness) note(took, limit time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.ended = time.Now()
-	took := q.ended.Sub(began)
 	if took <= limit {
 		return
 	}
@@ -54,4 +59,20 @@ func (q *quickness) note(began time.Time, limit time.Duration) {
 	if until.After(q.distrustedUntil) {
 		q.distrustedUntil = until
 	}
+}
+
+// fileQuickness holds a slow call against its own file, but counts the pause from the last call to any file of the directory.
+// A store writes to nine in turn. Once each call waits for a processor, no one of them would ever have had a call lately.
+type fileQuickness struct {
+	own       quickness
+	directory *quickness
+}
+
+func (q *fileQuickness) shown(now time.Time) bool {
+	return q.directory.shown(now) && !q.own.distrusts(now)
+}
+
+func (q *fileQuickness) note(took time.Duration) {
+	q.own.note(took, quickCall)
+	q.directory.note(0, quickCall)
 }

@@ -4,16 +4,23 @@ package rawio
 
 import (
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// These are the only calls into the runtime's insides. It keeps both for outside
+// These are the only calls into the runtime's insides. It keeps them for outside
 // programs (go.dev/issue/67401), and a test fails on a Go that they were not checked against.
 
 //go:linkname entersyscallblock runtime.entersyscallblock
 func entersyscallblock()
+
+//go:linkname entersyscall runtime.entersyscall
+func entersyscall()
+
+//go:linkname nanotime runtime.nanotime
+func nanotime() int64
 
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
@@ -34,6 +41,34 @@ func Block(trap, a, b, c, d, e uintptr) (int, syscall.Errno) {
 			return int(n), errno
 		}
 	}
+}
+
+// Timed is Block, or an ordinary call if it keeps its processor. It also says how long the kernel took.
+// That leaves out the wait to get a processor back, which in a busy process is far longer, and says nothing about the disk.
+//
+//go:nosplit
+//go:norace
+//go:uintptrescapes
+func Timed(keepsProcessor bool, trap, a, b, c, d uintptr) (_ int, _ syscall.Errno, took time.Duration) {
+	for {
+		if keepsProcessor {
+			entersyscall()
+		} else {
+			entersyscallblock()
+		}
+		began := nanotime()
+		n, _, errno := syscall.RawSyscall6(trap, a, b, c, d, 0, 0)
+		took += time.Duration(nanotime() - began)
+		exitsyscall()
+		if errno != unix.EINTR {
+			return int(n), errno, took
+		}
+	}
+}
+
+// TimedWrite is pwrite as a Timed call.
+func TimedWrite(keepsProcessor bool, fd uintptr, p []byte, off int64) (int, syscall.Errno, time.Duration) {
+	return Timed(keepsProcessor, unix.SYS_PWRITE64, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), uintptr(off))
 }
 
 // ReadDisk is pread, for a range that is not in the page cache.

@@ -17,8 +17,8 @@ const checkedGo = "go1.26"
 
 func TestRuntimeIsTheOneThatWasChecked(t *testing.T) {
 	if v := runtime.Version(); v != checkedGo && !strings.HasPrefix(v, checkedGo+".") {
-		t.Fatalf("blocking.go calls into the runtime of %s, and this is %s. Read entersyscallblock and exitsyscall in its runtime/proc.go, "+
-			"check that both may still be linked to and that nothing between them may grow the stack, then update checkedGo.", checkedGo, v)
+		t.Fatalf("blocking.go calls into the runtime of %s, and this is %s. Read entersyscall, entersyscallblock, exitsyscall and nanotime in its runtime, "+
+			"check that they may still be linked to and that nothing between them may grow the stack, then update checkedGo.", checkedGo, v)
 	}
 }
 
