@@ -34,7 +34,8 @@ type Files struct {
 	// reliefsTurn is held while reliefsFile is written.
 	reliefsTurn *semaphore.Weighted
 	// readers has a turn for each read. A packed file takes them all as it replaces another, since its entries have moved.
-	readers *semaphore.Weighted
+	readers   *semaphore.Weighted
+	openFiles openFiles
 	// wakePacker is signalled when a file becomes sparse, and hurryPacker when space is short.
 	wakePacker, hurryPacker chan struct{}
 

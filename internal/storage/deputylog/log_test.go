@@ -25,6 +25,11 @@ type process struct {
 
 func start(t *testing.T, d *disk.Mem, limit int64) process {
 	t.Helper()
+	return process{t, run(t, d, limit), d}
+}
+
+func run(t *testing.T, d disk.FS, limit int64) *deputylog.Files {
+	t.Helper()
 	files, err := deputylog.Open(deputylog.Config{FS: d, Log: slog.New(slog.DiscardHandler),
 		Room: func(int64) (int64, bool) { return limit, true }, Resized: func(int64) {}})
 	if err != nil {
@@ -33,7 +38,7 @@ func start(t *testing.T, d *disk.Mem, limit int64) process {
 	ctx, cancel := context.WithCancel(t.Context())
 	t.Cleanup(cancel)
 	go files.Run(ctx)
-	return process{t, files, d}
+	return files
 }
 
 func markAt(seq uint64) wire.Receipt {

@@ -103,6 +103,7 @@ func (f *Files) replace(ctx context.Context, s *segment, moved map[uint32]uint32
 		return err
 	}
 	defer f.readers.Release(allReaders)
+	f.openFiles.forget() // or the old file would be read at the new offsets
 	if err := f.cfg.FS.Rename(packedFile, segmentName(s.number)); err != nil {
 		return err
 	}

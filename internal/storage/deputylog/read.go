@@ -66,11 +66,11 @@ func runOf(places []place, joins func(a, b place) bool) int {
 
 // readFrom adds the changes at some places of one file. It reads none of the other logs' entries that lie between them.
 func (l *Log) readFrom(places []place, changes []byte) ([]byte, error) {
-	file, err := l.files.cfg.FS.OpenToRead(segmentName(places[0].segment.number))
+	file, err := l.files.openFiles.open(l.files.cfg.FS, places[0].segment.number)
 	if err != nil {
 		return changes, err
 	}
-	defer func() { _ = file.Close() }()
+	defer file.release()
 	for len(places) > 0 {
 		n := runOf(places, func(a, b place) bool { return a.offset+a.size == b.offset })
 		first, last := places[0], places[n-1]

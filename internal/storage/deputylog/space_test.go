@@ -163,3 +163,52 @@ func TestOnlyLogsThatYieldGiveWayAndTheOldestFirst(t *testing.T) {
 		}
 	})
 }
+
+// countedOpens is a directory that counts the files that are opened to be read, and those that still are open.
+type countedOpens struct {
+	disk.FS
+	opened, open atomic.Int64
+}
+
+type countedClose struct {
+	disk.File
+	open *atomic.Int64
+}
+
+func (c *countedOpens) OpenToRead(name string) (disk.File, error) {
+	file, err := c.FS.OpenToRead(name)
+	c.opened.Add(1)
+	c.open.Add(1)
+	return countedClose{file, &c.open}, err
+}
+
+func (c countedClose) Close() error {
+	c.open.Add(-1)
+	return c.File.Close()
+}
+
+func TestPagesShareTheFilesThatTheyOpenForAShortTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		counts := &countedOpens{FS: disk.NewMem(1)}
+		p := process{T: t, Files: run(t, counts, 1<<30)}
+		logs := p.beginEach(1, 50)
+		for range 60 {
+			for _, l := range logs {
+				p.addSmall(l, make([]byte, block))
+			}
+		}
+		files, _ := counts.List()
+		counts.opened.Store(0)
+		for _, l := range logs {
+			if changes, _, err := l.Read(cluster.Head{}, 1<<20); err != nil || len(changes) < 60*block {
+				t.Fatalf("a page has %d bytes: %v", len(changes), err)
+			}
+		}
+		if opened := counts.opened.Load(); opened != int64(len(files)) {
+			t.Errorf("the files %q were opened %d times", files, opened)
+		}
+		if time.Sleep(2 * time.Second); counts.open.Load() != 0 {
+			t.Errorf("%d files are still open", counts.open.Load())
+		}
+	})
+}

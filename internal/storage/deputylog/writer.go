@@ -65,6 +65,7 @@ func (f *Files) nextWrite() *write {
 func (f *Files) Run(ctx context.Context) {
 	w := writer{Files: f}
 	defer w.close()
+	defer f.openFiles.forget()
 	var packing sync.WaitGroup
 	defer packing.Wait()
 	packing.Go(func() { f.runPacker(ctx) })
