@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +34,9 @@ type rig struct {
 	links    map[string]*link.Node
 	managers []cluster.Address
 	known    []cluster.Address // the managers in the member's settings
+	// statusTakes is set before the member joins.
+	statusTakes time.Duration
+	reportsMade atomic.Int64
 
 	mu      sync.Mutex
 	leader  string
@@ -150,7 +154,11 @@ func (r *rig) tryJoin(j wire.Join) (*member.Member, error) {
 	return member.Join(r.ctx, member.Config{
 		Link: r.links["g1"], Self: r.nodes[0].Identity, Managers: r.known, Join: j, Log: slog.New(slog.DiscardHandler),
 		Apply:  func(_ *member.Member, d *cluster.Delta) { r.locked(func() { r.applied = append(r.applied, d.Epoch) }) },
-		Status: func() wire.Status { return wire.Status{} },
+		Status: func() wire.Status {
+			r.reportsMade.Add(1)
+			time.Sleep(r.statusTakes)
+			return wire.Status{}
+		},
 	})
 }
 
@@ -304,6 +312,21 @@ func TestAFleetCannotStormAManager(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		if m.View().Epoch != epoch || r.report("m1").Applied != epoch {
 			r.Errorf("the view is at %d and the report at %d, want %d", m.View().Epoch, r.report("m1").Applied, epoch)
+		}
+	})
+}
+
+func TestCostlyReportsAreMadeOnlyAsOftenAsTheyMust(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.statusTakes = 100 * time.Millisecond
+		m := r.join()
+		before := r.reportsMade.Load()
+		for range 1000 {
+			m.Report()
+			time.Sleep(10 * time.Millisecond)
+		}
+		if made := r.reportsMade.Load() - before; made < 9 || made > 11 {
+			r.Errorf("%d reports were made in 10 s", made)
 		}
 	})
 }

@@ -8,11 +8,16 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
+
+// Reports take at most a reportShare of a node's time, but one is made every wire.ReportEvery. That slows only a server
+// with thousands of units in trouble, which needs its cores for those.
+const reportShare = 16
 
 // row is the peers that this node reports on.
 type row struct {
@@ -29,6 +34,9 @@ func (m *Member) report() {
 		r     row
 		limit = rate.NewLimiter(1, wire.Burst)
 		due   = time.NewTimer(0)
+		// restUntil keeps reports to their share of the time.
+		restUntil time.Time
+		tookLast  time.Duration
 	)
 	defer due.Stop()
 	for seq := uint64(1); ; seq++ {
@@ -44,7 +52,7 @@ func (m *Member) report() {
 			share = 1 / wire.ReportEvery.Seconds()
 		}
 		limit.SetLimit(rate.Limit(share))
-		if limit.Wait(m.ctx) != nil {
+		if limit.Wait(m.ctx) != nil || time.Now().Before(restUntil) && !wait.Sleep(m.ctx, time.Until(restUntil)) {
 			return
 		}
 		select {
@@ -52,7 +60,11 @@ func (m *Member) report() {
 		default:
 		}
 		m.refresh(&r)
+		began := time.Now()
 		report, troubled := m.observe(&r, seq)
+		took := time.Since(began)
+		cost := min(took, tookLast) // one hiccup delays no report
+		restUntil, tookLast = began.Add(min(reportShare*cost, wire.ReportEvery)), took
 		m.post(report)
 		m.rounds.findReadyManagers()
 		if !troubled {
