@@ -152,7 +152,7 @@ type Status struct {
 	Floors []Floor `cbor:",omitempty"`
 	// Lost has the heads of its copies of lost units, and from level 9 of those whose only copy lacks writes, so that an operator can be offered the newest.
 	Lost []Floor `cbor:",omitempty"`
-	// LogsTaken, from level 9, lists in order the units whose copies here can take no more from their deputies' logs.
+	// LogsTaken, from level 9, lists in order the units whose copies here can take no more from their deputies' logs, and cannot take over.
 	LogsTaken []cluster.UnitID `cbor:",omitempty"`
 	// Awaited has the servers that its copies wait for. It is not sent: the report has the routes to them, as to partners.
 	Awaited []cluster.NodeID `cbor:"-" json:"-"`

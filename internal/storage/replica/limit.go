@@ -69,7 +69,11 @@ func (r *Replica) Weigh(now time.Time, receipt wire.Receipt) (has bool) {
 		r.Step(now)
 		return !wasTrusted // one that was in doubt serves nothing, and is judged by all the evidence
 	}
-	return r.primary.leading || !r.lacks(receipt)
+	has = r.primary.leading || !r.lacks(receipt)
+	if !has && r.relief.state == whole {
+		r.relief.lacksReceipt = true
+	}
+	return has
 }
 
 // lacks reports whether a copy that does not lead may be without a receipt's write.

@@ -77,6 +77,8 @@ type relief struct {
 	givenBy cluster.Epoch
 	// restarted is set if the deputy's answer came from another process than the record names.
 	restarted bool
+	// lacksReceipt is set once a manager has shown a write that the whole copy lacks. Its requests are then not sent.
+	lacksReceipt bool
 	// shut is set once the deputy has been asked to shut the primary out. pause follows an epoch in which it was.
 	shut      bool
 	pause     time.Duration
@@ -111,7 +113,7 @@ const (
 
 // forget runs when the copy takes a newer record, or a session.
 func (t *relief) forget() {
-	t.state, t.asking, t.notBefore = behindLog, false, time.Time{}
+	t.state, t.asking, t.lacksReceipt, t.notBefore = behindLog, false, false, time.Time{}
 	t.returning, t.lacksSpace, t.meeting, t.taken, t.unpaid = false, false, meeting{}, 0, 0
 	t.recall, t.added, t.free = recall{}, 0, 0
 	if !t.rec.MayRelieve(t.Self) {
@@ -176,6 +178,18 @@ func (r *Replica) TakesLog() bool {
 	return mayGrow || t.local.durable < t.local.submitted
 }
 
+// cannotRelieve reports whether the copy has taken what it can, and has found that this is too little to take over.
+// One that has yet to get an answer, from its deputy or from the managers, has found nothing, however long it has waited.
+func (r *Replica) cannotRelieve() bool {
+	t := &r.relief
+	if !t.rec.MayRelieve(t.Self) || r.TakesLog() {
+		return false
+	}
+	mayShut := t.state == levelWithLog && t.rec.Deputy.PrimaryGivenUp && !t.rec.Deputy.MayBeShort
+	isOnItsWay := mayShut || t.state == whole && !t.lacksReceipt
+	return !isOnItsWay || t.Store.Usage().Failed
+}
+
 // takeToLead runs at each step of a primary that has yet to lead, and reports whether it may.
 func (t *relief) takeToLead() bool {
 	if !t.trust.awaitsDeputy() {
@@ -224,6 +238,12 @@ func (t *relief) ask(why purpose) {
 	t.asking, t.attempt, t.shut = true, t.attempt+1, t.shut || msg.Shut
 	t.askedToReturn = why == toReturn
 	t.out.push(TakeLog{giver.ID, msg, why == toReturn, t.unpaid, t.attempt, msg.After != t.local.head})
+}
+
+// awaitsPageToLead reports whether a relief has nothing to decide until its page comes, which brings a step.
+// Thousands of copies may wait in one line, so such a copy asks for no ticks.
+func (t *relief) awaitsPageToLead() bool {
+	return t.asking && !t.askedToReturn && t.rec.MayRelieve(t.Self)
 }
 
 // AwaitsPage reports whether the answer to a TakeLog is still of use.
@@ -367,6 +387,9 @@ func (t *trust) awaitsDeputy() bool {
 
 // watchToRelieve runs at each step of the copy that a deputy was named for.
 func (v *failover) watchToRelieve() {
+	if v.relief.awaitsPageToLead() {
+		return
+	}
 	id := v.rec.Primary
 	quick, slow := v.causesToRelieve(id)
 	if quick == 0 && slow == 0 {

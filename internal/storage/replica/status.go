@@ -68,7 +68,7 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 			listed = true
 		}
 	}
-	if e.rec.MayRelieve(e.Self) && !r.TakesLog() && e.Host.Level() >= 9 {
+	if r.cannotRelieve() && e.Host.Level() >= 9 {
 		status.LogsTaken = append(status.LogsTaken, e.rec.ID)
 		listed = true
 	}
