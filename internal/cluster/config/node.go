@@ -57,7 +57,7 @@ type NodeFile struct {
 	MachineID string `toml:"machine_id,omitempty"`
 	// Capacity is the most that a server stores; at least `"512MiB"`. The default is the whole disk.
 	Capacity string `toml:"capacity,omitempty"`
-	// Memory is about the most that a server takes beside its index; at least `"64MiB"`. The default is `"512MiB"`.
+	// Memory is about the most that a server takes beside its index and 10 KiB for each copy of a unit; at least `"64MiB"`. The default is `"512MiB"`.
 	// Up to an eighth of it, and at most 64 MiB, holds recent writes for copies that are briefly away.
 	// An eighth of the first 2 GiB, and three quarters of the rest, keep checksums: 1 GiB of them covers 1 TiB of data.
 	Memory string `toml:"memory,omitempty"`
