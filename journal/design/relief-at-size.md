@@ -54,6 +54,41 @@ Each lab had all its nodes on four cores of an AMD EPYC, on a machine whose load
 At first every page went to the back of the line, and after 17 s only 68 of the 10,000 units served. Units that have begun now go first, and 1,500 served by then in the slowest run.
 Idle units may have only 6 of the 16 calls. With all 16, an awaited unit took over 6 s behind a narrow port in 2 schedules of 100.
 
-**The aim of 30 s for 10,000 units is missed in that lab.** Each server got about one core. In 15 s of profile the deputy spent 2 s on pages, and 7 s on reports about its own 20,000 units.
+**The aim of 30 s for 10,000 units was missed in that lab.** Each server got about one core. In 15 s of profile the deputy spent 2 s on pages, and 7 s on reports about its own 20,000 units.
 The returning server spent 2.5 s applying pages, and 5.5 s on ticks, hints and reports. A call waits its turn behind those, so sixteen at a time carried only 60 to 400 pages a second.
-A window that widens while the link has no queue is the next thing to try, and then reports that visit fewer units.
+We guessed that a window which widens while the link has no queue was the next thing to try.
+
+## The second look
+
+A tester (a model) then saw a relief of 8,313 nearly empty units take 3.6 minutes, among 399,024 units on four cores. We profiled two labs, and logged each second's calls, their round trips and the pages' waits for the disk.
+
+- **The full log** has 10,000 units of 30,000, 1 GiB of random writes of 4 KiB, a read waiting on every unit, and nine nodes on four cores.
+- **The fleet** has 8,100 units of 390,000, 100 MiB of log, reads waiting on 130 units, and eighteen nodes on five cores.
+
+The guess about the window was wrong. Pages waited 1 to 2 s for the store, even on tmpfs, and its committer ran for only 1 s in 15. It was waiting for locks and processors that other work had.
+That work grew with the square of the units, since each waiting unit was visited again and again for as long as the others took:
+
+| work | CPU in 15 s | change | test |
+| --- | --- | --- | --- |
+| Hints stepped every waiting unit, ten times a second | 5.4 s | A hint only notes the time for a copy that waits for its page. Three searches of lists within loops became look-ups. | `TestACopyThatWaitsForItsPageDoesNoWork` |
+| Every such unit got fifty ticks a second | 4.2 s | It asks for none, since the page brings a step. | The same |
+| Reports visited 10,000 or 20,000 units, five times a second | 2.5 s, and 3.9 s on the deputy | Reports take a sixteenth of the time, but one is made every second. | `TestCostlyReportsAreMadeOnlyAsOftenAsTheyMust` |
+| Seventy entries a second each had the gateway look at every waiting read, and send a new hint | 4.9 s | A relief's request gathers for 0.1 ms for each copy in line, and at most 100 ms. | `TestManyReliefsShareEntries`: 72 entries for 500 units, against 314 |
+| The deputy opened a file for each entry | 1.6 s, and a lost processor each time | Readers share open files for a second. | `TestPagesShareTheFilesThatTheyOpenForAShortTime` |
+
+Two more changes are about waiting. The calls that shut a primary out have a line of their own, since they are half of all calls and bring no data.
+And pages that no client waits for stop at 8 MiB before the disk, for all deputies together, so that an awaited page has little ahead of it.
+
+The fleet showed another cause: [the store's writes each lost their processor](../bugs/store/a-busy-server-took-its-disk-for-hung.md).
+
+These are single runs on an AMD EPYC whose other cores and disk were busy, with 0.1 to 0.7% stolen. Each row has the changes above it. The deputy read each byte once in all of them.
+
+| change | the full log: last read | the fleet: last awaited read, last unit |
+| --- | --- | --- |
+| None | 57 s | 21 s and 30 s; about 30 s and over 50 s |
+| Hints, ticks and reports | 33 s | 13 s and 25 s |
+| Shared files | 29 s | not run |
+| Gathered requests, and the line for shutting out | 26 s | 22 s and 30 s, with waits of 13 s for the store |
+FINAL
+
+Costs: while a thousand copies are in line, an awaited unit takes up to 100 ms longer. A server with 20,000 units in trouble may report a new fault of its links up to a second later.

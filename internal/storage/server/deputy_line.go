@@ -19,16 +19,24 @@ import (
 // A call has no time-out, since a page may take any time on a narrow link, and its link sends it again by itself.
 
 const (
-	// pagesTogether bounds the calls to one deputy, and unstoredPages the bytes of its pages that wait for this server's disk.
+	// pagesTogether bounds the calls of one line, and unstoredPages the bytes of all deputies' pages that wait for this server's disk.
 	pagesTogether, unstoredPages = 16, 16 << 20
-	// idlePagesTogether is the bound for calls that no client waits for. An awaited page queues behind those in the port.
-	idlePagesTogether = 6
+	// These are the bounds for calls that no client waits for. An awaited page queues behind those, in the port and at the disk.
+	idlePagesTogether, idleUnstoredPages = 6, 8 << 20
 	// Returning copies begin with one call, and get fewer while a large page takes longer than promptPage.
 	// A longer queue in their port would delay clients, and have the server taken for a slow one.
 	promptPage = 30 * time.Millisecond
 )
 
-// pageCall is a replica.TakeLog on its way. The lock of its line guards it.
+// pageCalls has what all of a server's lines share.
+type pageCalls struct {
+	mu       sync.Mutex // guards every line, and is taken after a unit's
+	unstored int
+	// stopped has the lines that may be waiting for the disk.
+	stopped []*pageLine
+}
+
+// pageCall is a replica.TakeLog on its way. pageCalls.mu guards it.
 type pageCall struct {
 	u      *unit
 	line   *pageLine
@@ -53,12 +61,12 @@ type pageQueue struct {
 
 // pageLine has this server's calls for one deputy's logs.
 type pageLine struct {
-	mu sync.Mutex // taken after a unit's
 	// awaited has the calls of the units that clients wait for, which may be in another queue too.
 	// idle has the other reliefs, and returning the copies whose units serve meanwhile.
 	awaited, idle, returning pageQueue
 	flying                   map[*pageCall]link.CallID
-	unstored                 int
+	// isStopped is set while pageCalls.stopped lists the line.
+	isStopped bool
 	// moreReturning is how many calls beyond the first the returning copies may have.
 	moreReturning int
 	// givesWay is set while their pages wait for a check of this server's link.
@@ -71,16 +79,20 @@ func (u *unit) takeLog(q replica.TakeLog) {
 		u.cancelPage()
 	}
 	deputy := u.s.partner(q.To)
-	u.pages.call = &pageCall{u: u, line: &deputy.pages, deputy: deputy.main, q: q, goesOn: u.pages.answeredIn == q.Msg.Epoch}
+	line := &deputy.pages
+	if q.Msg.Shut {
+		line = &deputy.shuts
+	}
+	u.pages.call = &pageCall{u: u, line: line, deputy: deputy.main, q: q, goesOn: u.pages.answeredIn == q.Msg.Epoch}
 	if !q.Returning {
 		u.s.pagesToLead.Add(1)
 	}
-	queue := &deputy.pages.idle
+	queue := &line.idle
 	if q.Returning {
-		queue = &deputy.pages.returning
+		queue = &line.returning
 	}
 	if u.replica.Awaited() {
-		queue = &deputy.pages.awaited
+		queue = &line.awaited
 	} else {
 		u.inLine = true
 	}
@@ -90,7 +102,7 @@ func (u *unit) takeLog(q replica.TakeLog) {
 // cancelPage ends the unit's call, whose answer the replica would ignore. The unit is locked.
 func (u *unit) cancelPage() {
 	c := u.endPageCall()
-	c.line.change(func() {
+	u.s.pageCalls.change(c.line, func() {
 		c.left = true
 		if id, isFlying := c.line.flying[c]; isFlying && c.deputy.Cancel(id) {
 			delete(c.line.flying, c)
@@ -115,14 +127,13 @@ func (u *unit) hurryPage() {
 }
 
 func (c *pageCall) enter(queue *pageQueue) {
-	c.line.mu.Lock()
-	defer c.line.mu.Unlock()
-	if c.goesOn {
-		queue.goingOn.Push(c)
-	} else {
-		queue.beginning.Push(c)
-	}
-	c.line.advance()
+	c.u.s.pageCalls.change(c.line, func() {
+		if c.goesOn {
+			queue.goingOn.Push(c)
+		} else {
+			queue.beginning.Push(c)
+		}
+	})
 }
 
 // next takes the first call that still waits out of the queue, or returns nil.
@@ -138,19 +149,29 @@ func (q *pageQueue) next() *pageCall {
 	return nil
 }
 
-// advance makes the calls that have room. l.mu is held.
-func (l *pageLine) advance() {
-	for len(l.flying) < pagesTogether && l.unstored < unstoredPages {
-		c := l.awaited.next()
-		if c == nil && len(l.flying) < idlePagesTogether {
-			c = l.idle.next()
-		}
-		if c == nil && len(l.flying) <= l.moreReturning && !l.givesWay {
-			c = l.returning.next()
-		}
-		if c == nil {
-			return
-		}
+// next returns the line's next call that has room, or nil.
+func (l *pageLine) next(unstored int) (c *pageCall) {
+	if len(l.flying) < pagesTogether && unstored < unstoredPages {
+		c = l.awaited.next()
+	}
+	if c != nil || unstored >= idleUnstoredPages {
+		return c
+	}
+	if len(l.flying) < idlePagesTogether {
+		c = l.idle.next()
+	}
+	if c == nil && len(l.flying) <= l.moreReturning && !l.givesWay {
+		c = l.returning.next()
+	}
+	return c
+}
+
+// advance makes a line's calls that have room. p.mu is held.
+func (p *pageCalls) advance(l *pageLine) {
+	if p.unstored >= idleUnstoredPages && !l.isStopped {
+		l.isStopped, p.stopped = true, append(p.stopped, l)
+	}
+	for c := l.next(p.unstored); c != nil; c = l.next(p.unstored) {
 		if l.flying == nil {
 			l.flying = map[*pageCall]link.CallID{}
 		}
@@ -167,18 +188,18 @@ func (c *pageCall) answered(code wire.Code, header []byte, changes buf.Buf) {
 	}
 	s.counts.copiedBytes.Add(uint64(size))
 	c.end(code, page, changes.B)
-	l.change(func() {
+	s.pageCalls.change(l, func() {
 		delete(l.flying, c)
-		l.unstored += size
+		s.pageCalls.unstored += size
 		l.paceReturns(size, time.Since(c.sentAt))
 	})
-	stored := func(error) { l.change(func() { l.unstored -= size }) }
+	stored := func(error) { s.pageCalls.stored(size) }
 	if size > 0 && s.store.Submit(store.Op{Kind: store.Barrier, Unit: c.u.id, Done: stored}) != nil {
 		stored(nil)
 	}
 }
 
-// paceReturns takes the size of a page, and the time that it took. l.mu is held.
+// paceReturns takes the size of a page, and the time that it took. pageCalls.mu is held.
 func (l *pageLine) paceReturns(size int, took time.Duration) {
 	if size < replica.LogPage/2 || took <= promptPage {
 		l.moreReturning = min(l.moreReturning+1, idlePagesTogether-1)
@@ -194,18 +215,33 @@ func (s *Server) holdReturns() (release func()) {
 	s.mu.RUnlock()
 	set := func(givesWay bool) {
 		for _, p := range partners {
-			p.pages.change(func() { p.pages.givesWay = givesWay })
+			s.pageCalls.change(&p.pages, func() { p.pages.givesWay = givesWay })
 		}
 	}
 	set(true)
 	return func() { set(false) }
 }
 
-func (l *pageLine) change(f func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+func (p *pageCalls) change(l *pageLine, f func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	f()
-	l.advance()
+	p.advance(l)
+}
+
+// stored takes the end of a page's wait for the disk.
+func (p *pageCalls) stored(size int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.unstored -= size; p.unstored >= unstoredPages {
+		return
+	}
+	lines := p.stopped
+	p.stopped = nil
+	for _, l := range lines {
+		l.isStopped = false
+		p.advance(l)
+	}
 }
 
 func (c *pageCall) end(code wire.Code, page wire.LogPage, changes []byte) {

@@ -169,8 +169,11 @@ func unreachable(partner cluster.NodeID) replica.Topic {
 // propose carries out a replica.Propose. The unit is locked.
 func (u *unit) propose(p replica.Propose) {
 	s := u.s
-	relieves := !u.replica.Record().Current(s.id) // that has shut the primary out already, so the log cannot defer it
-	if p.Topic != unreachable(p.Partner) || relieves || u.replica.Awaited() || s.hasFewCopies() {
+	if u.replica.Record().MayRelieve(s.id) { // that has shut the primary out already, so the log cannot defer it
+		s.askToRelieve(p)
+		return
+	}
+	if p.Topic != unreachable(p.Partner) || !u.replica.Record().Current(s.id) || u.replica.Awaited() || s.hasFewCopies() {
 		s.ask(p)
 		return
 	}

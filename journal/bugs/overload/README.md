@@ -29,6 +29,7 @@
 - [Overload through attach fed itself](attach-overload.md)
 - [Through attach, reads of a bad block held up sound ones](bad-reads-kept-attachs-room.md)
 - [A coarse window stalled reads](coarse-window-stalled-reads.md)
+- [Copies took memory that the manual left out](copies-took-memory-that-the-manual-left-out.md)
 - [The scheduler cut requests for a busy processor](cutting-for-a-busy-processor.md)
 - [An owner that hung and then lost power was refused on its return](dead-owner-with-a-full-window.md)
 - [A server that went deaf among full ports made clients fail](deaf-server-among-full-ports.md)

@@ -9,6 +9,7 @@
 ## Entries
 
 <!-- generated: titles -->
+- [A busy server took its disk for hung](a-busy-server-took-its-disk-for-hung.md)
 - [A damaged `boots.copy` stopped a start on a full disk](a-damaged-copy-of-boots-stopped-a-start.md)
 - [A deleted snapshot and a dead server's rebuild waited for each other](a-deletion-and-a-rebuild-wait-for-each-other.md)
 - [A deleted snapshot and a stale copy waited for each other](a-deletion-and-a-stale-copy-waited-for-each-other.md)
