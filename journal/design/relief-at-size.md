@@ -89,6 +89,12 @@ These are single runs on an AMD EPYC whose other cores and disk were busy, with 
 | Hints, ticks and reports | 33 s | 13 s and 25 s |
 | Shared files | 29 s | not run |
 | Gathered requests, and the line for shutting out | 26 s | 22 s and 30 s, with waits of 13 s for the store |
-FINAL
+| The store keeps its processor, and the shared bound on pages | 30 s, with other work on its cores and a load of 480 | 20 s and over 50 s, with a load of 400 |
+
+`BenchmarkReliefOfTenThousandUnits` plays the full log. With reads waiting on 100 units, before the last fix to the store, those were served in 2.7 s and all units in 22 s.
+The returning store now bounds that lab: each of its 260,000 writes is a first one, and takes an allocation and a write.
+
+**The fleet still misses the aim, and its awaited reads can get `EIO` at 15 s.** Its nodes get a third of a core each. The store no longer stalls there, but most requests to the leader now end at their time-out of 500 ms.
+In 30 s the leader spent 9 s planning, most of it in passes over the 60,000 units that had a stale copy, and it takes no request meanwhile. Those passes are the next thing to remove.
 
 Costs: while a thousand copies are in line, an awaited unit takes up to 100 ms longer. A server with 20,000 units in trouble may report a new fault of its links up to a second later.
