@@ -153,7 +153,7 @@ func (r *rig) commit(epoch cluster.Epoch, managers ...string) {
 func (r *rig) tryJoin(j wire.Join) (*member.Member, error) {
 	return member.Join(r.ctx, member.Config{
 		Link: r.links["g1"], Self: r.nodes[0].Identity, Managers: r.known, Join: j, Log: slog.New(slog.DiscardHandler),
-		Apply:  func(_ *member.Member, d *cluster.Delta) { r.locked(func() { r.applied = append(r.applied, d.Epoch) }) },
+		Apply: func(_ *member.Member, d *cluster.Delta) { r.locked(func() { r.applied = append(r.applied, d.Epoch) }) },
 		Status: func() wire.Status {
 			r.reportsMade.Add(1)
 			time.Sleep(r.statusTakes)
