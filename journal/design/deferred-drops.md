@@ -38,6 +38,8 @@ Each of these was found by reading, before the first run.
 
 **What a run found.** A relief of an idle unit was held like any other request, and the log rightly refused to defer it, so it waited for the minute to end. Reliefs are no longer held.
 
+**What a tester found.** [A restarted copy could not take over](../bugs/copies/a-deferred-drop-outlived-its-holders-disk.md) once the holder's disk was lost.
+
 ## Cost
 
 It still grows with the idle units, but by a line in one request, and no longer by messages and syncs.
@@ -50,8 +52,12 @@ A rack of 5 among 30 servers was lost, beside 32,000 idle units and 300 requests
 | Isolated | 833; 552; 564 | 725; 1,082; 663 |
 | Killed | 1,300; 532; 661 | 1,156; 705; 716 |
 
+One of three servers with 60,000 copies each was killed and started, in the same way. Its loss stalled requests for 162 and 420 ms, against 275 and 368. Its return took 788 and 913 ms, against 684 and 458, so waivers may have made that worse.
+The `Open`s after a start carry signed records that are seldom news. Leaving those out (baaa0fec, reverted) cut a return's traffic from 3.5 KiB a unit to 1. Its stalls were then 1,505 and 1,159 ms, against 984 and 685, so the bytes are not the cause.
+
 ## What remains
 
+- If the holder's disk is lost while the other copy is away, and the drop has no deputy or that has restarted, nothing shows that it was never used. The unit then waits for `accept-loss`, as it does after any drop.
 - A unit whose survivor restarts after most managers have, before it could confirm its drops, waits for the absent server. So does every unit that loses its deputy in a power cut.
 - A holder that is reverted with its memory to before a waiver could use the drop, and its deputy would take it. The managers' receipts and the signed counts find it out, as they do an only copy with no deputy.
 - At level 8 the log defers nothing, so the old window stays until `upgrade finish`.

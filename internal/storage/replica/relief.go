@@ -333,11 +333,12 @@ func (t *relief) weigh(page wire.LogPage, shut, advanced bool) {
 	t.meeting.logEnd, t.meeting.logBegun = page.End.Head, page.End != wire.Receipt{}
 	answered := page.End.Head.Epoch >= t.rec.Deputy.Named // the primary may have
 	hasAll := answered && t.local.includes(page.End) || !answered && t.trust.trusted && !t.restarted
-	level := hasAll && !page.InDoubt
+	countsAsRestarted := !hasAll && !answered && t.dropWasOnlyDeferred()
+	level := (hasAll || countsAsRestarted) && !page.InDoubt
 	t.awaitsEntry = !answered && !level && !t.restarted && !t.isPrimary()
 	switch {
 	case level && shut:
-		t.becomeWhole()
+		t.becomeWhole(!countsAsRestarted)
 	case level:
 		t.state = levelWithLog
 	case advanced && t.state == apartFromLog:
@@ -353,14 +354,23 @@ func (t *relief) weigh(page wire.LogPage, shut, advanced bool) {
 	}
 }
 
-func (t *relief) becomeWhole() {
+// dropWasOnlyDeferred reports whether a restarted copy may take over with a log that has no change. Its drop was deferred, and the
+// deputy has kept running, so the primary has answered nothing without this copy. It is then as good as a current one that has restarted.
+// Like that one, it goes on only once its partner's disk is known to be lost, and it must then reach every floor and receipt.
+func (t *relief) dropWasOnlyDeferred() bool {
+	d := t.rec.Deputy
+	return d.WasDeferred && !t.restarted && !t.isPrimary() && (t.rec.Lost || d.PrimaryGivenUp) && t.local.head.Compare(d.PrimaryFloor) >= 0
+}
+
+// becomeWhole takes whether the log, or the copy's own memory, shows that its disk is not old.
+func (t *relief) becomeWhole(isVouchedFor bool) {
 	if t.local.head.Compare(t.trust.needed()) < 0 || t.restarted && !t.rec.Deputy.PrimaryGivenUp {
 		t.state = apartFromLog
 		return
 	}
 	t.state, t.local.tookLast = whole, false
 	// The log lets it pass an unheard primary once that is given up.
-	t.trust.trusted, t.trust.gateways = !t.rec.Deputy.PrimaryGivenUp, unasked
+	t.trust.trusted, t.trust.gateways = isVouchedFor && !t.rec.Deputy.PrimaryGivenUp, unasked
 }
 
 // includes reports whether the copy's history has passed through a mark. One term follows one history.

@@ -257,3 +257,53 @@ func TestADropWhoseWaiverIsForgottenServesNoOldData(t *testing.T) {
 		s.ExpectOneWayOut(s.B)
 	})
 }
+
+func TestAnIdleUnitIsServedByItsRestartedCopyOnceItsHoldersDiskIsLost(t *testing.T) {
+	for name, loseDisk := range map[string]func(s *sim.Story, holder string){
+		"emptied": func(s *sim.Story, holder string) { s.ChangeDisk(holder, nil) },
+		"declared": func(s *sim.Story, holder string) {
+			cutPower(s, holder)
+			time.Sleep(verdictTime)
+			s.GiveUpDisk(holder)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withDeferredDrop(t, cutPower, func(s *sim.Story, c *nbdclient.Client, holder, lost string) {
+				loseDisk(s, holder)
+				s.Must(s.Start(lost))
+				s.AwaitRelief(lost)
+				s.Expect(c, '1')
+				s.Write(c, '2')
+			})
+		})
+	}
+}
+
+func TestAnOldDiskDoesNotTakeOverFromAHolderWhoseDiskIsLost(t *testing.T) {
+	shape := sim.Shape{Managers: 3, Racks: 3, Servers: 3, Gateways: 1, AsIfLarge: true}
+	sim.TellOn(t, shape, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		revert, err := s.CopyDisk(s.A)
+		s.Must(err)
+		s.Write(c, '2')
+		loseServer(s, s.A)
+		s.Must(revert())
+		s.ChangeDisk(s.B, nil)
+		s.Must(s.Start(s.A))
+		s.ExpectUnavailable(c)
+	})
+}
+
+func TestAnIdleUnitWithNoDeputyIsServedByItsRestartedCopyOnceItsHoldersDiskIsLost(t *testing.T) {
+	shape := sim.TwoServers
+	shape.AsIfLarge = true
+	sim.TellOn(t, shape, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		loseServer(s, s.A)
+		s.ChangeDisk(s.B, nil)
+		s.Must(s.Start(s.A))
+		known.Bug(s, known.Always, s.ByteAt(c, 0) == sim.Failing, "a copy that has every write waits for accept-loss")
+	})
+}

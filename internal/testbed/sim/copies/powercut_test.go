@@ -63,10 +63,14 @@ func TestWayOutOfAPowerCutDestroysNothing(t *testing.T) {
 				time.Sleep(3 * time.Second)
 				revert, err := s.CopyDisk(s.B)
 				s.Must(err)
+				s.Isolate(!logged, s.Named("m")...) // or their files would have its receipt
 				if s.Write(c, '2'); logged {
 					time.Sleep(3 * time.Second)
 				}
-				s.PowerCut(s.A, func() { s.Must(revert()) })
+				s.PowerCut(s.A, func() {
+					s.Must(revert())
+					s.Isolate(false, s.Named("m")...)
+				})
 				s.ExpectOneWayOut(s.A)
 				s.DiskLost(s.A)
 				if c = s.Connect("w1", "g1"); logged {
