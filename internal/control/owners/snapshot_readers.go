@@ -90,7 +90,8 @@ func (t Change) movedReader(v Volume, q *wire.Register) (identity string) {
 			continue
 		}
 		sameTag := tag != "" && cluster.TagOf(e.Identity) == tag && e.Boot == q.Boot
-		sameProcess := q.Process != 0 && e.Process == q.Process
+		listedBeforeLevel9 := e.Process == 0 && e.Boot != 0 && e.Boot == q.Boot // by its name in its attach's namespace
+		sameProcess := q.Process != 0 && (e.Process == q.Process || listedBeforeLevel9)
 		if sameTag || sameProcess || q.Writer.MayHaveMovedFrom(e.Identity) {
 			return e.Identity
 		}

@@ -60,3 +60,19 @@ func TestANameWithTooManyReadersStandsForNoOtherSnapshot(t *testing.T) {
 	f.must(Command{Release: &owners.Release{Name: "v", NoBar: true}})
 	f.expect("a read after a release", f.readUnderNewRules("/new", "nightly"), 0)
 }
+
+func TestAProcessThatReadBeforeAnUpgradeIsGivenNoOtherSnapshot(t *testing.T) {
+	f := withVolume(t, false, 1)
+	read := func(identity string, local, onHost cluster.Nonce, rules owners.Rules) wire.Refusal {
+		p, _ := f.SnapshotsOf(1).Named("nightly")
+		q := &wire.Register{Volume: 1, Writer: cluster.Writer{Identity: identity, Token: local, Untagged: true}, Plain: true,
+			Boot: local, Process: onHost, Lists: wire.ListSnapshotReader, Reads: wire.NamedSnapshot{Name: p.Name, ID: p.ID}}
+		return f.must(Command{Register: q, ClientRules: rules}).Registered.Refusal
+	}
+	id := f.takeLocked("nightly", 0)
+	f.expect("its first socket", read("a", 'p', 0, 0), 0)
+	f.changeSnapshotsOfV(snapshots.Command{Delete: id})
+	f.takeLocked("nightly", 0)
+	f.expect("its second socket", read("b", 'p', 'P', owners.NewestRules), wire.Retaken)
+	f.expect("another process", read("b", 'q', 'Q', owners.NewestRules), 0)
+}

@@ -28,6 +28,8 @@ The script failed again in ca46262b, dae66154 and later: about 50,000 reads were
 | A stalled line trickles only its share of 8,192 pieces, and a read at a secondary counts as held | 435,000, and all in 28 s | none |
 
 These are single runs on 3 AMD EPYC cores of a machine with a load of 150 to 400, whose stolen time was not recorded.
+In three alternate runs on those cores, with at most 1 s stolen, the old build gave `EIO` after 46,000 to 61,000 reads. The new one served all in 27, 28 and 25 s.
+`bench io` was too noisy to show a change. Small reads for each core were 11.7, 11.4 and 17.1 thousand a second before, and 16.7, 13.9 and 11.5 after. Reads of 1 MiB were 606, 715 and 702 before, and 616, 578 and 482 after. The host stole 0.4 to 2.3 s in the old runs, and 0.9 to 12 s in the new.
 
 - **The errors** had a cause of their own. A read that goes straight to a secondary has no primary, so the deadline took it for one with no route. One that had waited 15 s in its flow failed at its first review, and took the flow's queue with it.
 - **The trickle** is for a unit that stands still. But an overloaded gateway finds each line stalled in turn, and let 256 reads of each past the windows.

@@ -30,7 +30,7 @@ Over NBD the refused copy ends with an error. Over iSCSI, QEMU was still waiting
 | A process on a socket that has said goodbye | `attach` tells the log of the goodbye only once the process has exited. Listing every process for good would have filled the list with tools' runs. | A daemon needs a new tag for each snapshot of a name. |
 | One that 16,384 later readers pushed out | It is kept as a hash. Past 65,536 of one name, that name stands for no other snapshot. A Bloom filter would have refused more and more strangers, and refusing at the bound would have closed a popular snapshot. | 8 bytes a reader, and a record for each snapshot, until an idle release. |
 
-A tester (a model) then showed that the process got the later snapshot on a second socket with another credential. So did a tag, as we found from that. A reader now goes by its tag, or by its process's name on its host, under any credential, as a writer does.
+A tester (a model) then showed that the process got the later snapshot on a second socket with another credential. So did a tag, as we found from that. A reader now goes by its tag, or by its process's name on its host, under any credential, as a writer does. Another tester found that this missed a process that was listed before the upgrade. That one goes by the name that its `attach` gave it, which two sockets share only within one PID namespace.
 
 Their tests are in `sim/snapshots/retaken_test.go` and `placement/hashed_readers_test.go`.
 
