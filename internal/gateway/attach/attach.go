@@ -264,6 +264,9 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if err == nil && !found.ReadOnly && !client.Viewer && name.Snapshot == "" {
 		w, err = a.writerFor(ctx, found.Volume, name, client)
 	}
+	if err == nil && w == nil && client.Process != "" && name.Snapshot == "" {
+		err = a.listForeignReader(ctx, &found, client.Process)
+	}
 	if w != nil && !w.Request().Plain && name.Tag != "" {
 		w, err = a.vetTag(ctx, w, name, client)
 	}

@@ -2,6 +2,7 @@ package attach
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"causeway/internal/cluster"
@@ -118,6 +119,26 @@ func (a *Attachment) vetProcess(ctx context.Context, found *wire.Attached, proce
 		return 0, refusal
 	}
 	return refusal, nil
+}
+
+// listForeignReader comes before a process reads this volume, if its token is of another name and so has not been listed here.
+func (a *Attachment) listForeignReader(ctx context.Context, found *wire.Attached, process frontend.Process) error {
+	v := &found.Volume
+	list, err := a.tokens.of(v.ID)
+	if err != nil || !slices.ContainsFunc(list, func(k token) bool { return a.tokenOf(process)(k) && !k.concerns(v) }) {
+		return nil // a file that cannot be read is not listed at all
+	}
+	if err := a.changeTokens(v.ID, func(list []token) []token { return concerningAll(list, a.tokenOf(process)) }); err != nil {
+		return err
+	}
+	a.listing.missed.Add(1) // so that the heartbeat lists it, if this cannot
+	if !found.ListsProcesses || found.ReadOnly {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, gateway.OpenWait)
+	defer cancel()
+	_, err = a.listProcesses(ctx, v, "")
+	return err
 }
 
 // keepListed takes a heartbeat's answer. It covers the processes that connected before the log could list them, or that a restore has lost.

@@ -62,6 +62,16 @@ func (k token) concerns(v *cluster.Volume) bool {
 	return k.OfName == "" || k.OfName == v.Name || k.OfVolume == v.ID
 }
 
+// concerningAll has some tokens listed under any name, since their processes have cached several volumes.
+func concerningAll(list []token, which func(token) bool) []token {
+	for i := range list {
+		if which(list[i]) {
+			list[i].OfName, list[i].OfVolume = "", 0
+		}
+	}
+	return list
+}
+
 // tokenScope is what the tokens hold for.
 type tokenScope struct {
 	Boot    string           `json:"boot"`

@@ -45,4 +45,10 @@ func TestAProcessOfAnotherNameIsNotListedForAVolume(t *testing.T) {
 	if k := got[0]; k.concerns(&other) || !k.concerns(&namesake) || !k.concerns(&renamed) {
 		t.Errorf("the token is %+v", k)
 	}
+	if err := later.change(2, func(list []token) []token { return concerningAll(list, func(token) bool { return true }) }); err != nil {
+		t.Fatal(err)
+	}
+	if got, err = first.of(1); err != nil || !got[0].concerns(&other) || !got[0].concerns(&namesake) {
+		t.Errorf("after it has read both, the tokens are %+v: %v", got, err)
+	}
 }

@@ -97,7 +97,14 @@ func (s *Story) FenceAttach() {
 	s.Helper()
 	rival, detach := s.Socket("w1+b")
 	defer detach()
-	s.ExpectAttachFencedBy(func() { s.Open(rival).Disconnect(s.Context()) })
+	var shared bool
+	s.View(func(state *placement.State) { shared = state.VolumeNamed("v").Shared })
+	s.ExpectAttachFencedBy(func() {
+		looker := s.Open(rival)
+		if looker.Disconnect(s.Context()); looker.Info().ReadOnly == shared { // an owner's process still runs on this host
+			s.Fatalf("for the look, read-only is %v", shared)
+		}
+	})
 }
 
 // ExpectAttachFencedBy ends the story if a writer of w1's attach outlasts a look.

@@ -17,3 +17,6 @@ Forgetting the oldest was rejected, since one of those may still run.
 
 The same tester found this. A socket's path served volume v, and then w. Its file's tokens count as outdated there, and were listed under w, so every socket of the host refused those processes.
 The file now has its volume's name, and only tokens of the same name or volume are listed (`TestAProcessOfAnotherNameIsNotListedForAVolume`).
+
+That went too far, as a second tester (a model) saw. Such a process still gets a read-only export of w on that path, and could then write from that cache through a second socket. It is now listed under w before it reads.
+Only the token's part of this has a Go test, since a simulated socket has a file for each volume. A script on real processes showed the rest, before and after.
