@@ -69,7 +69,9 @@ func (f *Fleet) needless(set *cluster.ShardSet, h Health) (shards []int) {
 		switch m.Cause {
 		case cluster.ShardFound:
 			lapsed = healed || !target.works()
-		case cluster.ShardSpread, cluster.ShardRebalance:
+		case cluster.ShardSpread: // it has no cooldown, so another server's flap must not end it
+			lapsed = targetLeaves || f.cramped(target, false) || !h.Serves()
+		case cluster.ShardRebalance:
 			lapsed = targetLeaves || f.cramped(target, false) || h.Unreadable() > 0
 		default:
 			lapsed = healed || targetLeaves || f.cramped(target, false)

@@ -3,6 +3,8 @@ package plan
 import (
 	"slices"
 	"testing"
+
+	"causeway/internal/cluster"
 )
 
 func TestAMoveIsCancelledOnceItsTargetRests(t *testing.T) {
@@ -19,5 +21,18 @@ func TestAMoveIsCancelledOnceItsTargetRests(t *testing.T) {
 	}
 	if target.Takes = false; !slices.ContainsFunc(fleetOf(all).Plan(sets).Changes, cancels) {
 		t.Error("the move goes on")
+	}
+}
+
+func TestASpreadOutlastsAnotherServersFlap(t *testing.T) {
+	all := servers(4, 6, 1)
+	sets := archived(t, all, 8, 1)
+	set := sets[0].Set
+	target := fleetOf(all).target(set, 4, nil)
+	set.Moves = []cluster.ShardMove{{ShardAt: cluster.ShardAt{Shard: 4, Server: target.ID}, Cause: cluster.ShardSpread}}
+	flapping := &all[set.Servers[0]-1]
+	flapping.Down, flapping.Status = true, nil
+	if slices.ContainsFunc(fleetOf(all).Plan(sets).Changes, func(c Change) bool { return len(c.Cancel) > 0 }) {
+		t.Error("the move is cancelled")
 	}
 }

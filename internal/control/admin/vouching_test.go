@@ -187,7 +187,9 @@ func TestAManagersWordAgainstOthersStandsWhileItIsSilent(t *testing.T) {
 	repeatUntil("m3 was heard", func(error) bool { return file.Heard(creds).Recall(0, "m3").Extent() > 0 })
 	revokedDown.Store(false)
 	honestDown.Store(true)
-	repeatUntil("m3 was quoted", func(err error) bool { return strings.Contains(err.Error(), "its word is in") })
+	repeatUntil("m3 was quoted", func(err error) bool {
+		return strings.Contains(err.Error(), "m3 says that") && strings.Contains(err.Error(), "its word is in")
+	})
 
 	file.Managers = file.Managers[:2] // which is also the way to be rid of a false accuser
 	if err := command(time.Minute); err != nil {

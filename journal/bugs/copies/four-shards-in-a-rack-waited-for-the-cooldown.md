@@ -7,8 +7,10 @@ A new server in the other rack got none until the cooldown had ended. The loss o
 
 **Cause.** The move that spreads a set counted as the leader's own judgement, and so had a cooldown.
 
-**Fix.** From level 9 it has none. It cannot flap, since each such move goes to a place that keeps the rule. No leader has proposed one during a cooldown, so stored logs replay as before.
+**Fix.** From level 9 it has none. Each such move goes to a place that keeps the rule, and runs on while the set can be read. No leader has proposed one during a cooldown, so stored logs replay as before.
+
+**Wrong guess.** We first thought that such a move could not flap. But it was cancelled whenever any shard was away, and an independent tester (a model) had a flapping server start it six times in a minute.
 
 **Rejected.** Counting lost disks in their racks would leave a shard unbuilt beside a spare server.
 
-**Test.** `TestFourShardsInOneRackWaitForNoCooldown`.
+**Tests.** `TestFourShardsInOneRackWaitForNoCooldown` and `TestASpreadOutlastsAnotherServersFlap`.
