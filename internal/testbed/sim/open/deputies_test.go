@@ -85,3 +85,16 @@ func TestAFullCopyRelievesItsPrimaryIfItsUnitHasBeenTrimmed(t *testing.T) {
 		s.ExpectIn("v", map[int64]byte{0: '2'})
 	})
 }
+
+func TestAHiccupDropsNoHealthyCopy(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		time.Sleep(5 * time.Second)
+		s.Must(s.Pause(s.B, true))
+		time.AfterFunc(100*time.Millisecond, func() { s.Must(s.Pause(s.B, false)) })
+		s.Write(c, '2')
+		s.Whole()
+		known.Bug(s, known.Always, s.Decided("drop-copy") > 0, "a pause of 100 ms dropped a copy")
+	})
+}
