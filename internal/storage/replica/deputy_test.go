@@ -227,6 +227,9 @@ func (p *process) takeLog(out replica.TakeLog) {
 			if leads && len(changes) > 0 {
 				p.w.printf("%s takes the log to lead", names[p.id])
 			}
+			if out.Msg.After.Seq < p.w.servers[out.To].badEntry {
+				code = wire.NotFound
+			}
 			if code = cmp.Or(p.w.servers[out.To].pagesFail, code); code != wire.OK {
 				changes = nil
 			}

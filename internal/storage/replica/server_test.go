@@ -25,6 +25,7 @@ type server struct {
 	probing   bool      // only its probe shows that
 	paused    bool      // its background tasks wait
 	pagesFail wire.Code // how the calls for its logs end, unless that is OK
+	badEntry  uint64    // the Seq of a logged change that cannot be read
 	synced    uint32
 	slow      bool // it has found itself slow, and has said so
 }

@@ -80,3 +80,18 @@ func TestACopyThatRestartsBeforeItsReliefBeginsItsLogAtTheOldPrimarysHead(t *tes
 		t.Errorf("A has not taken over with the write\n%s", &s.out)
 	}
 }
+
+// B has every write on its disk, and wants the log only for its tail.
+func TestACopyThatHasTakenTheLogRelievesThoughItsLastEntryCannotBeRead(t *testing.T) {
+	s := &script{t: t}
+	s.play("create 2", "deputies 100", "write A 0 1", "cut A B", "write A 0 2", "wait 20ms",
+		"leaderless", "crash A", "heal", "wait 20ms", "hint B", "wait 100ms")
+	if s.servers[2].disk.values[0] != 2 || s.log.record.Primary != 1 {
+		t.Fatalf("B has not just taken the log\n%s", &s.out)
+	}
+	deputy := s.servers[s.log.record.Deputy.Server]
+	end, _ := deputy.deputyLog.End()
+	deputy.badEntry = end.Head.Seq
+	s.play("crash B", "start B", "leader", "wait 20ms", "hint B", "wait 200ms", "hint B", "wait 200ms")
+	known.Bug(t, known.Always, s.log.record.Primary != 2, "B waits for an entry that its own disk has")
+}
