@@ -38,7 +38,7 @@ Each of these was found by reading, before the first run.
 
 **What a run found.** A relief of an idle unit was held like any other request, and the log rightly refused to defer it, so it waited for the minute to end. Reliefs are no longer held.
 
-**What a tester found.** [A restarted copy could not take over](../bugs/copies/a-deferred-drop-outlived-its-holders-disk.md) once the holder's disk was lost.
+**What a tester found.** [A restarted copy could not take over](../bugs/copies/a-deferred-drop-outlived-its-holders-disk.md) once the holder's disk was lost. And [a merge in flight](../bugs/copies/a-deferred-drop-skipped-a-meeting.md) passed for idleness.
 
 ## Cost
 

@@ -17,7 +17,7 @@ import (
 //
 //   - From the drop until the log has the change that entered the deputy's epoch. The log then has all that came before.
 //     A primary with nothing at its gate or in its tail ends this time at once, by a note on its own disk.
-//     A deferred drop needs none while its server stays down, since nothing was in flight as it was asked for.
+//     A deferred drop needs none while its server stays down, since it is asked for only with nothing at the gate or in the tail.
 //   - While the copy is caught up, and so gets changes beside the deputy. The primary first lists it as a pending replica, on its
 //     own disk. It withdraws the name by an ordinary change, which passes the gate once the log has all that came before.
 //
@@ -157,13 +157,20 @@ func (l *local) relisted(listed *cluster.PendingReplicas, id cluster.NodeID) *cl
 	return &cluster.PendingReplicas{Epoch: l.rec.Epoch, Servers: append(slices.DeleteFunc(slices.Clone(listed.Servers), isOneOfTheTwo), id)}
 }
 
+// isLevel reports whether a crash could lose nothing in which this copy and its partner differ.
+func (l *local) isLevel() bool {
+	return l.gate.ops.Len() == 0 && l.tail.changes.Len() == 0 && !l.tail.overflowed
+}
+
+// MayDeferDrop reports whether the copy could restart with no meeting, as the holder of a deferred drop does.
+func (r *Replica) MayDeferDrop() bool { return r.local.isLevel() }
+
 // noteLevelAtDrop runs as a primary takes on a deputy. If a crash could lose nothing in which the copies differ, the primary
 // lists itself, which has no other effect. So an idle unit is ready for a restart at once, though its log may wait its turn for seconds.
 func (p *primary) noteLevelAtDrop() {
 	l := p.local
-	isLevel := l.gate.ops.Len() == 0 && l.tail.changes.Len() == 0 && !l.tail.overflowed
 	isItsOwnDrop := p.trust.trusted && p.rec.Deputy.Named > p.Joined && l.head.Epoch < p.rec.Deputy.Named
-	if isLevel && isItsOwnDrop && !l.listsReturning() && p.Host.Level() >= returnLevel {
+	if l.isLevel() && isItsOwnDrop && !l.listsReturning() && p.Host.Level() >= returnLevel {
 		_ = l.submit(&store.Op{Kind: store.SetState, Head: l.head, PendingReplicas: l.relisted(&l.pendingReplicas, p.Self)}, then{}) // if refused, a restart waits
 	}
 }

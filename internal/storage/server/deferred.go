@@ -49,7 +49,7 @@ func (s *Server) deferDrops(partner cluster.NodeID, patient bool) (done bool) {
 	if s.member.View().Level < cluster.DeferLevel || !s.isDown(partner) {
 		return true
 	}
-	for held := range slices.Chunk(s.idle.list(partner, isUngranted), deferTogether) {
+	for held := range slices.Chunk(s.idle.list(partner, awaitsDeferral), deferTogether) {
 		claims := make([]wire.Claim, len(held))
 		for i, p := range held {
 			claims[i] = p.Claim
@@ -62,10 +62,11 @@ func (s *Server) deferDrops(partner cluster.NodeID, patient bool) (done bool) {
 		s.adoptAnswer(changed)
 		s.keepLent(claims, changed)
 	}
-	return len(s.idle.list(partner, isUngranted)) == 0
+	return len(s.idle.list(partner, awaitsDeferral)) == 0
 }
 
-func isUngranted(p heldClaim) bool { return p.lent == nil }
+func isUngranted(p heldClaim) bool    { return p.lent == nil }
+func awaitsDeferral(p heldClaim) bool { return p.mayDefer && isUngranted(p) }
 
 // keepLent stores the granted records beside their requests, and ends the requests that a newer record has outdated.
 func (s *Server) keepLent(asked []wire.Claim, changed wire.Changed) {

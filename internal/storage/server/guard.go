@@ -52,8 +52,8 @@ func (u *unit) begin(q *request) {
 		q.Access, u.need = &u.s.access, q.IO.Demand.Need
 		q.Wakes = u.s.countWakes()
 	}
+	u.hurry() // first, since no change may be on its way to a copy whose drop is deferred (replica/meeting.go)
 	u.replica.Request(&q.Request)
-	u.hurry()
 }
 
 // finish takes the replica's answer. A refusal shows no data, and so needs no guard.

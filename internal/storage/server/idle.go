@@ -62,7 +62,8 @@ type idleClaims struct {
 
 type heldClaim struct {
 	replica.Propose
-	inUse bool // as the request was made
+	// inUse and mayDefer are as the request was made. One that may not be deferred counts as in use.
+	inUse, mayDefer bool
 	// lent is the record that follows the drop, if the log has deferred that.
 	lent *replica.Record
 }
@@ -178,8 +179,9 @@ func (u *unit) propose(p replica.Propose) {
 		return
 	}
 	u.inLine = true
-	inUse := u.usedAt != 0 && s.adviser.now()-u.usedAt < inUseFor
-	if look := s.idle.hold(heldClaim{Propose: p, inUse: inUse}); look != nil {
+	mayDefer := u.replica.MayDeferDrop()
+	inUse := !mayDefer || u.usedAt != 0 && s.adviser.now()-u.usedAt < inUseFor
+	if look := s.idle.hold(heldClaim{Propose: p, inUse: inUse, mayDefer: mayDefer}); look != nil {
 		s.spawn(func() { s.outwait(p.Partner, look) })
 	}
 }

@@ -15,6 +15,7 @@
 - [A catch-up point erased the next log's beginning](a-catch-up-point-erased-the-next-logs-beginning.md)
 - [A parent's bad block failed in a clone that had overwritten it](a-clone-read-what-it-had-overwritten.md)
 - [A deferred drop outlived its holder's disk](a-deferred-drop-outlived-its-holders-disk.md)
+- [A deferred drop skipped a meeting that it needed](a-deferred-drop-skipped-a-meeting.md)
 - [A deputy that turned up deleted its log](a-deputy-that-turned-up-deleted-its-log.md)
 - [Two of a deputy's rules took a queue for a fault](a-deputy-under-full-ports.md)
 - [A deputy's right disk was never asked again](a-deputys-right-disk-was-never-asked-again.md)

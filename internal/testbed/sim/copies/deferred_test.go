@@ -1,9 +1,11 @@
 package copies
 
 import (
+	"sync"
 	"testing"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
@@ -305,5 +307,28 @@ func TestAnIdleUnitWithNoDeputyIsServedByItsRestartedCopyOnceItsHoldersDiskIsLos
 		s.ChangeDisk(s.B, nil)
 		s.Must(s.Start(s.A))
 		known.Bug(s, known.Always, s.ByteAt(c, 0) == sim.Failing, "a copy that has every write waits for accept-loss")
+	})
+}
+
+// The holder of a deferred drop restarts with no meeting. Here it has a step of a snapshot's deletion, which the primary may lack.
+func TestNoDropIsDeferredWhileTheCopiesMayDiffer(t *testing.T) {
+	shape := sim.Shape{Managers: 3, Racks: 3, Servers: 3, Gateways: 1, AsIfLarge: true}
+	sim.TellOn(t, shape, sim.OneUnit, func(s *sim.Story) {
+		s.Write(s.Connect("w1", "g1"), '1')
+		_, err := s.Admin().CreateSnapshot(s.Context(), admin.NewSnapshot{Volume: "v", Name: "a"})
+		s.Must(err)
+		time.Sleep(3 * verdictTime)
+		down := &cluster.Verdict{Kind: cluster.VerdictDown, Servers: []cluster.NodeID{s.Record().Primary}}
+		changed := make(chan struct{})
+		note := sync.OnceFunc(func() { close(changed) })
+		s.Disk(s.B).DelayWriteSyncs(func(string) { note() })
+		s.Tasks.Go(func() { _, _ = s.Admin().DeleteSnapshot(s.Context(), admin.SnapshotRef{Volume: "v", Name: "a"}) })
+		<-changed
+		s.Must(s.Kill(s.A))
+		s.Command(placement.Command{Reactions: []placement.Reaction{{Settle: down, Action: placement.ActionDown}}}) // before the leader asks after the deletion
+		time.Sleep(verdictTime)
+		if u := s.Record(); !u.HasDeputy() || u.Deputy.WasDeferred {
+			s.Errorf("the unit's deputy is %+v, and its deferred drop %+v", u.Deputy, u.Deferred)
+		}
 	})
 }
