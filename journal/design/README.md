@@ -196,6 +196,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [What a write costs a server](store-cost-of-a-write.md)
 - [The store's layout: journal plus in-place, or each block once](store-layout.md)
 - [The store's recovery: torn tails, rot and reused slots](store-recovery.md)
+- [Stories with failing deputies](stories-with-failing-deputies.md)
 - [Overwrites of 64 to 256 KiB](streams-of-overwrites.md)
 - [Stripes](stripes.md)
 - [Ten petabytes](ten-petabytes.md)

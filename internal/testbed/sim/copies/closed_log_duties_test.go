@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -41,7 +42,13 @@ func TestAcceptLossWaitsForAClosedLogWhoseKeeperIsAway(t *testing.T) {
 				s.Isolate(false, deputy)
 				time.Sleep(verdictTime)
 				s.AcceptLoss(s.B)
-				s.ExpectIn("v", map[int64]byte{0: '2'}) // the later write was on its way to the deputy, and may arrive at the heal
+				s.ExpectIn("v", map[int64]byte{0: '2'})
+				c, err := s.TryToOpen("v")
+				s.Must(err)
+				later := make([]byte, 4096) // that write was on its way to the deputy, and may arrive at the heal
+				if s.Must(c.Read(later, 4096)); !bytes.Equal(later, sim.BlockOf(0)) && !bytes.Equal(later, sim.BlockOf('x')) {
+					s.Errorf("the later write's block begins with %q", later[0])
+				}
 			})
 		})
 	}
