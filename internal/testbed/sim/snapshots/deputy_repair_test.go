@@ -90,6 +90,7 @@ func TestASnapshotsDeletionLosesNoMissingBlockThatAClosedLogHas(t *testing.T) {
 				o.AwaitNothingMissing()
 				o.Expect(c, '2')
 				o.Await("the merge", o.pruned)
+				o.Await("the log to go", func() bool { return len(o.DeputyFiles(deputy)) == 0 })
 			})
 		})
 	}
