@@ -89,7 +89,17 @@ func moveLosesTargets(t *trial) {
 		for _, verb := range []string{"accept-loss", "use-aside"} {
 			if strings.Contains(said, "node "+verb+" "+source) {
 				c.goodbye() // as the commands demand
-				t.do("node", verb, source, "--yes")
+				if out, err := t.try("node", verb, source, "--yes"); err != nil {
+					refusal := fmt.Sprint(out, err)
+					isForWipedLog := func(keeper string) bool { return strings.Contains(refusal, "from the log of "+keeper) }
+					if !slices.ContainsFunc(wiped, isForWipedLog) {
+						t.must(err)
+					}
+					t.limit = limit{"refused for the log of a deputy whose disk had been emptied", []string{"was refused for a log"}}
+					t.fault("%s was refused for a log on a disk that has been emptied", verb)
+					t.do("node", "disk-lost", stale, "--yes")
+					t.do("node", verb, source, "--yes")
+				}
 				return true
 			}
 		}
@@ -112,7 +122,8 @@ func moveLosesTargets(t *trial) {
 	if u := v.units()[0]; !u.Degraded {
 		t.inflict("wipe", source, u.Copies[0])
 	} else {
-		t.expect(slices.Contains(wiped, u.Copies[1]), "the only copy has left, and its partner, which kept its disk, is behind: %v", u)
+		withinRack := t.node(u.Copies[0]).Rack == t.node(source).Rack // the drain has outrun the verdict on the stale copy
+		t.expect(withinRack || slices.Contains(wiped, u.Copies[1]), "the only copy has left, and its partner, which kept its disk, is behind: %v", u)
 		t.between("wipe", "start", u.Copies[0])()
 		if !t.within(recovery/6, t.whole) { // the copy is a spare, or set aside if the partner was wiped only after the move
 			t.expect(t.within(recovery/2, takeOffer), "status does not offer the copy on %s: %+v", source, t.status())

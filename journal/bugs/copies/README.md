@@ -20,6 +20,7 @@
 - [Two of a deputy's rules took a queue for a fault](a-deputy-under-full-ports.md)
 - [A deputy's right disk was never asked again](a-deputys-right-disk-was-never-asked-again.md)
 - [A dismissed deputy deleted the last good copy of a block](a-dismissed-deputy-deleted-the-last-good-block.md)
+- [A drain outran a verdict](a-drain-outran-a-verdict.md)
 - [A deputy with a full or read-only disk gave no relief](a-failing-deputy-gave-no-relief.md)
 - [A fenced gateway stopped all evening out](a-fenced-gateway-stopped-all-evening-out.md)
 - [A finished move ended a deputy's term](a-finished-move-ended-a-deputys-term.md)

@@ -57,6 +57,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 - [A sharer's open connection dropped the writes before a goodbye](an-open-sibling-fenced-the-writes-before-a-goodbye.md)
 - [An outdated process wrote through a second socket](an-outdated-process-wrote-through-a-second-socket.md)
 - [An outdated tag wrote under another host's certificate](an-outdated-tag-wrote-from-another-host.md)
+- [An owner that had looked through another socket could lose its volume](an-owner-that-looked-elsewhere-first.md)
 - [`upgrade finish` hung up on the other processes of two sockets](an-upgrade-hung-up-on-bystanders.md)
 - [`attach` could not write after an undelete](attach-after-undelete.md)
 - [attach could crash after a failed registration](attach-crash-after-a-failed-registration.md)

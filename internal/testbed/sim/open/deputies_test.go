@@ -1,6 +1,7 @@
 package open
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -96,5 +97,29 @@ func TestAHiccupDropsNoHealthyCopy(t *testing.T) {
 		s.Write(c, '2')
 		s.Whole()
 		known.Bug(s, known.Always, s.Decided("drop-copy") > 0, "a pause of 100 ms dropped a copy")
+	})
+}
+
+// The managers have yet to find b down, so they move a's copy, and do not replace b's. The deputy's loss lets that move end.
+func TestADrainJustAfterAPartnersDeathGivesTheUnitASecondCopyFirst(t *testing.T) {
+	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 2, Servers: 4, Gateways: 3}, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.Must(s.Kill(s.B))
+		s.Write(c, '2')
+		c.Disconnect(s.Context())
+		deputy := s.Deputy()
+		_, err := s.Admin().Drain(s.Context(), s.A, true)
+		s.Must(err)
+		s.Await("the move's pause", func() bool { return s.Unit().Paused })
+		s.ChangeDisk(deputy, nil)
+		s.Await("the move", func() bool { return !slices.Contains(s.Unit().Copies, s.A) })
+		u := s.Unit()
+		known.Bug(s, known.Always, u.Degraded, "the only copy has moved within its rack")
+		s.ChangeDisk(u.Copies[0], nil)
+		time.Sleep(6 * time.Second)
+		s.Log(s.Status().Waits)
+		s.AcceptLoss(s.A)
+		s.ExpectIn("v", map[int64]byte{0: '2'})
 	})
 }

@@ -83,7 +83,7 @@ func lyingGateway(s *sim.Story, claimed *cluster.Revocations) (isUsed func(mayNo
 		ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
 		defer cancel()
 		dial, err := s.Attach(ctx, "w1", "v")
-		if err != nil && mayNotStart {
+		if err != nil && mayNotStart && (claimed != nil || strings.Contains(err.Error(), "refused as revoked")) {
 			return false
 		}
 		s.Must(err)

@@ -326,3 +326,18 @@ func TestTheLogForgetsTheProcessesOfSocketsThatHaveGone(t *testing.T) {
 		job("w1+c@r", true, 0)
 	})
 }
+
+func TestAnOwnerThatFirstLookedThroughAnotherSocketKeepsItsVolume(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		first, second, detach := twoSockets(s, otherAttaches[0])
+		defer detach()
+		third, detachThird := s.Socket("w1+c@q")
+		defer detachThird()
+		owner := s.Untagged(first)
+		s.Untagged(second).Disconnect(s.Context())
+		s.Write(owner, '1')
+		owner.Close()
+		time.Sleep(time.Second)
+		known.Bug(s, known.Always, !s.Untagged(third).Info().ReadOnly, "another process may take the volume from an owner that runs")
+	})
+}
