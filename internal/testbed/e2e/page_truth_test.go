@@ -74,13 +74,19 @@ func TestThePageFollowsAVolumeThroughItsTroubles(t *testing.T) {
 	page.Visit("incidents?search=volume%3Dreel7")
 	page.Shows("incident-list", "Volumes reel7")
 
-	server := r.units("os")[0].Copies[1]
+	copies := r.units("os")[0].Copies
+	well, server := copies[0], copies[1]
 	r.do("lab kill " + server)
 	page.Visit("volumes?search=volume%3Dvm1")
 	page.Shows("volume-list", "vm1 on one copy")
 	page.Shows("volume-detail", "vm1 is a clone of os@gold")
 	page.Visit("volumes?search=volume%3Dos")
-	page.Shows("volume-detail", "Deputy of "+server+" ", " down ")
+	page.Shows("volume-detail", "Deputy of", " down ")
+	_, rows, _ := strings.Cut(page.Text("volume-detail"), "Deputy of")
+	beforeWell, _, listsWell := strings.Cut(rows, " "+well+" ") // the deputy may come before or after the dead server
+	if _, row, listed := strings.Cut(beforeWell, " "+server+" "); !listsWell || !listed || strings.Fields(row)[1] != "down" {
+		t.Errorf("%s is not shown as down, and ahead of %s: %s", server, well, rows)
+	}
 	page.Visit("incidents?search=volume%3Dvm1")
 	page.Shows("incident-list", server+" could not be reached")
 }

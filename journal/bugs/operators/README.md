@@ -21,6 +21,7 @@
 - [A new leader lost the warning that a reader could now write](a-new-leader-lost-the-warning-about-a-reader.md)
 - [A change of rack put too much in one rack](a-new-rack-took-too-much.md)
 - [A node that had missed the replacement of every manager never found the new ones](a-node-never-found-the-new-managers.md)
+- [A test of the page assumed an order](a-page-test-assumed-an-order.md)
 - [A pause passed for a reboot](a-pause-passed-for-a-reboot.md)
 - [A plain power cut was called a loss](a-plain-power-cut-was-called-a-loss.md)
 - [A renewed node counted by its old certificate](a-renewed-node-counted-by-its-old-certificate.md)
