@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -79,6 +80,7 @@ func (s *Service) flattenVolume(ctx context.Context, c Call, n named) (_ Flatten
 	if first, found := s.answered(c); found {
 		return flat(first.Volume), first.Err
 	}
+	began := time.Now()
 	var v cluster.Volume
 	s.manager.View(func(state *placement.State) { v, err = findVolume(state, n.Name) })
 	if err != nil || v.Parent == (cluster.Parent{}) {
@@ -88,36 +90,44 @@ func (s *Service) flattenVolume(ctx context.Context, c Call, n named) (_ Flatten
 	if err != nil || done == nil {
 		return Flattening{Done: max(v.Inherited-left, 0), Total: v.Inherited}, err
 	}
-	if err := s.checkNoneMissing(ctx, v); err != nil {
-		return Flattening{}, err
+	done.MayRetry = s.hasLevel(9)
+	for {
+		if err = s.checkParentIsSpare(ctx, v); err == nil {
+			_, err = s.commit(ctx, c, placement.Command{Flattened: done})
+		}
+		mayPass := errors.Is(err, placement.ErrFlattenedOnce) || errors.Is(err, errSilentCopies)
+		if !mayPass || s.repeated(c) || time.Since(began) > returnWait {
+			return flat(v), err
+		}
+		if !wait.Sleep(ctx, askAgainAfter) {
+			return Flattening{}, ctx.Err()
+		}
 	}
-	_, err = s.commit(ctx, c, placement.Command{Flattened: done})
-	return flat(v), err
 }
 
-// checkNoneMissing keeps a clone's parent while a copy lacks blocks, since the parent may have the last good copy of those.
-// Only the copy that was resynced knows that, and it has often just restarted. So every copy must answer, and gets a moment for it.
-func (s *Service) checkNoneMissing(ctx context.Context, v cluster.Volume) (err error) {
-	const silenceWait, askEvery = 3 * time.Second, 100 * time.Millisecond
-	if !s.hasLevel(9) {
-		return nil
+const (
+	// returnWait is how long a call outwaits a copy that a hiccup has had dropped, or that has just restarted.
+	// It leaves a client time to hear the refusal.
+	returnWait    = 10 * time.Second
+	askAgainAfter = 50 * time.Millisecond
+)
+
+var errSilentCopies = errors.New("the volume is still a clone, because some of its copies did not answer: see `causeway status`, and run the command again")
+
+// checkParentIsSpare keeps a clone's parent while a copy is stale or lacks blocks, since the parent may have the last good copy of those.
+// Only the copy that was resynced knows what it lacks, so every copy must answer.
+func (s *Service) checkParentIsSpare(ctx context.Context, v cluster.Volume) (err error) {
+	// A stale copy is not asked, and could be current by the time of the log's own check.
+	if s.manager.View(func(state *placement.State) { err = state.CheckFlattenedTwice(v.ID) }); err != nil || !s.hasLevel(9) {
+		return err
 	}
-	for began := time.Now(); ; {
-		// A stale copy is not asked, and could be current by the time of the log's own check.
-		if s.manager.View(func(state *placement.State) { err = state.CheckFlattenedTwice(v.ID) }); err != nil {
-			return err
-		}
-		missing := s.manager.MeasureUnits(ctx, v.ID, wire.Usage{Missing: true})
-		switch at := slices.IndexFunc(missing.Units, func(bytes int64) bool { return bytes > 0 }); {
-		case at >= 0:
-			return errorf(Refused, "the volume is still a clone, because its unit %d is missing %s that its parent may have: see `causeway status`, "+
-				"and run the command again once those are fetched or written again", at, words.Count(int(missing.Units[at]/cluster.BlockSize), "block"))
-		case missing.SilentCopies == 0:
-			return nil
-		case time.Since(began) > silenceWait:
-			return errorf(Refused, "the volume is still a clone, because some of its copies did not answer: see `causeway status`, and run the command again")
-		case !wait.Sleep(ctx, askEvery):
-			return ctx.Err()
-		}
+	missing := s.manager.MeasureUnits(ctx, v.ID, wire.Usage{Missing: true})
+	if at := slices.IndexFunc(missing.Units, func(bytes int64) bool { return bytes > 0 }); at >= 0 {
+		return errorf(Refused, "the volume is still a clone, because its unit %d is missing %s that its parent may have: see `causeway status`, "+
+			"and run the command again once those are fetched or written again", at, words.Count(int(missing.Units[at]/cluster.BlockSize), "block"))
 	}
+	if missing.SilentCopies > 0 {
+		return errSilentCopies
+	}
+	return nil
 }

@@ -26,7 +26,7 @@ func (s *State) Apply(c *Command) Result {
 	t.upgrade()
 	t.result.Err = t.run()
 	t.result.Epoch = s.p.Epoch
-	if c.Request != 0 && s.p.Cluster != 0 && !errors.Is(t.result.Err, ErrPlacedTooEarly) {
+	if c.Request != 0 && s.p.Cluster != 0 && !c.mayRetryAfter(t.result.Err) {
 		a := answer{Request: c.Request, Key: c.RequestKey, Epoch: s.p.Epoch, Volume: t.result.Volume, FencedOn: t.result.Fenced}
 		if t.result.Err != nil {
 			a.Refusal, a.RefusalCode = t.result.Err.Error(), c.RefusalCode
@@ -43,6 +43,11 @@ func (s *State) Apply(c *Command) Result {
 		t.keepAnswers(append(s.p.Answers, a))
 	}
 	return t.result
+}
+
+// mayRetryAfter reports whether an error leaves a command's request open, because the leader will propose it again.
+func (c *Command) mayRetryAfter(err error) bool {
+	return errors.Is(err, ErrPlacedTooEarly) || errors.Is(err, ErrFlattenedOnce) && c.Flattened.MayRetry
 }
 
 // keptAnswers bounds the operators' requests that are remembered, and keptRefusal the characters of each refusal.

@@ -22,7 +22,13 @@ const ActionFlatten Action = "flatten-volume"
 type Flattened struct {
 	Volume cluster.VolumeID
 	Since  cluster.Epoch
+	// MayRetry, from level 9, keeps ErrFlattenedOnce from being the request's outcome, so that the leader can propose it again.
+	MayRetry bool `cbor:",omitempty" json:",omitempty"`
 }
+
+// ErrFlattenedOnce keeps a clone's parent while one of its units is on one copy.
+var ErrFlattenedOnce = errors.New("the volume is still a clone, because part of what it copied is on one copy: " +
+	"run the command again once `causeway status` shows that it has two")
 
 // Clones returns the names of a volume's clones, by snapshot.
 func (s *State) Clones(id cluster.VolumeID) map[cluster.SnapshotID][]string {
@@ -141,11 +147,10 @@ func (r *restoration) restoreClones() {
 	}
 }
 
-// CheckFlattenedTwice keeps a clone's parent while one of its units is on one copy.
+// CheckFlattenedTwice returns ErrFlattenedOnce, or nil if each of a volume's units has two current copies.
 func (s *State) CheckFlattenedTwice(id cluster.VolumeID) error {
 	if slices.ContainsFunc(s.UnitsOf(id), func(u *Unit) bool { return u.Degraded }) {
-		return errors.New("the volume is still a clone, because part of what it copied is on one copy: " +
-			"run the command again once `causeway status` shows that it has two")
+		return ErrFlattenedOnce
 	}
 	return nil
 }

@@ -15,6 +15,7 @@
 - [A detour hid a renewed certificate from the leader](a-detour-hid-a-renewal.md)
 - [A drain still locked an initiator out of a shared volume](a-drain-locked-a-shared-writer-out.md)
 - [A drain waited for an attach's races](a-drain-waited-for-an-attachs-races.md)
+- [A hiccup failed a flattening](a-hiccup-failed-a-flattening.md)
 - [A loss was offered during a relief](a-loss-was-offered-during-a-relief.md)
 - [A manager that had missed a revocation asked nobody](a-manager-asked-nobody-about-an-operator.md)
 - [A mistyped serial number passed with `--yes`, and through the API](a-mistyped-serial-passed-with-yes.md)

@@ -60,6 +60,21 @@ func TestACloneOnOneCopyKeepsItsParent(t *testing.T) {
 	})
 }
 
+func TestFlatteningOutwaitsACopyThatAHiccupHasHadDropped(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		f, snapshot, clone := withClone(s)
+		late := f.firstCopies(clone)[1]
+		s.Must(s.Pause(late, true))
+		time.AfterFunc(time.Second, func() { _ = s.Pause(late, false) })
+		s.Must(f.tryFlatten(clone))
+		if s.Decided(string(placement.ActionDrop)) == 0 {
+			s.Fatal("the hiccup cost no copy")
+		}
+		s.Must(f.tryDelete(snapshot))
+		f.check(clone)
+	})
+}
+
 func TestACloneKeepsItsParentForACopyThatIsSetAside(t *testing.T) {
 	sim.Tell(t, oneUnit, func(s *sim.Story) {
 		f, _, clone := withClone(s)
