@@ -89,17 +89,7 @@ func moveLosesTargets(t *trial) {
 		for _, verb := range []string{"accept-loss", "use-aside"} {
 			if strings.Contains(said, "node "+verb+" "+source) {
 				c.goodbye() // as the commands demand
-				if out, err := t.try("node", verb, source, "--yes"); err != nil {
-					refusal := fmt.Sprint(out, err)
-					isForWipedLog := func(keeper string) bool { return strings.Contains(refusal, "from the log of "+keeper) }
-					if !slices.ContainsFunc(wiped, isForWipedLog) {
-						t.must(err)
-					}
-					t.limit = limit{"refused for the log of a deputy whose disk had been emptied", []string{"was refused for a log"}}
-					t.fault("%s was refused for a log on a disk that has been emptied", verb)
-					t.do("node", "disk-lost", stale, "--yes")
-					t.do("node", verb, source, "--yes")
-				}
+				t.do("node", verb, source, "--yes")
 				return true
 			}
 		}

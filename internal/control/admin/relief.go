@@ -54,6 +54,7 @@ type relief struct {
 // withoutReliefs leaves out the units for which accepting a server's copy may give up writes that a log can still supply.
 // refusal tells of one of those, if there are any.
 func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Risk) (rest []Risk, refusal error) {
+	spares := s.askSpares(ctx, server, risks)
 	reliefs, units := map[cluster.UnitID]relief{}, map[cluster.NodeID][]cluster.UnitID{}
 	s.manager.Inspect(func(e manager.Evidence) {
 		accepted := e.State.Named(server)
@@ -72,6 +73,9 @@ func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Ris
 			}
 			log := e.State.LogToTake(u)
 			if log == nil || !u.MayLackLogged(accepted.ID) {
+				continue
+			}
+			if spare, answered := spares[u.ID]; answered && e.State.SpareHasLogged(u, accepted.ID, spare.Head, log) {
 				continue
 			}
 			primaryServes := u.LeftWithout(e.State.NotWorking()) == placement.CurrentCopyLeft && !e.Planner.Absent(e.State.Node(u.Primary))
@@ -98,6 +102,23 @@ func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Ris
 		return mayGain
 	})
 	return rest, refusal
+}
+
+// askSpares returns what a server holds of those units at risk of which it keeps a spare. It is nil if the server does not answer.
+func (s *Service) askSpares(ctx context.Context, server string, risks []Risk) holdings {
+	var units []cluster.UnitID
+	s.manager.View(func(state *placement.State) {
+		for _, r := range risks {
+			if u, n := state.Unit(r.Unit), state.Named(server); u != nil && n != nil && slices.Contains(u.Spares(), n.ID) {
+				units = append(units, u.ID)
+			}
+		}
+	})
+	if len(units) == 0 {
+		return nil
+	}
+	held, _ := s.manager.Holdings(ctx, server, units)
+	return held
 }
 
 func (r relief) refusal(unit cluster.UnitID, copyAnswers bool) error {

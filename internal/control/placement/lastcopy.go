@@ -68,3 +68,9 @@ func (u *Unit) Spares() (ids []cluster.NodeID) {
 	}
 	return ids
 }
+
+// SpareHasLogged reports whether a server's copy, at some head, is a spare that has every write of a closed log.
+// The move that made it a spare ended after that log's term, and raised the floor. A restore may have lowered the floor since.
+func (s *State) SpareHasLogged(u *Unit, server cluster.NodeID, head cluster.Head, log *cluster.Deputy) bool {
+	return slices.Contains(u.Spares(), server) && log.MayBeShort && log.Named > s.p.Restored && head.Compare(u.Floor) >= 0
+}

@@ -144,3 +144,9 @@ func (s *State) UnitsChanged(n *cluster.Node, since cluster.Epoch) (count int) {
 	}
 	return count
 }
+
+// KnowsItsUnits reports whether a server that has applied an epoch is to be told of no later change of a unit.
+// It gets no delta for the others' epochs, so it may stay behind those for good.
+func (s *State) KnowsItsUnits(server *cluster.Node, applied cluster.Epoch) bool {
+	return !s.needsFull(applied) && applied >= s.GapEnd() && s.UnitsChanged(server, applied) == 0
+}

@@ -17,9 +17,12 @@ func (b *Planner) reviewClosedLogs() (offers []placement.Change, gone []placemen
 			continue
 		}
 		isBare := !said.HasLogs && !said.DiskFailed
+		knowsOfTermsEnd := func(u *placement.Unit) bool { // until then it may yet begin the log
+			return b.Applied(keeper) >= u.Epoch || b.state.KnowsItsUnits(&keeper.Node, b.Applied(keeper))
+		}
 		offer := placement.Change{From: keeper.ID, Change: wire.Change{Joined: keeper.Joined, Kind: wire.OfferLog}}
 		for _, u := range b.state.KeptLogs(keeper.ID) {
-			if isBare && b.Applied(keeper) >= u.Epoch {
+			if isBare && knowsOfTermsEnd(u) {
 				at := slices.IndexFunc(u.Closed, func(l placement.KeptLog) bool { return l.Server == keeper.ID })
 				gone = append(gone, placement.UnitLog{Ref: u.Ref(), KeptLog: u.Closed[at]})
 			} else if log := b.state.AwaitedLog(u); log != nil && log.Server == keeper.ID && b.mayOffer(u, log) {

@@ -53,6 +53,7 @@
 - [A secondary asked to lead during a raise, and its unit stopped](a-secondary-asked-to-lead-in-a-raise.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [A volume's short last block, once lost, could never be written](a-short-last-block-could-never-be-written.md)
+- [A spare was refused for a closed log](a-spare-was-refused-for-a-closed-log.md)
 - [A successor's receipt stopped a sound copy](a-successors-receipt-stopped-a-sound-copy.md)
 - [A sweep freed the next log's beginning](a-sweep-freed-the-next-logs-beginning.md)
 - [A deputy passed for a second disk during a refill](a-useless-deputy-passed-for-a-second-disk.md)
