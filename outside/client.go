@@ -162,9 +162,10 @@ func (c *client) shutOut(when string) {
 }
 
 // look reads block 0 if it can be read soon.
-func (c *client) look() {
+func (c *client) look() (answered bool) {
 	values, err := c.briefly().read(0, 1)
 	c.v.t.note("%s read %v: %v", c.writer.Name, values, err)
+	return err == nil
 }
 
 func (c *client) briefly() *client { return &client{c.Conn, c.v, c.writer, glance} }

@@ -85,6 +85,8 @@ type rollback struct {
 	v       *volume
 	c       *client
 	servers []string
+	// wasDropped is set if a hiccup had dropped one of a pair as the managers were paused. A deputy may then have the later writes.
+	wasDropped bool
 }
 
 func newRollback(t *trial, oneCopy bool) *rollback {
@@ -118,6 +120,7 @@ func (r *rollback) writeUnlogged() {
 	r.inflict("kill", "managers") // or they would wake to the reports that they were sent
 	r.inflict("start", "managers")
 	r.leader()
+	r.wasDropped = len(r.servers) > 1 && r.v.units()[0].Degraded
 }
 
 // swapDisks starts the stopped servers on the snapshots.
@@ -127,10 +130,13 @@ func (r *rollback) swapDisks() {
 	r.inflict("start", r.servers...)
 }
 
+// mend puts the right disks back, unless a deputy has brought the snapshots up to date. Those have then become the right disks.
 func (r *rollback) mend() {
-	r.inflict("kill", r.servers...)
-	r.revert("right", r.servers...)
-	r.inflict("start", r.servers...)
+	if !r.wasDropped || !r.within(recovery/3, func() bool { return r.v.look("g2") }) {
+		r.inflict("kill", r.servers...)
+		r.revert("right", r.servers...)
+		r.inflict("start", r.servers...)
+	}
 	r.v.audit("g2")
 }
 

@@ -41,15 +41,14 @@ func lateWrites(t *trial, flags ...string) {
 	for _, gateway := range t.named("gateway") {
 		v := t.create("held-"+gateway, 1, mib, flags...)
 		held := v.own(alice, "g1").holdWrite()
-		v.connect(alice, gateway).works("after it gave a connection up")
+		v.resume(v.connect(alice, gateway), alice, gateway, "after it gave a connection up")
 		held.arrive()
 	}
 
 	v := t.create("both", 1, mib, flags...) // it reconnects to both gateways before it writes
 	held := v.own(alice, "g1").holdWrite()
 	there, here := v.connect(alice, "g2"), v.connect(alice, "g1")
-	there.works("after it gave a connection up")
-	there.Drop()
+	v.resume(there, alice, "g2", "after it gave a connection up").Drop()
 	_ = here.write(8, 1)
 	held.arrive()
 

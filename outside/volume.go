@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"causeway/outside/history"
 	"causeway/outside/lab"
+	"causeway/outside/nbd"
 )
 
 const mib = 1 << 20
@@ -192,8 +194,24 @@ func (v *volume) takeOver(c *client, identity, gateway, when string) *client {
 		c.Drop()
 		c = v.connect(identity, gateway)
 	}
-	c.works(when)
-	return c
+	return v.resume(c, identity, gateway, when)
+}
+
+// doubtAfter is how long a shared volume waits to hear that a client's earlier connection is idle, or fenced.
+const doubtAfter = 120 * time.Millisecond
+
+// resume records a fault unless a new connection can write. If some node was that late, a shared volume may
+// hang up on the write, and the client then sends it again, as the manual asks. It returns the connection that wrote.
+func (v *volume) resume(c *client, identity, gateway, when string) *client {
+	for began := v.t.now(); ; c = v.connect(identity, gateway) {
+		err := c.write(0, 1)
+		mayDoubt := v.record.Shared && v.t.now()-c.writer.Asked >= doubtAfter
+		if !errors.Is(err, nbd.ErrEnded) || !mayDoubt || v.t.now()-began > recovery {
+			v.t.expect(err == nil, "%s could not write %s: %v", c.writer.Name, when, err)
+			return c
+		}
+		v.t.note("%s was hung up on", c.writer.Name)
+	}
 }
 
 // own connects and writes block 0.
@@ -204,11 +222,12 @@ func (v *volume) own(identity, gateway string) *client {
 }
 
 // look reads block 0 if it can be read soon. An error breaks no promise; old data does.
-func (v *volume) look(gateway string) {
+func (v *volume) look(gateway string) (answered bool) {
 	if c, err := v.dial(auditor, gateway); err == nil {
-		c.look()
+		answered = c.look()
 		c.goodbye()
 	}
+	return answered
 }
 
 // audit reads the whole volume, which must be possible within the time for recovery.

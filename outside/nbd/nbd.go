@@ -33,6 +33,9 @@ const (
 
 var be = binary.BigEndian
 
+// ErrEnded is the outcome of the requests that a connection had left unanswered at its end.
+var ErrEnded = errors.New("the connection ended")
+
 // Reply is a request's outcome. Err is a syscall.Errno if the server sent an error.
 type Reply struct {
 	Data []byte
@@ -113,7 +116,7 @@ func (c *Conn) receive() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range c.pending {
-		p.reply <- Reply{Err: fmt.Errorf("the connection ended: %s", err.Error())} // not wrapped: a socket's errno is not the server's
+		p.reply <- Reply{Err: fmt.Errorf("%w: %s", ErrEnded, err.Error())} // not wrapped: a socket's errno is not the server's
 	}
 	c.pending = nil
 	close(c.ended)

@@ -67,7 +67,11 @@ func TestThePageFollowsAVolumeThroughItsTroubles(t *testing.T) {
 	r.await("the reader", func(s admin.Status) bool { return s.Serving.Clients == 1 })
 	r.do("lab kill g1")
 	page.Visit("incidents?search=volume%3Dfilm")
-	page.Shows("incident-list", "g1 could not be reached", "Who was hurt 1 client needed another gateway.")
+	page.Shows("incident-list", "g1 could not be reached")
+	page.Eventually(" 1 client needed another gateway.", func() string {
+		_, hurt, _ := strings.Cut(page.Text("incident-list"), "Who was hurt") // a hiccup may have stalled others, who come first
+		return hurt
+	})
 	r.do("lab start g1")
 	r.calm()
 	r.do("volume rename film reel7")

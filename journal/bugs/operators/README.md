@@ -168,6 +168,7 @@
 - [`status` advised a loss that a deputy would prevent](status-advised-a-loss-that-a-deputy-would-prevent.md)
 - [`status` worded all copies that were set aside alike](status-had-no-way-back.md)
 - [`status` offered to undo older acceptances as the way back](status-offered-to-undo-older-acceptances.md)
+- [Tests that assumed no hiccup](tests-that-assumed-no-hiccup.md)
 - [The page and the incidents knew no deputy and no archive](the-page-knew-no-deputy-and-no-archive.md)
 - [A serial shown as a name, two dates for one rebuild, and needless advice to revoke](three-misleading-messages.md)
 - [A crawling resync had a second left](time-left-of-a-crawling-resync.md)
