@@ -61,7 +61,7 @@ func TestTheLogOfAnEmptiedDeputyIsUnlistedThoughItsUnitHasChangedSince(t *testin
 		s.Write(c, '2')
 		c.Disconnect(s.Context())
 		deputy := s.Deputy()
-		time.Sleep(5 * time.Second) // the verdict on b is news for every server
+		time.Sleep(5 * time.Second)                                                // the verdict on b is news for every server
 		_, err := s.Admin().DrainServers(s.Context(), []string{deputy, s.A}, true) // so that the move stays in its rack
 		s.Must(err)
 		s.Await("the move's pause", func() bool { return s.Unit().Paused })
