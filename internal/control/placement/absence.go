@@ -30,14 +30,8 @@ func (t *txn) noteAbsence(n *Node, down bool) {
 	n.Absence = &absence{Total: total, Since: now}
 }
 
-func (s *State) hasStaleCopy(n *Node) bool {
-	for u := range s.EachBehind() {
-		if u.Stale(n.ID) {
-			return true
-		}
-	}
-	return false
-}
+// hasStaleCopy reports whether Unit.Stale holds of the server for any unit. A Lost unit is Degraded, so the index agrees with that.
+func (s *State) hasStaleCopy(n *Node) bool { return s.CountStale(n.ID) > 0 }
 
 // endAbsences is called when copies have caught up. A copy that falls behind after its server's last has done so is a new matter.
 func (t *txn) endAbsences() {

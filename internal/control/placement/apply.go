@@ -314,15 +314,33 @@ func (s *State) volumesOf(units iter.Seq[cluster.UnitID]) []string {
 
 // VolumesOn returns the sorted names of the volumes with a copy on any of the servers.
 func (s *State) VolumesOn(servers []cluster.NodeID) []string {
-	return s.volumesOf(func(yield func(cluster.UnitID) bool) {
+	return distinct(slices.Collect(s.namesOn(servers)))
+}
+
+// namesOn yields those names in no order, and some of them several times.
+func (s *State) namesOn(servers []cluster.NodeID) iter.Seq[string] {
+	return func(yield func(string) bool) {
 		for _, id := range servers {
-			for unit := range s.index.server(id).held {
-				if !yield(unit) {
+			for v := range s.index.server(id).volumes {
+				if !yield(s.volumes[v].Name) {
 					return
 				}
 			}
 		}
-	})
+	}
+}
+
+// firstVolumesOn returns as much of VolumesOn as a decision names. A failover waits for it, so it does not sort the rest.
+func (s *State) firstVolumesOn(servers []cluster.NodeID) (first []string) {
+	for name := range s.namesOn(servers) {
+		if len(first) == namedVolumes && name >= first[namedVolumes-1] {
+			continue
+		}
+		if at, listed := slices.BinarySearch(first, name); !listed {
+			first = slices.Insert(first[:min(len(first), namedVolumes-1)], at, name)
+		}
+	}
+	return first
 }
 
 // touchNode sends a node's record to everyone.

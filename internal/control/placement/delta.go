@@ -190,16 +190,16 @@ func (s *State) needsFull(since cluster.Epoch) bool {
 	return since == 0 || since < s.history.after || !s.Knows(since)
 }
 
-// holdsPartOf looks through the volume's units or the server's, whichever are fewer.
+// holdsPartOf is asked for every server whenever a volume changes, so it looks at units only if the server has retained copies.
 func (s *State) holdsPartOf(server cluster.NodeID, v cluster.VolumeID) bool {
-	if s.shards.byVolume[v][server] > 0 {
+	x := s.index.server(server)
+	if x.volumes[v] > 0 || s.shards.byVolume[v][server] > 0 {
 		return true
 	}
-	units, held := s.UnitsOf(v), s.index.server(server).held
-	if len(units) <= len(held) {
+	if units := s.UnitsOf(v); len(units) <= len(x.retained) {
 		return slices.ContainsFunc(units, func(u *Unit) bool { return u.Holds(server) })
 	}
-	for id := range held {
+	for id := range x.retained {
 		if id.Volume() == v {
 			return true
 		}

@@ -40,6 +40,10 @@ type index struct {
 type serverIndex struct {
 	Load
 	held unitSet
+	// stale has those of them whose copy there is stale.
+	stale unitSet
+	// volumes counts them by volume. No count is zero.
+	volumes map[cluster.VolumeID]int32
 	// retained has the units whose Retained names the server.
 	retained unitSet
 	// dropped has the units whose Dropped does.
@@ -69,8 +73,8 @@ func (x *index) lastAccepted() (last cluster.Epoch) {
 }
 
 func (x *index) addNode() {
-	x.servers = append(x.servers, serverIndex{held: unitSet{}, retained: unitSet{}, dropped: unitSet{}, deputyFor: unitSet{},
-		keeperFor: unitSet{}, deferredFor: unitSet{}, partners: map[cluster.NodeID]int{}})
+	x.servers = append(x.servers, serverIndex{held: unitSet{}, stale: unitSet{}, retained: unitSet{}, dropped: unitSet{}, deputyFor: unitSet{},
+		keeperFor: unitSet{}, deferredFor: unitSet{}, volumes: map[cluster.VolumeID]int32{}, partners: map[cluster.NodeID]int{}})
 }
 
 // count enters a unit (by = 1) or withdraws it (by = -1). A unit is withdrawn
@@ -84,14 +88,14 @@ func (x *index) count(u *Unit, by int) {
 	if u.Degraded {
 		x.degraded.count(u, by)
 	}
-	if volume := u.ID.Volume(); len(u.Further) > 0 {
-		x.further[volume] += by * len(u.Further)
-		if x.further[volume] == 0 {
-			delete(x.further, volume)
-		}
+	if len(u.Further) > 0 {
+		addCount(x.further, u.ID.Volume(), by*len(u.Further))
 	}
 	if !u.AllCurrent() {
 		x.behind.count(u, by)
+		for _, id := range u.StaleCopies() {
+			x.servers[id].stale.count(u, by)
+		}
 	}
 	if u.Target != 0 {
 		x.moves.count(u, by)
@@ -126,14 +130,21 @@ func (x *index) count(u *Unit, by int) {
 		sv.Surplus -= by
 		sv.Bytes += int64(by) * u.promised
 		sv.held.count(u, by)
+		addCount(sv.volumes, u.ID.Volume(), int32(by))
 		for _, other := range holders {
-			if other == id {
-				continue
-			}
-			if sv.partners[other] += by; sv.partners[other] == 0 {
-				delete(sv.partners, other)
+			if other != id {
+				addCount(sv.partners, other, by)
 			}
 		}
+	}
+}
+
+// addCount keeps no count that is zero.
+func addCount[K comparable, N int | int32](counts map[K]N, key K, by N) {
+	if n := counts[key] + by; n != 0 {
+		counts[key] = n
+	} else {
+		delete(counts, key)
 	}
 }
 

@@ -131,7 +131,7 @@ func (t *txn) judge(r *Reaction, d *Decision) bool {
 		t.epoch()
 		verdicts = append(verdicts, Standing{about, t.p.Epoch, t.cmd.Stamp.Wall, r.Reason})
 		d.Verdict = about.Kind
-		d.Volumes = t.VolumesOn(about.Servers)
+		d.Volumes = t.firstVolumesOn(about.Servers)
 	case len(verdicts) < len(t.p.Verdicts):
 		t.epoch()
 		about = t.p.Verdicts[slices.IndexFunc(t.p.Verdicts, lifted)].Verdict

@@ -232,6 +232,14 @@ func (s *State) EachDegraded() iter.Seq[*Unit] { return maps.Values(s.index.degr
 // EachBehind yields the units with a stale copy, in no order.
 func (s *State) EachBehind() iter.Seq[*Unit] { return maps.Values(s.index.behind) }
 
+// EachStale yields the units whose copy on a server is stale, in no order.
+func (s *State) EachStale(id cluster.NodeID) iter.Seq[*Unit] {
+	return maps.Values(s.index.server(id).stale)
+}
+
+// CountStale counts those units.
+func (s *State) CountStale(id cluster.NodeID) int { return len(s.index.server(id).stale) }
+
 // Load returns what is placed on a server.
 func (s *State) Load(id cluster.NodeID) Load { return s.index.server(id).Load }
 

@@ -25,9 +25,9 @@ func (b *Planner) watchVerdicts(standing []placement.Standing) {
 
 // watchStale notes the servers that have stale copies.
 func (b *Planner) watchStale() {
-	for u := range b.state.EachBehind() {
-		for _, id := range u.StaleCopies() {
-			b.troubled[id] = b.now
+	for _, n := range b.state.Nodes() {
+		if b.state.CountStale(n.ID) > 0 {
+			b.troubled[n.ID] = b.now
 		}
 	}
 }
