@@ -10,6 +10,10 @@ import (
 	"causeway/internal/control/placement"
 )
 
+// longestDeputySilence is how long a deputy may leave the leader's pings unanswered before a unit goes on with none.
+// That puts a whole absence on one disk, so a hiccup is too little, be it the deputy's or the leader's. It fits into wire.ChangeWait.
+const longestDeputySilence = 4 * wire.Hiccup
+
 // pingDeputy runs beside the probers of a drop. The function that it returns takes the
 // deputy out of the claims unless that has answered, or clients would wait for probers twice.
 // It leaves a patient claim out instead, and that unit asks again: no later entry could name its deputy.
@@ -18,8 +22,15 @@ func (l *leader) pingDeputy(ctx context.Context, q wire.Change) (settle func([]w
 	if at < 0 || q.Cause.Quick() { // a quick drop races it
 		return func(claims []wire.Claim) []wire.Claim { return claims }
 	}
-	deputy, answered, patience := q.Claims[at].Deputy, make(chan bool, 1), time.After(wire.Hiccup)
-	go func() { answered <- l.isServer(deputy) && l.peer(deputy).Reach(ctx) }()
+	deputy, answered := q.Claims[at].Deputy, make(chan bool, 1)
+	isServer, level := l.lookUpDeputy(deputy)
+	patientFor := wire.Hiccup
+	isLastTry := slices.ContainsFunc(q.Claims, func(c wire.Claim) bool { return c.Deputy == deputy && !c.Patient })
+	if isServer && isLastTry && level >= cluster.DeputyChoiceLevel { // below that level every try is the last
+		patientFor = max(patientFor, longestDeputySilence-l.peer(deputy).Evidence().Unanswered)
+	}
+	patience := time.After(patientFor)
+	go func() { answered <- isServer && l.peer(deputy).Reach(ctx) }()
 	return func(claims []wire.Claim) []wire.Claim {
 		var named cluster.NodeID
 		if awaitAnswer(answered, patience) {
@@ -53,7 +64,7 @@ func awaitAnswer(answered <-chan bool, patience <-chan time.Time) bool {
 	}
 }
 
-func (l *leader) isServer(id cluster.NodeID) (is bool) {
-	l.View(func(s *placement.State) { is = s.Node(id) != nil && s.Node(id).Role == cluster.Server })
-	return is
+func (l *leader) lookUpDeputy(id cluster.NodeID) (isServer bool, level cluster.Level) {
+	l.View(func(s *placement.State) { isServer, level = s.Node(id) != nil && s.Node(id).Role == cluster.Server, s.Level() })
+	return isServer, level
 }

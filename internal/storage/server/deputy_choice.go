@@ -21,7 +21,7 @@ const (
 	choiceLasts = time.Second
 	// fullLasts is how long a server whose logs have no space is passed over.
 	fullLasts = 10 * time.Second
-	// clientPatience is how long into an absence a unit that a client waits for would rather ask again than go on with no deputy.
+	// clientPatience is for how long a unit that a client waits for would rather ask again than go on with no deputy.
 	// No later entry could name one, so that deputy's hiccup would put all the writes of a long absence on one disk.
 	clientPatience = 400 * time.Millisecond
 )
@@ -34,24 +34,34 @@ type standIn struct {
 	// chosen would take this partner's place, as of chosenAt. It is nil if no server could.
 	chosen             *partner
 	chosenAt, probedAt time.Time
-	// The probers have been asked about this partner from firstAskedAt until askedAt, with no long pause.
-	firstAskedAt, askedAt time.Time
+	// awaitedSince has when each awaited unit first asked to drop this partner. The last of them asked at askedAt.
+	awaitedSince map[unitAt]time.Time
+	askedAt      time.Time
 	// fullAt is when this partner, as a deputy, last had no space.
 	fullAt atomic.Pointer[time.Time]
 }
 
 func (si *standIn) noteFull() { si.fullAt.Store(new(time.Now())) }
 
-// askedFor notes a request to drop the partner, and returns how long those have gone on.
-func (si *standIn) askedFor() time.Duration {
+// unitAt is a unit in one epoch.
+type unitAt struct {
+	unit  cluster.UnitID
+	epoch cluster.Epoch
+}
+
+// hasPatience notes an awaited unit's request to drop the partner, and reports whether the unit has time to ask again.
+// Each unit has its own patience, since clients and commands come to idle ones throughout an absence.
+func (si *standIn) hasPatience(claim wire.Claim) bool {
 	si.mu.Lock()
 	defer si.mu.Unlock()
-	now := time.Now()
+	now, asker := time.Now(), unitAt{claim.Unit, claim.Epoch}
 	if now.Sub(si.askedAt) > 2*wire.ChangeWait {
-		si.firstAskedAt = now
+		si.awaitedSince = map[unitAt]time.Time{}
 	}
 	si.askedAt = now
-	return now.Sub(si.firstAskedAt)
+	since := cmp.Or(si.awaitedSince[asker], now)
+	si.awaitedSince[asker] = since
+	return now.Sub(since) < clientPatience
 }
 
 // Deputy implements replica.Peer. The chosen server is probed, so that its silence is soon known.
@@ -134,10 +144,11 @@ func (s *Server) chooseAfresh(t replica.Topic, claims []wire.Claim) {
 	}
 	absent := s.partner(t.Partner)
 	deputy := absent.Deputy()
-	isEarly := !t.Cause.Quick() && absent.standIn.askedFor() < clientPatience && s.member.View().Level >= cluster.DeputyChoiceLevel
+	mayAskAgain := !t.Cause.Quick() && s.member.View().Level >= cluster.DeputyChoiceLevel
 	for i := range claims {
 		if claims[i].Deputy != 0 {
-			claims[i].Deputy, claims[i].Patient = deputy, (claims[i].Patient || isEarly) && deputy != 0
+			isPatient := claims[i].Patient || mayAskAgain && absent.standIn.hasPatience(claims[i])
+			claims[i].Deputy, claims[i].Patient = deputy, isPatient && deputy != 0
 		}
 	}
 }

@@ -33,6 +33,7 @@
 - [A hiccup and then one death stopped a unit](a-hiccup-and-a-death-stopped-a-unit.md)
 - [A hole passed for a proven block, and zeros replaced sound data](a-hole-passed-for-a-proven-block.md)
 - [A write of a unit's last sector zeroed the rest of a clone's block](a-last-sector-zeroed-a-clones-block.md)
+- [A late ping cost a unit its deputy](a-late-ping-cost-a-unit-its-deputy.md)
 - [A manager that was behind the log dropped floors](a-manager-that-was-behind-dropped-floors.md)
 - [A merge hid a block from a closed log](a-merge-hid-a-block-from-a-closed-log.md)
 - [A copy that had just been counted kept no tail](a-new-secondary-kept-no-tail.md)
