@@ -205,6 +205,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [The deputy, and relief from its log](the-deputy.md)
 - [The field's words replace private ones](the-fields-words.md)
 - [The last check of the release after ca46262b](the-last-check.md)
+- [The leader's shadow](the-leaders-shadow.md)
 - [Dropping only the odd one out](the-odd-one-out.md)
 - [A page that names the victim and the cause](the-page.md)
 - [The work of a lost rack](the-work-of-a-lost-rack.md)

@@ -51,7 +51,7 @@ func (s *Service) backup(_ context.Context, c Call, _ none) (b Backup, _ error) 
 // view answers a question from the log's state. The answer is encoded after the lock is released.
 func view[Args, Result any](s *Service, o op[Args, Result], f func(*placement.State, Args) (Result, error)) {
 	handle(s, o, func(_ context.Context, _ Call, args Args) (result Result, err error) {
-		s.manager.View(func(state *placement.State) { result, err = f(state, args) })
+		s.manager.Survey(func(state *placement.State) { result, err = f(state, args) })
 		return result, err
 	})
 }

@@ -32,7 +32,7 @@ type archivist struct {
 	dropping sync.Mutex
 	gateways rota
 
-	// mu guards the rest, and what jobs and passes share. It may be taken within withEvidence, and never the other way round.
+	// mu guards the rest, and what jobs and passes share. It may be taken within withPlanner, and never the other way round.
 	mu   sync.Mutex
 	jobs map[jobKey]*job
 	// passes has the progress that outlasts a job.
@@ -178,9 +178,9 @@ func (k *archivist) failingFor(n *placement.Node, fails bool) time.Duration {
 func (k *archivist) review() {
 	var all Archives
 	var unstamped time.Duration
-	k.l.withEvidence(func(s *placement.State) {
-		if len(s.ShardSets()) > 0 && !s.Restoring() {
-			all = k.l.Archives(Evidence{s, k.l.matrix, k.l.planner, k.l.now()})
+	k.l.withPlanner(func(e Evidence) {
+		if s := e.State; len(s.ShardSets()) > 0 && !s.Restoring() {
+			all = k.l.Archives(e)
 			unstamped = all.Clock - s.Clock(placement.Stamp{})
 		}
 	})
@@ -190,7 +190,7 @@ func (k *archivist) review() {
 		p = all.Plan(k.inputs(all))
 		k.dropSurplusSoon(all)
 	}
-	k.l.withEvidence(func(*placement.State) { k.l.planner.NoteUnevenShards(p.Uneven) })
+	k.l.withPlanner(func(e Evidence) { e.Planner.NoteUnevenShards(p.Uneven) })
 	k.assign(all, p)
 	for changes := range slices.Chunk(p.Changes, entryChanges) {
 		if k.propose(k.l.ctx, placement.ArchiveCommand{Sets: changes}) == nil {

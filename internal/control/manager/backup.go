@@ -18,7 +18,9 @@ const backupHeader = "causeway managers' backup 1\n"
 
 // Backup returns the state as this manager has applied it, and its epoch.
 func (m *Manager) Backup() (backup []byte, epoch cluster.Epoch) {
-	m.View(func(s *placement.State) { backup, epoch = append([]byte(backupHeader), s.Snapshot()...), s.Epoch() })
+	var snapshot func() []byte
+	m.Survey(func(s *placement.State) { snapshot, epoch = s.Freeze(), s.Epoch() })
+	backup = append([]byte(backupHeader), snapshot()...)
 	sum := sha256.Sum256(backup)
 	return append(backup, sum[:]...), epoch
 }

@@ -40,7 +40,7 @@ func (l *leader) enactForgotten() {
 // needlessDeferrals returns the epoch of each deferred drop whose partner is not down.
 func (l *leader) needlessDeferrals() map[placement.Ref]cluster.Epoch {
 	needless := map[placement.Ref]cluster.Epoch{}
-	l.View(func(s *placement.State) {
+	l.Survey(func(s *placement.State) {
 		for u := range s.EachDeferred() {
 			if !s.Node(u.Deferred.Partner).Down {
 				needless[u.Ref()] = u.Deferred.Granted

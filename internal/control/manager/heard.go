@@ -19,7 +19,7 @@ func (l *leader) noteHeard() error {
 		h.GapEnd = s.GapEnd()
 		contest := cluster.Epoch(math.MaxUint64) // the oldest that stands
 		for _, n := range s.Nodes() {
-			if n.Unheard && l.planner.Applied(n) >= max(h.GapEnd, 1) {
+			if n.Unheard && l.clerk.Applied(n) >= max(h.GapEnd, 1) {
 				h.Servers = append(h.Servers, n.ID)
 			}
 			if n.Contests {
@@ -28,7 +28,7 @@ func (l *leader) noteHeard() error {
 			h.Overlap = max(h.Overlap, n.Overlap)
 		}
 		for _, n := range s.Nodes() {
-			if n.Role == cluster.Server && n.Knows() < h.Overlap && l.planner.Applied(n) >= h.Overlap {
+			if n.Role == cluster.Server && n.Knows() < h.Overlap && l.clerk.Applied(n) >= h.Overlap {
 				h.Informed = append(h.Informed, n.ID)
 			}
 		}
@@ -37,7 +37,7 @@ func (l *leader) noteHeard() error {
 		}
 		all := s.Epoch()
 		for _, g := range s.Gateways() {
-			all = min(all, l.planner.Applied(g))
+			all = min(all, l.clerk.Applied(g))
 		}
 		if all >= contest {
 			h.Gateways = all

@@ -13,7 +13,7 @@ import (
 )
 
 // outageRest is how many times as long as a count of the unserved units took the observer then goes without one.
-// It visits every unit, and holds back reports and decisions meanwhile.
+// It visits every unit, and holds back the planner meanwhile.
 const outageRest, longestOutageRest = 500, 10 * time.Second
 
 // observer tells the incidents what a leader sees.
@@ -60,7 +60,7 @@ func (o *observer) step(faults []incident.Fault) {
 
 	seen := incident.Observation{Faults: faults}
 	marks = o.gatherHarms(&seen, marks)
-	o.glance(func(e Evidence) {
+	o.withPlanner(func(e Evidence) {
 		seen.Now = incident.At(time.Now())
 		o.seeDecisions(&seen, e.State, read)
 		read = e.State.Epoch()
@@ -186,7 +186,7 @@ func (o *observer) seeVerdicts(seen *incident.Observation, e Evidence) {
 		}
 		// Only once: that takes a pass over the volumes, and a gateway's clients soon leave it. Links may fail by the thousand.
 		if v.Kind != cluster.VerdictLink && v.Epoch > o.named {
-			f.Volumes = o.planner.VolumesOf(v)
+			f.Volumes = e.Planner.VolumesOf(v)
 		}
 		seen.Faults = append(seen.Faults, f)
 	}
@@ -268,7 +268,7 @@ func seeTraffic(seen *incident.Observation, e Evidence) {
 	}
 }
 
-// mayHaveOutage is a cheap test. It is false while one rack fails over, which a count of all units might delay.
+// mayHaveOutage is a cheap test. It is false while one rack fails over, whose verdicts a count of all units might delay.
 func mayHaveOutage(e Evidence) bool {
 	troubled, gatewayServes := map[string]bool{}, false // racks
 	for _, n := range e.State.Nodes() {
@@ -313,7 +313,7 @@ func (o *observer) seeOutage(seen *incident.Observation, e Evidence) {
 }
 
 func (o *observer) countUnserved(now incident.Time, e Evidence) []incident.Fault {
-	s, service := e.State, o.planner.Service()
+	s, service := e.State, e.Planner.Service()
 	archives, keepers := service.UnreadableArchives()
 	if service.Unavailable == service.Unknown && len(archives) == 0 {
 		return nil

@@ -213,7 +213,7 @@ func (l *leader) findRackEnded(r *rackRound) (verdicts []*placement.Reaction) {
 	}
 	l.withEvidence(func(*placement.State) {
 		for _, id := range r.servers {
-			verdicts = append(verdicts, new(l.planner.Ended(id, r.servers[0], []cluster.NodeID{r.asker})))
+			verdicts = append(verdicts, new(l.clerk.Ended(id, r.servers[0], []cluster.NodeID{r.asker})))
 		}
 	})
 	return verdicts
@@ -259,7 +259,7 @@ func (l *leader) questionRack(r *rackRound, began time.Duration) []*placement.Re
 	var verdicts []*placement.Reaction
 	l.withEvidence(func(*placement.State) {
 		for _, id := range r.servers {
-			verdicts = append(verdicts, new(l.planner.RackDown(id, r.servers[0], r.asker, probers)))
+			verdicts = append(verdicts, new(l.clerk.RackDown(id, r.servers[0], r.asker, probers)))
 		}
 	})
 	return verdicts

@@ -4,7 +4,6 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/control/placement"
 	"causeway/internal/control/policy"
 )
 
@@ -12,13 +11,13 @@ import (
 func (l *leader) measure() {
 	for wait.Sleep(l.ctx, policy.Tick) {
 		questions, ids := map[string]wire.Usage{}, map[string]cluster.NodeID{}
-		l.withEvidence(func(s *placement.State) {
-			for id, units := range l.planner.ToMeasure() {
-				questions[s.Name(id)], ids[s.Name(id)] = wire.Usage{Units: units}, id
+		l.withPlanner(func(e Evidence) {
+			for id, units := range e.Planner.ToMeasure() {
+				questions[e.State.Name(id)], ids[e.State.Name(id)] = wire.Usage{Units: units}, id
 			}
 		})
 		for name, bytes := range askEach[wire.Usage, []int64](l.ctx, l.Manager, wire.KindUsage, questions) {
-			l.withEvidence(func(*placement.State) { l.planner.Measured(ids[name], questions[name].Units, bytes) })
+			l.withPlanner(func(e Evidence) { e.Planner.Measured(ids[name], questions[name].Units, bytes) })
 		}
 	}
 }

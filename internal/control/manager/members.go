@@ -9,6 +9,7 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/matrix"
 	"causeway/internal/control/placement"
 	"causeway/internal/transport/link"
 )
@@ -91,7 +92,8 @@ func (m *Manager) takeReport(now time.Duration, from cluster.Identity, shown clu
 		if n, code = caller(s, from); code != wire.OK {
 			return
 		}
-		m.matrix.Report(now, n.ID, report)
+		id := n.ID
+		m.changeMatrix(func(x *matrix.Matrix) { x.Report(now, id, report) })
 		if report.Joined >= n.Joined { // a process that was replaced says nothing of what its successor has heard
 			m.applied.record(n.ID, report.Applied)
 		}

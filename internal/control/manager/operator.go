@@ -86,23 +86,22 @@ type Evidence struct {
 	Now time.Duration
 }
 
-// Inspect is like View, but also holds back reports and decisions while f runs.
+// Inspect is Survey with the nodes' reports and the leader's planner.
 func (m *Manager) Inspect(f func(Evidence)) {
 	m.inspectMu.Lock()
 	defer m.inspectMu.Unlock()
-	m.withEvidence(func(s *placement.State) {
-		e := Evidence{State: s, Matrix: m.matrix, Now: m.now()}
+	m.withShadow(func(e Evidence) {
 		if l := m.leader.Load(); l != nil {
-			e.Planner = l.planner
-			defer m.matrix.AsOf(e.Now)() // only its steps may advance the matrix, and they stop while the log does
+			e.Planner = l.shadowPlanner
+			defer e.Matrix.AsOf(e.Now)() // only its steps may advance the matrix, and they stop while the log does
 		} else {
-			m.matrix.Advance(e.Now, s.Settings())
+			e.Matrix.Advance(e.Now, e.State.Settings())
 		}
 		f(e)
 	})
 }
 
-// withEvidence runs f with the state, the matrix and the planner all locked.
+// withEvidence runs f with the state and the matrix locked. Failovers wait for both.
 func (m *Manager) withEvidence(f func(*placement.State)) {
 	m.View(func(s *placement.State) {
 		m.evidenceMu.Lock()

@@ -16,7 +16,7 @@ func TestALeaderThatPanicsEndsItsProcess(t *testing.T) {
 	if os.Getenv(breakPlanner) != "" {
 		simulate(t, func(f *fleet) {
 			f.create("v", 8)
-			f.leader().withEvidence(func(s *placement.State) { s.Node(f.id("s1")).Blamed = true })
+			f.leader().Survey(func(s *placement.State) { s.Node(f.id("s1")).Blamed = true })
 			time.Sleep(time.Second)
 			os.Exit(0)
 		})

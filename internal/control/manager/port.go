@@ -12,6 +12,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/matrix"
 	"causeway/internal/control/placement"
 	"causeway/internal/transport/link"
 )
@@ -205,10 +206,10 @@ func (l *leader) speakFor(id cluster.NodeID, found *wire.Slowness) {
 	var partners []cluster.NodeID
 	l.withEvidence(func(s *placement.State) {
 		partners = s.Partners(id)
-		l.matrix.SetSlowness(id, found)
+		l.changeMatrix(func(m *matrix.Matrix) { m.SetSlowness(id, found) })
 		l.cfg.Log.Warn("a server's full port is far slower than the others'", "server", s.Name(id))
 	})
-	defer l.withEvidence(func(*placement.State) { l.matrix.SetSlowness(id, nil) })
+	defer l.withEvidence(func(*placement.State) { l.changeMatrix(func(m *matrix.Matrix) { m.SetSlowness(id, nil) }) })
 	l.endRound(id)
 	l.tellSlow(id, partners)
 	ctx, cancel := context.WithTimeout(l.ctx, longestQueue)

@@ -104,9 +104,9 @@ func (l *leader) runRound(r *round, asker cluster.NodeID) {
 		askers := l.askersOf(r)
 		l.withEvidence(func(*placement.State) {
 			if outcome == ended {
-				r.down = new(l.planner.Ended(r.suspect, r.suspect, askers))
+				r.down = new(l.clerk.Ended(r.suspect, r.suspect, askers))
 			} else {
-				r.down = new(l.planner.ProbedDown(r.suspect, askers, t.missedBy()))
+				r.down = new(l.clerk.ProbedDown(r.suspect, askers, t.missedBy()))
 			}
 		})
 		close(r.done)

@@ -12,6 +12,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/matrix"
 	"causeway/internal/control/placement"
 	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
@@ -164,12 +165,14 @@ func (l *leader) listen() {
 			continue
 		}
 		l.withEvidence(func(s *placement.State) {
-			for _, id := range found {
-				l.matrix.SetQueued(id, now+queueMemory)
-			}
-			for _, id := range unsure {
-				l.matrix.SetQueued(id, now+2*listenEvery)
-			}
+			l.changeMatrix(func(m *matrix.Matrix) {
+				for _, id := range found {
+					m.SetQueued(id, now+queueMemory)
+				}
+				for _, id := range unsure {
+					m.SetQueued(id, now+2*listenEvery)
+				}
+			})
 			maps.DeleteFunc(unheard, func(id cluster.NodeID, _ *queueWatch) bool { return s.Node(id).Down })
 			for _, n := range s.Nodes() {
 				sharesPort := func(id cluster.NodeID) bool { return s.Node(id).Machine() == n.Machine() }
@@ -306,7 +309,7 @@ func (l *leader) hadQueue(id cluster.NodeID) bool {
 // watchTroubled watches the nodes that may be about to get a verdict.
 func (l *leader) watchTroubled() {
 	var troubled []cluster.NodeID
-	l.withEvidence(func(*placement.State) { troubled = l.planner.Troubled() })
+	l.withPlanner(func(e Evidence) { troubled = e.Planner.Troubled() })
 	for _, id := range troubled {
 		l.watchQueue(id, timing.Retry)
 	}

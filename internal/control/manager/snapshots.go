@@ -91,9 +91,8 @@ func (k *snapshotter) run() {
 
 // review starts the work that is due.
 func (k *snapshotter) review() (wantsStamp bool) {
-	var now time.Duration
-	k.l.withEvidence(func(*placement.State) { now = k.l.planner.Clock(k.l.now()) })
-	k.l.View(func(s *placement.State) {
+	k.l.withPlanner(func(e Evidence) {
+		s, now := e.State, e.Planner.Clock(e.Now)
 		if s.Restoring() {
 			return
 		}
@@ -181,7 +180,7 @@ func (k *snapshotter) prune(id cluster.VolumeID) {
 func (k *snapshotter) pruneQuestions(id cluster.VolumeID) (set snapshots.Set, units int, questions map[string]wire.Prune) {
 	questions = map[string]wire.Prune{}
 	var cramped []cluster.NodeID
-	k.l.withEvidence(func(*placement.State) { cramped = k.l.planner.Cramped() })
+	k.l.withPlanner(func(e Evidence) { cramped = e.Planner.Cramped() })
 	k.l.View(func(s *placement.State) {
 		set, units = s.SnapshotsOf(id), len(s.UnitsOf(id))
 		if !s.MayPrune(id) {

@@ -110,14 +110,15 @@ func (l *leader) changeSnapshots(ctx context.Context, entry placement.Command, c
 
 // check also refuses while a server is nearly full. After a snapshot every overwrite needs space, and no trim frees any.
 func (t *taker) check() (err error) {
-	t.withEvidence(func(s *placement.State) {
+	t.withPlanner(func(e Evidence) {
+		s := e.State
 		if err = s.CheckSnapshot(t.volume, &t.request); err != nil {
 			return
 		}
 		full := map[string]bool{}
 		for _, u := range s.UnitsOf(t.volume) {
 			for _, id := range u.CurrentCopies() {
-				if t.planner.OverFull(id) {
+				if e.Planner.OverFull(id) {
 					full[s.Name(id)] = true
 				}
 			}

@@ -13,7 +13,7 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// glance is Inspect for a reader of the state and the reports alone. It does not advance the matrix, so no verdict depends on it.
+// glance is View with the reports. It does not advance the matrix, so no verdict depends on it.
 func (m *Manager) glance(f func(Evidence)) {
 	m.withEvidence(func(s *placement.State) { f(Evidence{State: s, Matrix: m.matrix, Now: m.now()}) })
 }

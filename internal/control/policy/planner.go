@@ -23,7 +23,7 @@ const Tick = 100 * time.Millisecond
 // also considered whenever the log has changed.
 const replanEvery = 500 * time.Millisecond
 
-// A plan visits each unit that has a stale copy, under the lock that failovers need. So it is followed by a Tick
+// A plan visits each unit that has a stale copy, and operators' questions wait meanwhile. So it is followed by a Tick
 // of rest for each behindPerTick of those, which is about nine times as long.
 const behindPerTick = 10_000
 
@@ -33,11 +33,9 @@ const behindPerTick = 10_000
 // Every timer lives here and so dies with the term: a new leader inherits the committed
 // decisions, and the long waits for a rebuild. It starts every other wait afresh.
 type Planner struct {
-	state      *placement.State
-	matrix     *matrix.Matrix
+	*Clerk
 	classifier *verdict.Classifier
-	term       uint64
-	start, now time.Duration
+	now        time.Duration
 
 	// unevenShards is as NoteUnevenShards was last told.
 	unevenShards bool
@@ -83,7 +81,7 @@ type Planner struct {
 // applied every entry of earlier terms. Times are on the matrix's clock.
 func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *Planner {
 	b := &Planner{
-		state: s, matrix: m, classifier: verdict.New(now), term: term, start: now, now: now,
+		Clerk: NewClerk(s, m, term, now), classifier: verdict.New(now), now: now,
 		troubled:   map[cluster.NodeID]time.Duration{},
 		detoured:   map[cluster.NodeID]time.Duration{},
 		neededAt:   map[cluster.NodeID]time.Duration{},
@@ -98,20 +96,6 @@ func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *
 	}
 	b.watchStranded() // Status may come before the first Step
 	return b
-}
-
-// Prepare fills in a command's Stamp. Every command passes through
-// it just before it is proposed, those of Step too.
-func (b *Planner) Prepare(now time.Duration, wall time.Time, c *placement.Command) {
-	c.Stamp = b.stamp(now)
-	c.Stamp.Wall = wall.UnixNano()
-}
-
-// Clock returns the log's clock, as an entry would read it now.
-func (b *Planner) Clock(now time.Duration) time.Duration { return b.state.Clock(b.stamp(now)) }
-
-func (b *Planner) stamp(now time.Duration) placement.Stamp {
-	return placement.Stamp{Term: b.term, Elapsed: now - b.start, Seen: b.state.Epoch()}
 }
 
 func (b *Planner) hints() *placement.Hints {

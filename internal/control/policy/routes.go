@@ -11,7 +11,7 @@ import (
 )
 
 // openGateways returns the gateways that may do I/O and whose reports are fresh.
-func (b *Planner) openGateways() []*placement.Node {
+func (b *Clerk) openGateways() []*placement.Node {
 	var open []*placement.Node
 	for _, n := range b.state.Nodes() {
 		if n.Role == cluster.Gateway && !n.Removed && !n.Down && n.Fenced == 0 && b.matrix.Fresh(n.ID) {
@@ -59,7 +59,7 @@ func (b *Planner) reach(server cluster.NodeID, gateways []*placement.Node) (rout
 //
 // The choice matters because it is final: the loser's copy is stale until the
 // two meet again, so only gateways that reach the winner are served.
-func (b *Planner) Prefer(x, y cluster.NodeID) (cluster.NodeID, string) {
+func (b *Clerk) Prefer(x, y cluster.NodeID) (cluster.NodeID, string) {
 	if b.state.Node(x) == nil || b.state.Node(y) == nil {
 		return 0, ""
 	}

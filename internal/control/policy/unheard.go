@@ -8,7 +8,7 @@ import (
 
 // Applied returns the last epoch that a node's process has reported applying.
 // It is zero if there is no such report, or the epoch is not of this log.
-func (b *Planner) Applied(n *placement.Node) cluster.Epoch {
+func (b *Clerk) Applied(n *placement.Node) cluster.Epoch {
 	if r, _ := b.matrix.Latest(n.ID); r != nil && r.Joined == n.Joined && b.state.Knows(r.Applied) {
 		return r.Applied
 	}

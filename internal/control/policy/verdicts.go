@@ -162,22 +162,22 @@ func (b *Planner) failedDisks() []placement.Reaction {
 
 // ProbedDown returns the reaction to put in a command with the survivors'
 // Changes, once probers have failed to reach a node. It does nothing if the node is already down.
-func (b *Planner) ProbedDown(down cluster.NodeID, askers, probers []cluster.NodeID) placement.Reaction {
+func (b *Clerk) ProbedDown(down cluster.NodeID, askers, probers []cluster.NodeID) placement.Reaction {
 	return b.downOnRequest(down, down, askers, fmt.Sprintf("%s, asked on the spot, could not reach it either.", b.state.List(probers)))
 }
 
 // Ended is like ProbedDown, for a node whose port has refused everybody. Another of its rack may have been the one accused.
-func (b *Planner) Ended(down, accused cluster.NodeID, askers []cluster.NodeID) placement.Reaction {
+func (b *Clerk) Ended(down, accused cluster.NodeID, askers []cluster.NodeID) placement.Reaction {
 	return b.downOnRequest(down, accused, askers, "Its port refused every node that tried it, so its process has ended or a firewall shuts it off.")
 }
 
 // RackDown is like ProbedDown, for each server of a rack that is given up as one. Only one of them was accused.
-func (b *Planner) RackDown(down, accused, asker cluster.NodeID, probers []cluster.NodeID) placement.Reaction {
+func (b *Clerk) RackDown(down, accused, asker cluster.NodeID, probers []cluster.NodeID) placement.Reaction {
 	return b.downOnRequest(down, accused, []cluster.NodeID{asker},
 		fmt.Sprintf("No server of rack %s answers anybody. %s tried them on the spot.", b.state.Node(down).Rack, b.state.List(probers)))
 }
 
-func (b *Planner) downOnRequest(down, accused cluster.NodeID, askers []cluster.NodeID, confirmation string) placement.Reaction {
+func (b *Clerk) downOnRequest(down, accused cluster.NodeID, askers []cluster.NodeID, confirmation string) placement.Reaction {
 	v := &cluster.Verdict{Kind: cluster.VerdictDown, Servers: []cluster.NodeID{down}}
 	name := b.state.Name(down)
 	return placement.Reaction{
