@@ -65,6 +65,8 @@ func awaitAnswer(answered <-chan bool, patience <-chan time.Time) bool {
 }
 
 func (l *leader) lookUpDeputy(id cluster.NodeID) (isServer bool, level cluster.Level) {
-	l.View(func(s *placement.State) { isServer, level = s.Node(id) != nil && s.Node(id).Role == cluster.Server, s.Level() })
+	l.View(func(s *placement.State) {
+		isServer, level = s.Node(id) != nil && s.Node(id).Role == cluster.Server, s.Level()
+	})
 	return isServer, level
 }

@@ -168,6 +168,8 @@ func BenchmarkLostRack(b *testing.B) {
 
 func spreadOf(times []time.Duration) string {
 	slices.Sort(times)
-	at := func(percent int) time.Duration { return times[(len(times)-1)*percent/100].Round(100 * time.Microsecond) }
+	at := func(percent int) time.Duration {
+		return times[(len(times)-1)*percent/100].Round(100 * time.Microsecond)
+	}
 	return fmt.Sprintf("half in %v, 90%% in %v, the last of %d in %v", at(50), at(90), len(times), at(100))
 }
