@@ -31,6 +31,7 @@
 - [An accepted half-filled copy showed a deleted snapshot](a-half-filled-copy-showed-a-deleted-snapshot.md)
 - [A hedge read the disk ahead of a replay](a-hedge-read-the-disk-ahead-of-a-replay.md)
 - [A hiccup and then one death stopped a unit](a-hiccup-and-a-death-stopped-a-unit.md)
+- [A hiccup wasted a move](a-hiccup-wasted-a-move.md)
 - [A hole passed for a proven block, and zeros replaced sound data](a-hole-passed-for-a-proven-block.md)
 - [A write of a unit's last sector zeroed the rest of a clone's block](a-last-sector-zeroed-a-clones-block.md)
 - [A late ping cost a unit its deputy](a-late-ping-cost-a-unit-its-deputy.md)
