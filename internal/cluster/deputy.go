@@ -64,6 +64,12 @@ func (u *Unit) MayRelieve(id NodeID) bool {
 	return u.Deputy != nil && id == u.Secondary && u.QuarantinedOn(id) == nil
 }
 
+// MayLackLogged reports whether accepting a server's copy may leave out writes that a log has.
+// A primary has them all, unless its disk is known to be old. A floor from another history does not show that.
+func (u *Unit) MayLackLogged(server NodeID) bool {
+	return server != u.Primary || u.Lost || u.Lacking && u.Outrun() == 0 && !u.Forked()
+}
+
 // defaultDeputyLog holds about five minutes of one partner's share, if a server with forty took 100 MB/s.
 const defaultDeputyLog = 1 << 30
 

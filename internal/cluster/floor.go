@@ -24,3 +24,13 @@ func (u *Unit) ForkedFloor() Head { return Head{Epoch: u.Epoch, Seq: math.MaxUin
 
 // Forked reports whether the unit has such a Floor.
 func (u *Unit) Forked() bool { return u.Floor.Seq == math.MaxUint64 }
+
+// Outrun returns a server whose disk has turned up with writes that keep the unit from being served, or zero.
+func (u *Unit) Outrun() NodeID {
+	for _, a := range u.Quarantined {
+		if a.Head != (Head{}) && u.Counts(a.Head) && (u.Floor == a.Head || u.Forked()) {
+			return a.Server
+		}
+	}
+	return 0
+}

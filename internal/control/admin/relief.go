@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
 )
@@ -39,7 +40,7 @@ func (s *Service) guardLogs(ctx context.Context, c Call, a acceptance) (refusal 
 	return refusal
 }
 
-// relief is a unit's dropped copy, and the deputy whose log it may take.
+// relief is a copy, and the deputy whose log it may take. That is the dropped copy, or the primary's on an old disk.
 type relief struct {
 	by           cluster.NodeID
 	copy, deputy string
@@ -49,13 +50,45 @@ type relief struct {
 	awaited bool
 	// unoffered means that the log is closed, and that the copy has yet to be told of it.
 	unoffered bool
+	isPrimary bool
+}
+
+// reliefsOf returns what accepting a server's copy of a unit would end.
+func reliefsOf(e manager.Evidence, u *placement.Unit, accepted *placement.Node, spares map[cluster.UnitID]wire.Holding) (reliefs []relief) {
+	if accepted.ID == u.Primary && e.Planner.AwaitsUnreachedDeputy(u) { // it finds out whether its disk is old only from the deputy
+		return []relief{{copy: accepted.Name, deputy: e.State.Name(u.Deputy.Server), deputyAway: true, awaited: true}}
+	}
+	primaryServes := u.LeftWithout(e.State.NotWorking()) == placement.CurrentCopyLeft && !e.Planner.Absent(e.State.Node(u.Primary))
+	goesBack := primaryServes && u.QuarantinedOn(accepted.ID) != nil // which sets the primary's copy aside, with every write
+	if goesBack || !u.MayLackLogged(accepted.ID) {
+		return nil
+	}
+	for _, id := range u.LogTakers() {
+		log, taker := e.State.LogToTake(u, id), e.State.Node(id)
+		if log == nil || id == u.Primary && id != accepted.ID {
+			continue
+		}
+		if spare, answered := spares[u.ID]; answered && e.State.SpareHasLogged(u, accepted.ID, spare.Head, log) {
+			continue
+		}
+		deputy := e.State.Node(log.Server)
+		reliefs = append(reliefs, relief{by: id, copy: taker.Name, deputy: deputy.Name, deputyAway: e.Planner.Absent(deputy),
+			copyIsMute: taker.Release.Newest < 9 && id != u.Primary, unoffered: log != u.Deputy, isPrimary: id == u.Primary})
+	}
+	return reliefs
+}
+
+// mayGain takes the copy's answer, if it gave one.
+func (r relief) mayGain(held wire.Holding, answered bool) bool {
+	isEmptied := r.isPrimary && held.Head == cluster.Head{} && !held.Mixed
+	return !answered || held.TakesLog || r.copyIsMute || r.unoffered && !isEmptied
 }
 
 // withoutReliefs leaves out the units for which accepting a server's copy may give up writes that a log can still supply.
 // refusal tells of one of those, if there are any.
 func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Risk) (rest []Risk, refusal error) {
 	spares := s.askSpares(ctx, server, risks)
-	reliefs, units := map[cluster.UnitID]relief{}, map[cluster.NodeID][]cluster.UnitID{}
+	reliefs, units := map[cluster.UnitID][]relief{}, map[cluster.NodeID][]cluster.UnitID{}
 	s.manager.Inspect(func(e manager.Evidence) {
 		accepted := e.State.Named(server)
 		if e.Planner == nil {
@@ -63,29 +96,14 @@ func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Ris
 			return
 		}
 		for _, r := range risks {
-			u := e.State.Unit(r.Unit)
-			if u == nil || accepted == nil {
-				continue
+			if u := e.State.Unit(r.Unit); u != nil && accepted != nil {
+				reliefs[u.ID] = reliefsOf(e, u, accepted, spares)
 			}
-			if accepted.ID == u.Primary && e.Planner.AwaitsUnreachedDeputy(u) { // it finds out whether its disk is old only from the deputy
-				reliefs[u.ID] = relief{copy: accepted.Name, deputy: e.State.Name(u.Deputy.Server), deputyAway: true, awaited: true}
-				continue
+			for _, of := range reliefs[r.Unit] {
+				if !of.awaited {
+					units[of.by] = append(units[of.by], r.Unit)
+				}
 			}
-			log := e.State.LogToTake(u)
-			if log == nil || !u.MayLackLogged(accepted.ID) {
-				continue
-			}
-			if spare, answered := spares[u.ID]; answered && e.State.SpareHasLogged(u, accepted.ID, spare.Head, log) {
-				continue
-			}
-			primaryServes := u.LeftWithout(e.State.NotWorking()) == placement.CurrentCopyLeft && !e.Planner.Absent(e.State.Node(u.Primary))
-			if primaryServes && u.QuarantinedOn(accepted.ID) != nil {
-				continue // going back sets the primary's copy aside, with every write
-			}
-			dropped, deputy := e.State.Node(u.Secondary), e.State.Node(log.Server)
-			reliefs[u.ID] = relief{by: dropped.ID, copy: dropped.Name, deputy: deputy.Name, deputyAway: e.Planner.Absent(deputy),
-				copyIsMute: dropped.Release.Newest < 9, unoffered: log != u.Deputy}
-			units[u.Secondary] = append(units[u.Secondary], u.ID)
 		}
 	})
 	if refusal != nil {
@@ -93,13 +111,13 @@ func (s *Service) withoutReliefs(ctx context.Context, server string, risks []Ris
 	}
 	copies := s.manager.HoldingsOfEach(ctx, units)
 	rest = slices.DeleteFunc(slices.Clone(risks), func(r Risk) bool {
-		of, asked := reliefs[r.Unit]
-		held, answered := copies[of.by][r.Unit]
-		mayGain := held.TakesLog || of.unoffered || asked && (!answered || of.copyIsMute)
-		if mayGain {
-			refusal = of.refusal(r.Unit, answered || of.awaited)
+		for _, of := range reliefs[r.Unit] {
+			if held, answered := copies[of.by][r.Unit]; of.mayGain(held, answered) {
+				refusal = of.refusal(r.Unit, answered || of.awaited)
+				return true
+			}
 		}
-		return mayGain
+		return false
 	})
 	return rest, refusal
 }

@@ -266,7 +266,7 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 	case c.Kind == wire.ShowHead && u.QuarantinedOn(c.From) != nil && u.QuarantinedOn(c.From).Declared && !t.before(5):
 		t.edit(u, func() { t.noteReturned(u, c.From, claim) })
 	case c.Kind == wire.OfferLog:
-		t.offerLog(u, c.From, claim.Since)
+		t.offerLog(u, c, claim.Since)
 	case c.Kind == wire.Renew && primary:
 		t.edit(u, func() {
 			// A current secondary may not have reached the primary's head, and

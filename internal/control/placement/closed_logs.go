@@ -10,7 +10,7 @@ import (
 // A closed log has acknowledged writes that only one copy may have. So the unit's record lists it from the entry that ends its
 // deputy's term until two current copies lack no block, and the table of duties has it even while its keeper is away.
 //
-// Accepting the stale copy would give those writes up. So while the only current copy is gone, the record names the keeper as
+// Accepting the stale copy, or the primary's on an old disk, would give those writes up. So while the only current copy is gone, the record names the keeper as
 // the deputy again. That approves nothing: the log gives no relief, and a primary that returns dismisses it.
 //
 // Only the leader's guards and advice read the list. No entry's outcome depends on it, since a stored state may be from before it was kept.
@@ -145,33 +145,42 @@ func (s *State) isNewestLog(u *Unit, named cluster.Epoch) bool {
 	return named > max(s.createdIn(u), u.Accepted) && (!u.HasDeputy() || u.Deputy.MayBeShort && u.Deputy.Named < named)
 }
 
-// AwaitedLog returns the closed log that a unit's stale copy must be offered before a loss is accepted, as an offer would name it.
+// LogTakers returns the servers whose copies could gain from a log: the dropped one, and then a primary that is on an old disk.
+func (u *Unit) LogTakers() []cluster.NodeID {
+	return slices.DeleteFunc([]cluster.NodeID{u.Secondary, u.Primary}, func(id cluster.NodeID) bool {
+		return !u.MayLackLogged(id) || u.QuarantinedOn(id) != nil
+	})
+}
+
+// AwaitedLog returns the closed log that one of those must be offered before a loss is accepted, as an offer would name it.
 // It is nil if there is none.
-func (s *State) AwaitedLog(u *Unit) *cluster.Deputy {
-	if len(u.Closed) == 0 || !s.primaryIsGone(u) || u.QuarantinedOn(u.Secondary) != nil {
+func (s *State) AwaitedLog(u *Unit, taker cluster.NodeID) *cluster.Deputy {
+	givenUp := s.GivenUp()
+	if len(u.Closed) == 0 || !s.primaryIsGone(u) || !slices.Contains(u.LogTakers(), taker) || givenUp(taker) {
 		return nil
 	}
-	givenUp := s.GivenUp()
 	for _, log := range slices.Backward(u.Closed) {
 		isOwn := log.Server == u.Primary || log.Server == u.Secondary
-		if !log.OnlyRepairs && s.isNewestLog(u, log.Named) && !isOwn && !givenUp(log.Server) && !givenUp(u.Secondary) {
+		if !log.OnlyRepairs && s.isNewestLog(u, log.Named) && !isOwn && !givenUp(log.Server) {
 			return &cluster.Deputy{Server: log.Server, Named: log.Named, MayBeShort: true}
 		}
 	}
 	return nil
 }
 
-// MayOfferLog reports whether a unit's stale copy can now be given the closed log that a server has kept since some epoch.
-func (s *State) MayOfferLog(u *Unit, keeper cluster.NodeID, named cluster.Epoch) bool {
+// MayOfferLog reports whether a taker's copy can now be given the closed log that a server has kept since some epoch.
+func (s *State) MayOfferLog(u *Unit, taker, keeper cluster.NodeID, named cluster.Epoch) bool {
 	if !s.primaryIsGone(u) || !s.isNewestLog(u, named) || named >= u.Epoch || s.Level() < cluster.ClosedLogsLevel {
 		return false
 	}
-	copyIsThere := !s.NotWorking()(u.Secondary) && u.QuarantinedOn(u.Secondary) == nil
+	copyIsThere := !s.NotWorking()(taker) && slices.Contains(u.LogTakers(), taker)
 	return copyIsThere && keeper != u.Primary && keeper != u.Secondary && !s.NotWorking()(keeper)
 }
 
-func (t *txn) offerLog(u *Unit, keeper cluster.NodeID, named cluster.Epoch) {
-	if !t.before(9) && t.MayOfferLog(u, keeper, named) {
+func (t *txn) offerLog(u *Unit, c *Change, named cluster.Epoch) {
+	keeper := c.From
+	isForPrimary := c.EitherCopy && t.MayOfferLog(u, u.Primary, keeper, named)
+	if !t.before(9) && (isForPrimary || t.MayOfferLog(u, u.Secondary, keeper, named)) {
 		t.edit(u, func() {
 			u.Deputy = &cluster.Deputy{Server: keeper, Named: named, MayBeShort: true}
 			u.unlistLog(named)

@@ -169,6 +169,8 @@ type Change struct {
 	Evidence []string `cbor:",omitempty"`
 	// WordSuffices is set in each Degrade from level 9: see reliefWaitsForPrimary.
 	WordSuffices bool `cbor:",omitempty" json:",omitempty"`
+	// EitherCopy lets an OfferLog be for a primary that is on an old disk. Without it, the stale copy must be there.
+	EitherCopy bool `cbor:",omitempty" json:",omitempty"`
 }
 
 // Ref names a unit as it was at one epoch. What is asked of a unit that has

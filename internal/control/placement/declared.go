@@ -97,13 +97,3 @@ func (t *txn) markBackEarly() {
 		n.BackEarly = !n.DiskLost && slices.ContainsFunc(t.QuarantinedUnits(n.ID), func(u *Unit) bool { return u.QuarantinedOn(n.ID).Declared })
 	}
 }
-
-// Outrun returns a server whose disk has turned up with writes that keep the unit from being served, or zero.
-func (u *Unit) Outrun() cluster.NodeID {
-	for _, a := range u.Quarantined {
-		if a.Head != (cluster.Head{}) && u.Counts(a.Head) && (u.Floor == a.Head || u.Forked()) {
-			return a.Server
-		}
-	}
-	return 0
-}

@@ -147,12 +147,6 @@ func (t *txn) reviewFormerDeputy(u, before *Unit) {
 	}
 }
 
-// MayLackLogged reports whether accepting a server's copy may leave out writes that a log has.
-// A primary has them all, unless its disk is known to be old. A floor from another history does not show that.
-func (u *Unit) MayLackLogged(server cluster.NodeID) bool {
-	return server != u.Primary || u.Lost || u.Lacking && u.Outrun() == 0 && !u.Forked()
-}
-
 // MoveAwaitsDeputy reports whether the unit's move may not end yet. Its target would become the only current copy (lastcopy.go).
 // A deputy follows one primary, so its term would end, and writes would go to one disk.
 func (s *State) MoveAwaitsDeputy(u *Unit) bool {

@@ -109,9 +109,11 @@ func (s *State) NeededLogs(server cluster.NodeID) []*Unit {
 // LogMayServe reports whether the unit's dropped copy and its deputy's log could stand in for its primary, now or on their return.
 func (s *State) LogMayServe(u *Unit) bool { return u.hasLogWithout(s.GivenUp()) }
 
-// LogToTake returns the log, live or closed, from which the unit's dropped copy may yet gain writes. It is nil if there is none.
-func (s *State) LogToTake(u *Unit) *cluster.Deputy {
-	if closed := s.AwaitedLog(u); closed != nil || !s.LogMayServe(u) {
+// LogToTake returns the log, live or closed, from which a server's copy may yet gain writes. It is nil if there is none.
+func (s *State) LogToTake(u *Unit, taker cluster.NodeID) *cluster.Deputy {
+	givenUp := s.GivenUp()
+	mayTake := u.HasDeputy() && slices.Contains(u.LogTakers(), taker) && !givenUp(taker) && !givenUp(u.Deputy.Server)
+	if closed := s.AwaitedLog(u, taker); closed != nil || !mayTake {
 		return closed
 	}
 	return u.Deputy

@@ -8,7 +8,7 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// reviewClosedLogs offers stale copies the logs that they await (placement/closed_logs.go). It also returns the logs that are gone,
+// reviewClosedLogs offers copies the logs that they await (placement/closed_logs.go). It also returns the logs that are gone,
 // since their keepers report a working disk with none. One that turns up on another disk is listed again when it is shown.
 func (b *Planner) reviewClosedLogs() (offers []placement.Change, gone []placement.UnitLog) {
 	for _, keeper := range b.nodes(cluster.Server) {
@@ -20,12 +20,12 @@ func (b *Planner) reviewClosedLogs() (offers []placement.Change, gone []placemen
 		knowsOfTermsEnd := func(u *placement.Unit) bool { // until then it may yet begin the log
 			return b.Applied(keeper) >= u.Epoch || b.state.KnowsItsUnits(&keeper.Node, b.Applied(keeper))
 		}
-		offer := placement.Change{From: keeper.ID, Change: wire.Change{Joined: keeper.Joined, Kind: wire.OfferLog}}
+		offer := placement.Change{From: keeper.ID, Change: wire.Change{Joined: keeper.Joined, Kind: wire.OfferLog}, EitherCopy: true}
 		for _, u := range b.state.KeptLogs(keeper.ID) {
 			if isBare && knowsOfTermsEnd(u) {
 				at := slices.IndexFunc(u.Closed, func(l placement.KeptLog) bool { return l.Server == keeper.ID })
 				gone = append(gone, placement.UnitLog{Ref: u.Ref(), KeptLog: u.Closed[at]})
-			} else if log := b.state.AwaitedLog(u); log != nil && log.Server == keeper.ID && b.mayOffer(u, log) {
+			} else if log := b.logToOffer(u); log != nil && log.Server == keeper.ID {
 				offer.Claims = append(offer.Claims, wire.Claim{Unit: u.ID, Epoch: u.Epoch, Since: log.Named})
 			}
 		}
@@ -36,10 +36,17 @@ func (b *Planner) reviewClosedLogs() (offers []placement.Change, gone []placemen
 	return offers, gone
 }
 
-// mayOffer spares a primary that is back, though its verdict still stands. Its writes would wait until it had dismissed the keeper again.
-func (b *Planner) mayOffer(u *placement.Unit, log *cluster.Deputy) bool {
-	isBack := !u.MayLackLogged(u.Primary) && b.heardSinceDown(u.Primary)
-	return !isBack && b.state.MayOfferLog(u, log.Server, log.Named)
+// logToOffer spares a primary that is back, though its verdict still stands. Its writes would wait until it had dismissed the keeper again.
+func (b *Planner) logToOffer(u *placement.Unit) *cluster.Deputy {
+	if !u.MayLackLogged(u.Primary) && b.heardSinceDown(u.Primary) {
+		return nil
+	}
+	for _, taker := range u.LogTakers() {
+		if log := b.state.AwaitedLog(u, taker); log != nil && b.state.MayOfferLog(u, taker, log.Server, log.Named) {
+			return log
+		}
+	}
+	return nil
 }
 
 // tellCrampedLogs returns what the log lacks of the servers' reports on the room for their logs.

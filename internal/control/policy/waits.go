@@ -142,7 +142,8 @@ func (b *Planner) waits() []Wait {
 	staleCopyServes := func(u *placement.Unit) bool { return atHand(stale(u)) }
 	heads := sync.OnceValue(b.lostHeads)
 	primaryIsAhead := func(u *placement.Unit) bool { return !out(u.Primary) && heads().favourPrimary(u, stale(u)) }
-	relief := reliefAdvice{b, groups, atHand, primaryIsAhead}
+	hasOldCopy := func(u *placement.Unit) bool { return !out(u.Primary) && heads()[u.Primary][u.ID] != cluster.Head{} }
+	relief := reliefAdvice{b, groups, atHand, primaryIsAhead, hasOldCopy}
 	// A spare is newer than the stale copy, so it is the one to offer. It reports false if none is at hand.
 	addForSpare := func(u *placement.Unit, or cluster.NodeID) bool {
 		spares := slices.DeleteFunc(u.Spares(), func(id cluster.NodeID) bool { return out(id) || b.state.Node(id).DiskLost })

@@ -19,11 +19,41 @@ type reliefAdvice struct {
 	atHand func(cluster.NodeID) bool
 	// primaryIsAhead says whether the old disk on which a unit's primary runs has more than the stale copy.
 	primaryIsAhead func(*placement.Unit) bool
+	// hasOldCopy says whether that disk has any copy of the unit.
+	hasOldCopy func(*placement.Unit) bool
 }
 
 // add reports false, and adds nothing, unless the unit's log may serve. trouble says why the primary does not, and remedy what would mend that.
 func (a reliefAdvice) add(u *placement.Unit, trouble, remedy string) bool {
-	log := a.state.LogToTake(u)
+	return a.addForOldDisk(u, trouble, remedy) || a.addForDropped(u, trouble, remedy)
+}
+
+// addForOldDisk takes a primary that has yet to add the log to its old disk. A dropped copy that can take the log gets the advice first.
+func (a reliefAdvice) addForOldDisk(u *placement.Unit, trouble, remedy string) bool {
+	log, primary := a.state.LogToTake(u, u.Primary), a.state.Node(u.Primary)
+	if log == nil || !a.hasOldCopy(u) || log == u.Deputy && a.tookAll(u, u.Primary) {
+		return false
+	}
+	if a.state.LogToTake(u, u.Secondary) != nil && !a.tookAll(u, u.Secondary) {
+		return false
+	}
+	keeper, advice := a.state.Node(log.Server), "Wait while %[1]s takes what the log on %[2]s has. Then %[4]s, or accept the copy that is offered."
+	if !a.inTouch(keeper, primary.ID) {
+		advice = "The log on %[2]s may have some of those writes, and is out of reach: %[4]s, or bring back %[2]s. " +
+			"Only if %[2]s's disk is gone for good, `causeway node disk-lost %[2]s` gives those writes up."
+	}
+	a.groups.add(u, Wait{Server: primary.ID, For: keeper.ID, Relief: true}, "%[3]s. "+advice, primary.Name, keeper.Name, trouble, remedy)
+	return true
+}
+
+// tookAll reports whether a server has said that its copy can take no more from the unit's log.
+func (a reliefAdvice) tookAll(u *placement.Unit, taker cluster.NodeID) bool {
+	_, found := slices.BinarySearch(a.said(a.state.Node(taker)).LogsTaken, u.ID)
+	return found
+}
+
+func (a reliefAdvice) addForDropped(u *placement.Unit, trouble, remedy string) bool {
+	log := a.state.LogToTake(u, u.Secondary)
 	if log == nil {
 		return false
 	}
@@ -32,7 +62,7 @@ func (a reliefAdvice) add(u *placement.Unit, trouble, remedy string) bool {
 		w.Server, w.Relief = dropped.ID, true
 		a.groups.add(u, w, "%[4]s. "+advice, primary.Name, dropped.Name, deputy.Name, trouble, remedy)
 	}
-	_, tookAll := slices.BinarySearch(a.said(dropped).LogsTaken, u.ID)
+	tookAll := a.tookAll(u, dropped.ID)
 	isReadOnly := deputy.Failed && a.said(deputy).DiskFailed // its log may still be read, and counts as if it had restarted
 	logged := "Its deputy %[3]s has logged the writes that %[2]s lacks"
 	if log.MayBeShort {

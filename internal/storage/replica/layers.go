@@ -279,6 +279,10 @@ func (l *local) placeInLayer(op *store.Op) {
 	if op.Length > cluster.ChunkSize && l.mergesTop() && l.topMayHave(op.Offset, op.Length) {
 		layer = l.layers.Layers.Top()
 	}
+	l.placeIn(layer, op)
+}
+
+func (l *local) placeIn(layer cluster.LayerNumber, op *store.Op) {
 	if op.Kind == store.Zero && (layer != 0 || op.Offset < l.layers.Inherited) {
 		op.Leaves = store.Zeroed
 	}

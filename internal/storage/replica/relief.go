@@ -25,7 +25,7 @@ import (
 //
 // A deputy that has restarted may be on an old disk. Its log counts only once an operator has given the primary's disk
 // up, and the copy then checks itself like any restarted one (trust.go). A log whose end is in doubt gives no relief at all.
-// The copy still applies what that log has, so that an operator who accepts the copy loses no more than the rest.
+// The copy still applies what that log has, so that an operator who accepts the copy loses no more than the rest. So does one that is no prefix: see salvage.go.
 
 // TakeLog is an Output. The caller asks for as long as AwaitsPage holds, and gives the answer to LogTaken.
 // The copy asks on while earlier pages wait for its disk, so that they share a sync. It is for the caller to bound those.
@@ -38,8 +38,8 @@ type TakeLog struct {
 	Unpaid int
 	// attempt tells the answer to this request from those to earlier ones.
 	attempt int
-	// recalls is set if the copy's disk has the first changes that it asks for. See recall.go.
-	recalls bool
+	// recalls is set if the copy's disk has the first changes that it asks for. See recall.go. For salvages, see salvage.go.
+	recalls, salvages bool
 }
 
 func (TakeLog) output() {}
@@ -95,6 +95,7 @@ type relief struct {
 	lacksSpace bool
 	meeting    meeting
 	recall     recall
+	salvage    salvage
 	primarys   primaryHistory
 }
 
@@ -109,13 +110,14 @@ const (
 	// toMeet asks the dropped copy, and not the deputy.
 	toMeet
 	toRecall
+	toSalvage
 )
 
 // forget runs when the copy takes a newer record, or a session.
 func (t *relief) forget() {
 	t.state, t.asking, t.lacksReceipt, t.notBefore = behindLog, false, false, time.Time{}
 	t.returning, t.lacksSpace, t.meeting, t.taken, t.unpaid = false, false, meeting{}, 0, 0
-	t.recall, t.added, t.free = recall{}, 0, 0
+	t.recall, t.salvage, t.added, t.free = recall{}, salvage{}, 0, 0
 	if !t.rec.MayRelieve(t.Self) {
 		t.pause = 0
 	} else if t.shut {
@@ -127,17 +129,20 @@ func (t *relief) forget() {
 
 // reviewDeputy runs at each step. A log that was of no use may be after the deputy's next start, which may be on its right disk.
 func (t *relief) reviewDeputy() {
-	if t.state != apartFromLog || !t.rec.MayRelieve(t.Self) {
+	if t.state != apartFromLog || !t.rec.MayRelieve(t.Self) && !t.isOnOldDisk() {
 		return
 	}
 	if deputy := t.Host.Node(t.rec.Deputy.Server); deputy != nil && deputy.Joined > t.givenBy {
-		t.state, t.givenBy = behindLog, deputy.Joined
+		t.state, t.givenBy, t.salvage, t.asking = behindLog, deputy.Joined, salvage{}, false
 	}
 }
 
 // takeToRelieve runs at each step while there is cause to relieve the primary. It reports whether the log may be asked.
-func (t *relief) takeToRelieve() bool {
+// A salvage undoes part of a refill, so it waits until the primary is gone.
+func (t *relief) takeToRelieve(primaryIsGone bool) bool {
 	switch {
+	case t.mustSalvage() && primaryIsGone:
+		t.takeToSalvage()
 	case t.mayBeHalfFilled():
 	case t.state == behindLog, t.state == apartFromLog && t.awaitsEntry:
 		t.ask(toLead)
@@ -169,8 +174,12 @@ func (t *relief) mayBeHalfFilled() bool {
 func (r *Replica) TakesLog() bool {
 	t := &r.relief
 	switch {
+	case t.isOnOldDisk():
+		return t.gainsOnOldDisk() || t.local.durable < t.local.submitted && !t.Store.Usage().Failed
 	case !t.rec.MayRelieve(t.Self) || t.Store.Usage().Failed:
 		return false
+	case t.mustSalvage():
+		return true
 	case t.state == behindLog:
 		return !t.mayBeHalfFilled()
 	}
@@ -183,7 +192,7 @@ func (r *Replica) TakesLog() bool {
 func (r *Replica) cannotRelieve() bool {
 	t := &r.relief
 	if !t.rec.MayRelieve(t.Self) || r.TakesLog() {
-		return false
+		return t.isOnOldDisk() && !r.TakesLog()
 	}
 	mayShut := t.state == levelWithLog && t.rec.Deputy.PrimaryGivenUp && !t.rec.Deputy.MayBeShort
 	isOnItsWay := mayShut || t.state == whole && !t.lacksReceipt
@@ -223,6 +232,8 @@ func (t *relief) ask(why purpose) {
 		giver, msg.After, msg.Meeting = t.Host.Node(t.rec.lastDropped()), t.meetAfter(), new(t.local.head)
 	case why == toRecall:
 		giver, msg.After = t.Host.Node(t.rec.Deputy.Server), t.recallAfter()
+	case why == toSalvage:
+		giver, msg.After = t.Host.Node(t.rec.Deputy.Server), t.salvage.after
 	case t.rec.HasDeputy():
 		giver = t.Host.Node(t.rec.Deputy.Server)
 	default:
@@ -237,7 +248,7 @@ func (t *relief) ask(why purpose) {
 	t.receiver.close()
 	t.asking, t.attempt, t.shut = true, t.attempt+1, t.shut || msg.Shut
 	t.askedToReturn = why == toReturn
-	t.out.push(TakeLog{giver.ID, msg, why == toReturn, t.unpaid, t.attempt, msg.After != t.local.head})
+	t.out.push(TakeLog{giver.ID, msg, why == toReturn, t.unpaid, t.attempt, why != toSalvage && msg.After != t.local.head, why == toSalvage})
 }
 
 // awaitsPageToLead reports whether a relief has nothing to decide until its page comes, which brings a step.
@@ -261,7 +272,9 @@ func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wi
 	t.now = now
 	t.asking, t.taken = false, t.taken+int64(len(changes))
 	var applied int
-	if code == wire.OK && !asked.recalls {
+	if code == wire.OK && asked.salvages {
+		code = t.salvagePage(page, changes)
+	} else if code == wire.OK && !asked.recalls {
 		applied, code = t.applyAll(changes)
 		t.lacksSpace = code == wire.NoSpace
 	}
@@ -271,14 +284,17 @@ func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wi
 		if code != wire.OK || applied == 0 {
 			t.state = apartFromLog
 		}
+	case code == wire.OK && asked.salvages:
 	case code == wire.OK && asked.recalls:
 		t.takeRecalled(changes)
 	case code == wire.OK && asked.Msg.Meeting != nil:
 		t.weighTail(page.End, applied > 0)
 	case code == wire.OK:
 		t.weigh(page, asked.Msg.Shut, applied > 0)
+		isDamaged := len(changes) == 0 && page.End.Head.Seq > t.local.head.Seq
+		t.salvage.isApart = page.End.Head.Epoch >= t.rec.Deputy.Named && !isDamaged && !t.local.includes(page.End)
 	case code == wire.Corrupt:
-		t.state, t.awaitsEntry = apartFromLog, false
+		t.state, t.awaitsEntry, t.salvage.isOver = apartFromLog, false, true
 	case code == wire.Busy:
 		t.notBefore = now.Add(reopenSoon)
 	default:
@@ -295,6 +311,7 @@ func (t *relief) applyAll(changes []byte) (applied int, code wire.Code) {
 			return applied, wire.Corrupt
 		}
 		if !sameMark(c.Before, t.local.mark()) || !t.rec.HasDeputy() && t.primaryMayLack(&c) {
+			t.salvage.isBelowLog = c.Before.Since == t.local.mark().Since && c.Before.Head.Compare(t.local.head) > 0
 			break
 		}
 		code = t.apply(&c, false)
@@ -305,11 +322,16 @@ func (t *relief) applyAll(changes []byte) (applied int, code wire.Code) {
 	return applied, code
 }
 
-// apply copies the data, so that the tail does not keep a whole page for one change.
+// copyOf returns a change's data for as long as the event lasts. So no whole page is kept for one change.
+func (t *relief) copyOf(logged []byte) buf.Buf {
+	data := buf.Get(len(logged))
+	copy(data.B, logged)
+	t.out.release(data)
+	return data
+}
+
 func (t *relief) apply(logged *wire.LoggedChange, awaitsHeirs bool) wire.Code {
-	c := Change{Apply: logged.Apply, Data: buf.Get(len(logged.Data))}
-	copy(c.Data.B, logged.Data)
-	t.out.release(c.Data)
+	c := Change{Apply: logged.Apply, Data: t.copyOf(logged.Data)}
 	var op store.Op
 	before := t.local.head
 	t.local.writingTerm, t.local.tookLast = logged.Term, false // writes were acknowledged without this copy
@@ -336,6 +358,9 @@ func (t *relief) weigh(page wire.LogPage, shut, advanced bool) {
 	countsAsRestarted := !hasAll && !answered && t.dropWasOnlyDeferred()
 	level := (hasAll || countsAsRestarted) && !page.InDoubt
 	t.awaitsEntry = !answered && !level && !t.restarted && !t.isPrimary()
+	if answered && t.isPrimary() && (t.isOnOldDisk() || !level && !advanced) {
+		t.showLogsEnd(page.End.Head)
+	}
 	switch {
 	case level && shut:
 		t.becomeWhole(!countsAsRestarted)
@@ -347,9 +372,6 @@ func (t *relief) weigh(page wire.LogPage, shut, advanced bool) {
 		t.state = apartFromLog
 		if t.awaitsEntry {
 			t.notBefore = t.now.Add(reopenLater)
-		}
-		if answered && t.isPrimary() {
-			t.trust.shown = cluster.MaxHead(t.trust.shown, page.End.Head)
 		}
 	}
 }
@@ -406,7 +428,8 @@ func (v *failover) watchToRelieve() {
 		v.relief.takeToReturn()
 		return
 	}
-	if v.ails() || !v.relief.takeToRelieve() {
+	isGone := slow == wire.Differs || slow == wire.Stalled || slow != 0 && v.Host.Node(id).Down
+	if v.ails() || !v.relief.takeToRelieve(isGone) {
 		return
 	}
 	for _, cause := range []wire.Cause{quick, slow} {

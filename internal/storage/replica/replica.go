@@ -107,9 +107,13 @@ func (r *Replica) Step(now time.Time) {
 	r.trust.judge()
 	r.receiver.retry()
 	r.relief.reviewDeputy()
-	if e.isPrimary() && !e.rec.Lost && !e.rec.Contested() {
+	switch {
+	case r.relief.gainsOnOldDisk():
+		r.yield()
+		r.relief.takeOnOldDisk()
+	case e.isPrimary() && !e.rec.Lost && !e.rec.Contested():
 		r.lead()
-	} else {
+	default:
 		r.yield()
 	}
 	r.failover.review()

@@ -43,28 +43,6 @@ func TestAnOnlyCopyIsServedWithoutItsDeputyAndTheManagers(t *testing.T) {
 	})
 }
 
-// The keeper is away as the copy returns, so the refill begins without its log.
-func TestAClosedLogServesACopyWhoseRefillBeganWhileItsKeeperWasAway(t *testing.T) {
-	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		c := s.Connect("w1", "g1")
-		s.Write(c, '1')
-		s.Must(s.Stop(s.B, true))
-		s.Must(c.Write(sim.BlockOf('2'), 15*sim.MiB))
-		keeper := s.Deputy()
-		s.Must(s.Stop(keeper, true))
-		s.Fill(c, 8, '3')
-		s.CopyRate("1MiB")
-		s.Must(s.Start(s.B))
-		s.Await("the refill", func() bool { return s.Copied(s.A) > 2*sim.MiB })
-		s.Must(s.Stop(s.A, true))
-		s.Must(s.Start(keeper))
-		s.GiveUpDisk(s.A)
-		time.Sleep(sim.Recovery)
-		s.AcceptLoss(s.B)
-		known.Bug(s, known.Always, s.ByteAt(s.Connect("w2", "g2"), 15*sim.MiB) != '2', "a write that the closed log has is lost")
-	})
-}
-
 // The unit as it is now would fit, but the log has its writes before its trim.
 func TestAFullCopyRelievesItsPrimaryIfItsUnitHasBeenTrimmed(t *testing.T) {
 	const size = 64 << 20

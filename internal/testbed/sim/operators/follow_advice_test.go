@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -53,11 +52,6 @@ func (f fate) keepsDisk() bool { return f == runs || f == restarts }
 // leavesNoTrace reports whether no node is left that knows of the last write, which is a known issue of reverted disks.
 func (d disaster) leavesNoTrace() bool {
 	return d.primary == isReverted && d.dismissed && d.rest == restored
-}
-
-// needsClosedLogForPrimary reports whether only the reverted primary could take the closed log, which is a known issue.
-func (d disaster) needsClosedLogForPrimary() bool {
-	return d.primary == isReverted && d.dismissed && d.deputy.keepsDisk() && !d.dropped.keepsDisk()
 }
 
 // best returns the last write, and the latest that the disks which are left can give together. That is Failing if they have no copy.
@@ -204,7 +198,7 @@ func TestFollowingTheAdviceOfStatusLosesNoMoreThanItMust(t *testing.T) {
 				s.Must(err)
 				got := s.ByteAt(c, 0)
 				last, left := d.best()
-				if got != left && (got != '2' || !d.needsClosedLogForPrimary()) {
+				if got != left {
 					s.Errorf("the block reads %q, and the disks had %q, after %q", got, left, losses)
 				}
 				if got != last && len(losses) == 0 {
@@ -218,8 +212,6 @@ func TestFollowingTheAdviceOfStatusLosesNoMoreThanItMust(t *testing.T) {
 func TestARevertedPrimaryTakesAClosedLogBeforeItIsAccepted(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		followAdvice(s, disaster{isReverted, isEmptied, runs, true, restRuns}.strike(s))
-		c, err := s.TryToOpen("v")
-		s.Must(err)
-		known.Bug(s, known.Always, s.ByteAt(c, 0) != '3', "a write is lost that the running former deputy has")
+		s.ExpectIn("v", map[int64]byte{0: '3'})
 	})
 }
