@@ -21,7 +21,7 @@ type FailoverHint struct {
 	Doubted cluster.NodeID `cbor:",omitempty"`
 }
 
-// Stuck is a primary's word that its own disk has kept a change waiting For so long.
+// Stuck is a primary's word that its own disk has kept a change waiting For so long. With zero, it only asks a secondary to keep its tail.
 type Stuck struct {
 	Session Session
 	For     time.Duration

@@ -59,6 +59,7 @@ type primary struct {
 	diskWaited time.Duration
 	// toldStuck is when the secondaries were last told that this disk has. See stuck.go.
 	toldStuck time.Time
+	unstored  unstored
 	// lag is that of its own disk.
 	lag lag
 

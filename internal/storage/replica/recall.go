@@ -7,9 +7,11 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// A deputy's log begins with its primary's tail, which a restart loses. So a restarted copy that is about to lead first fetches again
+// A deputy's log begins with its primary's tail, which a restart or a refill loses. So such a copy that is about to lead first fetches again
 // the last changes that its disk has already. A primary gets them from its dropped copy (meeting.go). A copy that relieves gets them
 // from the log, as far back as the old primary's disk may be. They become its tail only if they lead to its very mark.
+//
+// A copy relieves without them if the deputy cannot read them. The old primary may then have to salvage the next log (salvage.go).
 
 // recall is such a fetch.
 type recall struct {
@@ -54,10 +56,10 @@ func (t *relief) takeRecalled(page []byte) {
 	c.isOver = len(page) == 0
 }
 
-// mustRecall reports whether a restarted copy that has taken the log lacks changes in its tail which the primary may not have stored.
+// mustRecall reports whether a restarted or refilled copy that has taken the log lacks changes in its tail which the primary may not have stored.
 func (t *relief) mustRecall() bool {
 	tail, d := &t.local.tail, t.rec.Deputy
-	if t.trust.trusted || t.recall.isOver || tail.overflowed || d.PrimaryGivenUp || t.local.head.Seq == 0 {
+	if t.trust.trusted && !tail.followsRefill || t.recall.isOver || tail.overflowed || d.PrimaryGivenUp || t.local.head.Seq == 0 {
 		return false
 	}
 	kept := tail.changes.All()

@@ -287,6 +287,8 @@ func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wi
 	case code == wire.OK && asked.salvages:
 	case code == wire.OK && asked.recalls:
 		t.takeRecalled(changes)
+	case code == wire.NotFound && asked.recalls && !t.isPrimary(): // see recall.go
+		t.recall = recall{isOver: true}
 	case code == wire.OK && asked.Msg.Meeting != nil:
 		t.weighTail(page.End, applied > 0)
 	case code == wire.OK:

@@ -312,6 +312,12 @@ func (p *process) perform(r *replica.Replica, out replica.Output) {
 	case *replica.Confirm:
 		c := *out
 		p.ifFollows(c.To, c.Session, "confirm", func(*process) {}, func(r *replica.Replica) { r.Confirmed(c.Session, c.UpTo) })
+	case replica.Stuck:
+		if out.Msg.For == 0 { // scripts have a stuck primary dropped by hints
+			w.send(p.id, out.To, "", func() {
+				w.servers[out.To].process.do(func(r *replica.Replica) { r.PrimaryIsStuck(w.now, names[p.id], out.Msg) })
+			})
+		}
 	case replica.HandOver:
 		w.send(p.id, out.To, "hand over", func() {
 			w.servers[out.To].process.do(func(r *replica.Replica) {

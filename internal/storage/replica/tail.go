@@ -47,6 +47,8 @@ type tail struct {
 	overflowed bool
 	// keptFor is the epoch that named a deputy whose log begins where the tail does, and which has yet to be sent it.
 	keptFor cluster.Epoch
+	// followsRefill is set from a refill's catch-up point, which brings no tail, until the log counts the copy.
+	followsRefill bool
 	// idle is set from a Sweep until the next change.
 	idle bool
 }
@@ -169,6 +171,7 @@ func (l *local) awaitDropped(old *Record) {
 		t.awaited = nil
 		return
 	}
+	t.followsRefill = false
 	t.awaited = slices.DeleteFunc(t.awaited, func(a awaitedCopy) bool { return !rec.stale(a.id) })
 	for _, id := range rec.Stale {
 		if old.Current(id) {
@@ -248,7 +251,7 @@ func (r *Replica) Sweep() {
 	case p.leading:
 		committed, _ := p.consent()
 		settled = p.inStep() && committed >= p.lastOrdered
-	case following != nil: // a primary that lives has dealt with any copy that lagged, unless it has restarted
+	case following != nil: // a primary that lives has dealt with any copy that lagged, unless it has restarted. See also stuck.go
 		settled = t.Host.Peer(following.primary.ID).Answers() && !r.receiver.replaced(following.primary.ID, following.session)
 		if !settled && t.isLarge() {
 			t.out.push(Probe{following.primary.ID})

@@ -1,8 +1,10 @@
 package replica_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"causeway/internal/testbed/known"
 )
@@ -16,7 +18,10 @@ func TestTheLastOfThreeCopiesToBeDroppedRelievesItsPrimary(t *testing.T) {
 		t.Fatalf("B has not gone on with a deputy for C\n%s", &s.out)
 	}
 	s.play("crash B", "heal", "log up C", "log down B", "hint C", "wait 2s")
-	known.Bug(t, known.Always, s.log.record.Primary != 3, "C has forked, and cannot take the log")
+	known.Bug(t, known.Always, s.log.record.Primary != 3, "C has forked, and waits for an operator")
+	if s.play("log accept C", "wait 100ms", "read C 1"); !strings.Contains(s.out.String(), "read C 1: 3") {
+		t.Errorf("C was accepted without the logged write\n%s", &s.out)
+	}
 }
 
 // B has a write that A lacks, and neither has a tail.
@@ -34,15 +39,11 @@ func TestCopiesThatDifferAfterARestartPutNoWriteOnOneDisk(t *testing.T) {
 	known.Bug(t, known.Always, !record.HasDeputy(), "the log approves one disk during the refill")
 }
 
-// relievesAfterSweeps has B store a write that A does not, sweeps B's tail after a fault of A's, and has B take over and then die.
-func relievesAfterSweeps(t *testing.T, fault ...string) bool {
+// relievesAfterSweeps has B store a write that A does not, has B's tail swept, and has B take over and then die.
+func relievesAfterSweeps(t *testing.T, sweep func(*script)) bool {
 	s := &script{t: t}
 	s.play("create 2", "deputies 100", "write A 0 1", "hang A unnoticed", "write A 0 2")
-	for _, command := range fault {
-		s.do(strings.Fields(command), false)
-	}
-	s.do([]string{"sweep"}, false)
-	s.do([]string{"sweep"}, false)
+	sweep(s)
 	s.do([]string{"crash", "A"}, false)
 	s.play("lose A", "resume A", "wait 20ms", "hint B", "wait 200ms", "write B 1 3")
 	if !strings.Contains(s.out.String(), "write B 1 3: ok") || !s.log.record.HasDeputy() {
@@ -53,14 +54,23 @@ func relievesAfterSweeps(t *testing.T, fault ...string) bool {
 }
 
 func TestASecondaryKeepsItsTailForAPrimaryThatHasRestarted(t *testing.T) {
-	if !relievesAfterSweeps(t, "crash A", "start A") {
+	restartAndSweep := func(s *script) {
+		for _, command := range []string{"crash A", "start A", "sweep", "sweep"} {
+			s.do(strings.Fields(command), false)
+		}
+	}
+	if !relievesAfterSweeps(t, restartAndSweep) {
 		t.Error("the log begins above A's disk")
 	}
 }
 
-// No client waits any longer, or its gateway's hints would keep the tail.
+// No client waits any longer, or its gateway's hints would keep the tail. A server sweeps once a second.
 func TestASecondaryKeepsItsTailForAPrimaryWhoseDiskHangs(t *testing.T) {
-	known.Bug(t, known.Always, !relievesAfterSweeps(t), "the log begins above A's disk")
+	for _, firstAfter := range []time.Duration{0, 300 * time.Millisecond, time.Second} {
+		if !relievesAfterSweeps(t, func(s *script) { s.play(fmt.Sprint("wait ", firstAfter), "sweep", "wait 1s", "sweep", "wait 1s", "sweep") }) {
+			t.Errorf("with a first sweep after %v, the log begins above A's disk", firstAfter)
+		}
+	}
 }
 
 // The log has three writes that A never stored. B takes them, and restarts before it can take over.
@@ -93,5 +103,37 @@ func TestACopyThatHasTakenTheLogRelievesThoughItsLastEntryCannotBeRead(t *testin
 	end, _ := deputy.deputyLog.End()
 	deputy.badEntry = end.Head.Seq
 	s.play("crash B", "start B", "leader", "wait 20ms", "hint B", "wait 200ms", "hint B", "wait 200ms")
-	known.Bug(t, known.Always, s.log.record.Primary != 2, "B waits for an entry that its own disk has")
+	if s.play("read B 0"); !strings.Contains(s.out.String(), "read B 0: 2") {
+		t.Errorf("B waits for an entry that its own disk has\n%s", &s.out)
+	}
+}
+
+// B's refill ends with a write that A never stores. B has no tail, and its own deputy must get that write all the same.
+func TestACopyThatRelievesJustAfterItsRefillBeginsItsLogAtTheOldPrimarysHead(t *testing.T) {
+	s := &script{t: t}
+	s.play("create 2", "deputies 100", "write A 0 1", "save B", "write A 0 2", "sweep", "sweep", "crash B", "restore B", "write A 0 3", "wait 1s")
+	a, b := s.servers[1], s.servers[2]
+	s.do([]string{"start", "B"}, false)
+	for ticks := 0; ticks < 100 && b.disk.values[0] != 3; {
+		if !s.deliver(0) && !a.sync() && !b.sync() && !s.servers[4].sync() {
+			s.tick()
+			ticks++
+		}
+	}
+	for _, command := range []string{"leaderless", "hang A unnoticed", "write A 3 9"} {
+		s.do(strings.Fields(command), false)
+	}
+	s.play("wait 100ms")
+	if !a.process.replica.Requires(2) || a.disk.head.Compare(b.disk.head) >= 0 || b.process.inTail > 0 {
+		t.Fatalf("B has no catch-up point beyond A's disk\n%s", &s.out)
+	}
+	s.do([]string{"crash", "A"}, false)
+	s.play("lose A", "resume A", "leader", "wait 20ms", "hint B", "wait 200ms", "write B 2 3")
+	if !strings.Contains(s.out.String(), "write B 2 3: ok") {
+		t.Fatalf("B has not taken over\n%s", &s.out)
+	}
+	s.play("crash B", "start A", "wait 20ms", "hint A", "wait 200ms", "read A 2")
+	if !strings.Contains(s.out.String(), "read A 2: 3") {
+		t.Errorf("A has not taken over with the write\n%s", &s.out)
+	}
 }
