@@ -180,6 +180,8 @@ type Own struct {
 	Began cluster.Generation `cbor:",omitempty"`
 	// Tags lists up to MaxTags identities under which a process on an attach's socket has opened the volume. Its writes are no news to those.
 	Tags []string `cbor:",omitempty"`
+	// Process, from level 9, is such a process's HostProcess.Name. The log may list it with the token of another socket.
+	Process cluster.Nonce `cbor:",omitempty" json:",omitempty"`
 }
 
 // MaxTags bounds Own.Tags.

@@ -29,7 +29,7 @@ type hostProcess struct {
 	// Listed is the copy of the file that last had it.
 	Listed wire.FileCopy
 	Volume cluster.VolumeID
-	// OwnsAs is the token under which it owns the volume, which is another socket's if it has moved and not written since.
+	// OwnsAs is the token under which it owns the volume, if that may be another socket's.
 	OwnsAs cluster.Nonce `cbor:",omitempty" json:",omitempty"`
 }
 
@@ -86,6 +86,18 @@ func (s View) processWith(v Volume, token cluster.Nonce) *wire.HostProcess {
 		}
 	}
 	return nil
+}
+
+// noteOwningProcess lets the owner's token find its process, though that has used another socket since it got the token.
+func (t Change) noteOwningProcess(v Volume, name cluster.Nonce) {
+	all, token := t.clients.HostProcesses[v.Name], v.Ownership.Owner.Token
+	at := slices.IndexFunc(all, func(p hostProcess) bool { return p.Name == name })
+	if name == 0 || at < 0 || all[at].hasToken(token) {
+		return
+	}
+	all = slices.Clone(all)
+	all[at].OwnsAs = token
+	t.setProcesses(v.Name, all)
 }
 
 // MaxNeighbours bounds wire.Registered.Neighbours, and the exits that one file can report.

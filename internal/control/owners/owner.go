@@ -172,6 +172,7 @@ func (t Change) Own(q wire.Own) (a wire.Owning) {
 		}
 		o.Owner = &w
 		t.noteWriter(v, w)
+		t.noteOwningProcess(v, q.Process)
 		t.EditClientTable(v.Name, func(r ClientTable) ClientTable { return r.wrote(v.ID, w, q.Tags, t.lost).listOwnersTags(v, q.Tags) })
 		t.hashOldTags(v.Name)
 	}

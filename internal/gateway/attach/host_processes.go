@@ -20,6 +20,15 @@ func (a *Attachment) hostName(process frontend.Process) cluster.Nonce {
 	return gateway.NonceFor(a.cfg.Tokens.Boot + " " + a.cfg.ProcessKey(process))
 }
 
+// listedName returns the hostName of a program that may come to own its volume. It is zero until the log has listed this socket.
+func (p *program) listedName() cluster.Nonce {
+	l, q := &p.a.listing, p.Request()
+	if q.Plain || q.Shared || l.lastFor.Load() == nil && l.done.Load() == nil {
+		return 0
+	}
+	return p.a.hostName(p.process)
+}
+
 // runsElsewhere reports whether an owner is another process of this host, which has not exited. It may use another socket.
 func (a *Attachment) runsElsewhere(owner *wire.HostProcess, connecting frontend.Process) bool {
 	return owner != nil && a.isLocal(owner) && owner.Name != a.hostName(connecting) && !a.cfg.Exited(frontend.Process(owner.Local))

@@ -343,7 +343,7 @@ func (p *program) mayBeCached() bool {
 
 // Own implements gateway.Registry.
 func (p *program) Own(ctx context.Context, q wire.Own) (wire.Owning, error) {
-	q.Tags = p.allTags()
+	q.Tags, q.Process = p.allTags(), p.listedName()
 	found, err := p.a.ask(ctx, wire.Attach{Own: &q})
 	p.noteRecorded(found, err)
 	return found.Owning, err

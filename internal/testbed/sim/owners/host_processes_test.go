@@ -338,6 +338,7 @@ func TestAnOwnerThatFirstLookedThroughAnotherSocketKeepsItsVolume(t *testing.T) 
 		s.Write(owner, '1')
 		owner.Close()
 		time.Sleep(time.Second)
-		known.Bug(s, known.Always, !s.Untagged(third).Info().ReadOnly, "another process may take the volume from an owner that runs")
+		expectReadOnly(s, s.Untagged(third))
+		s.Write(s.Untagged(first), '2')
 	})
 }
