@@ -170,6 +170,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Pruning backups that may have rotted](rot-and-pruning.md)
 - [Rounds among jitter](rounds-among-jitter.md)
 - [The salts of writes that no manager has heard of](salts-of-unheard-writes.md)
+- [A copy that cannot take a log salvages it](salvaging-a-log.md)
 - [Rebuilding a shard round a lost block](salvaging-a-shard.md)
 - [Reading a range that lies in many layers](scattered-reads.md)
 - [A learner is sealed only once it keeps up](sealing-late.md)

@@ -48,4 +48,4 @@ The meeting is a request for a page, as to a deputy, which the copy answers from
 
 - If both copies have restarted and they differ, neither has a tail. The deputy is dismissed before anything is answered, and the lower copy is refilled. So it is if the dropped copy has restarted and is down again, though the two may be equal.
 - The holder of a [deferred drop](deferred-drops.md) does not wait for a server that is down. That copy can have forked only if it had returned, and got a first write, in the moment before the waiver reached the log. This is known only from reading.
-- With three copies, the last to be dropped may be ahead of the one that is left, with no crash. Only waiting for it would help, and a unit of three is to serve through two faults. A move's end has three copies for a moment, and one seed in 8,000 forked there.
+- With three copies, the last to be dropped may be ahead of the one that is left, with no crash. Only waiting for it would help, and a unit of three is to serve through two faults. A move's end has three copies for a moment, and one seed in 8,000 forked there. Such a copy now [salvages the log](salvaging-a-log.md).

@@ -43,8 +43,20 @@ func (t *relief) mustSalvage() bool {
 	if t.salvage.isOver || l.head == (cluster.Head{}) {
 		return !t.salvage.isOver && Mixed(t.Store, t.rec.ID, l.head)
 	}
-	mayBeRightDisk := !t.trust.trusted && t.Host.Node(t.Self).MayHaveBrought(l.head) // see returned.go
-	return t.salvage.isApart && t.state == apartFromLog && (t.salvage.isBelowLog || !mayBeRightDisk)
+	return t.salvage.isApart && t.state == apartFromLog && !t.keepsHeadToCompare()
+}
+
+// keepsHeadToCompare reports whether the copy may be on a disk with writes that the unit has forgotten, and another copy may yet
+// lead and weigh that (returned.go). Once the other's disk is given up, a salvage only replaces writes with later ones.
+func (t *relief) keepsHeadToCompare() bool {
+	if t.trust.trusted || t.salvage.isBelowLog || !t.Host.Node(t.Self).MayHaveBrought(t.local.head) {
+		return false
+	}
+	if !t.isPrimary() {
+		return !t.rec.Deputy.PrimaryGivenUp
+	}
+	dropped := t.Host.Node(t.rec.lastDropped())
+	return dropped == nil || !dropped.Diskless && !dropped.Removed
 }
 
 // takeToSalvage runs at each step of such a copy, while the primary is gone. A refill's last chunks first reach the ChangeLog.

@@ -29,10 +29,12 @@
 - [A gateway that was behind its client served the data that had been replaced](a-gateway-behind-its-client-served-old-data.md)
 - [A half-filled clone read zeros where a trim had been overwritten](a-half-filled-clone-showed-a-trim-for-a-later-write.md)
 - [An accepted half-filled copy showed a deleted snapshot](a-half-filled-copy-showed-a-deleted-snapshot.md)
+- [`accept-loss` gave up writes that a log had, once a refill had begun](a-half-refilled-copy-took-no-log.md)
 - [A hedge read the disk ahead of a replay](a-hedge-read-the-disk-ahead-of-a-replay.md)
 - [A hiccup and then one death stopped a unit](a-hiccup-and-a-death-stopped-a-unit.md)
 - [A hiccup wasted a move](a-hiccup-wasted-a-move.md)
 - [A hole passed for a proven block, and zeros replaced sound data](a-hole-passed-for-a-proven-block.md)
+- [A primary whose disk had hung could not take the next log](a-hung-disk-cost-its-copy-the-next-log.md)
 - [A write of a unit's last sector zeroed the rest of a clone's block](a-last-sector-zeroed-a-clones-block.md)
 - [A late ping cost a unit its deputy](a-late-ping-cost-a-unit-its-deputy.md)
 - [A manager that was behind the log dropped floors](a-manager-that-was-behind-dropped-floors.md)
@@ -46,6 +48,8 @@
 - [A rebuild waited for a cooldown after its target died](a-rebuild-waited-after-its-target-died.md)
 - [A refill made a closed log useless](a-refill-made-a-closed-log-useless.md)
 - [A refill made the deputy's log useless](a-refill-made-the-deputys-log-useless.md)
+- [A copy that relieved just after its refill began its log too late](a-refilled-copy-had-no-tail.md)
+- [A relief waited for unreadable entries that its copy had](a-relief-waited-for-entries-that-it-had.md)
 - [A replay landed on an older disk than the one that had shown its head](a-replay-landed-on-an-older-disk.md)
 - [A restart before a relief lost the next log's beginning](a-restart-before-a-relief-lost-the-next-logs-beginning.md)
 - [A restarted primary forked its dropped copy](a-restarted-primary-forked-its-dropped-copy.md)
@@ -76,6 +80,7 @@
 - [An evacuated server stopped a later rebuild in its rack](an-evacuated-server-stopped-a-later-rebuild.md)
 - [An idle server went on doing without managers that were prompt again](an-idle-server-went-on-skipping-the-managers.md)
 - [A disk from just before a snapshot was trusted](an-old-disk-lost-a-snapshot.md)
+- [An only copy on an old disk was accepted without its deputy's log](an-old-disk-took-no-log.md)
 - [A disk from before two rollbacks brought the discarded data back](an-old-disk-undid-a-rollback.md)
 - [An only copy that missed `upgrade finish` served beside its clone](an-only-copy-missed-the-end-of-an-upgrade.md)
 - [An unapplied change of managers stopped only copies](an-unapplied-change-of-managers-stopped-only-copies.md)

@@ -10,7 +10,7 @@
 
 **Options not taken.** A half-filled copy could apply the log when it is accepted, but nothing says which of its chunks are newer than the log. The primary knows of closed logs from their keepers, but only seconds after its own restart, which is the common case.
 
-**What it costs.** The refill begins later, by the time that the log takes, and writes since the dismissal have one disk for that much longer. So the copy waits for no keeper that is down, silent or slow, and the logged writes are then at risk during the refill, as before.
+**What it costs.** The refill begins later, by the time that the log takes, and writes since the dismissal have one disk for that much longer. So the copy waits for no keeper that is down, silent or slow, and the logged writes were then at risk during the refill, until copies could [salvage a log](../../design/salvaging-a-log.md).
 
 **Test:** `TestACopyTakesAClosedLogBeforeItsRefill`.
 

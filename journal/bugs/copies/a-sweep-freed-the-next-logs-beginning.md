@@ -8,5 +8,5 @@
 
 **Fix.** The tail stays if the primary has restarted (`TestASecondaryKeepsItsTailForAPrimaryThatHasRestarted`).
 
-**Still open** for a hung disk, if no client waits any longer and the primary is killed before the disk recovers (`TestASecondaryKeepsItsTailForAPrimaryWhoseDiskHangs`). A waiting client's hints keep the tail.
+A hung disk had the same effect, and was [fixed later](a-hung-disk-cost-its-copy-the-next-log.md).
 The sound rule is to free a tail only on the primary's word, which costs a message for each pause in each unit's writes. The check belongs in the seeded test once that is done.

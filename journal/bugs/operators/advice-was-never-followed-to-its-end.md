@@ -18,6 +18,6 @@ The first of those fixes made a bug of its own, which a tester (a model) found. 
 An offer also came while the copy was still taking a closed log, and was then refused. `status` now says to wait for that.
 
 **What is left.** Restores of the managers were added later, and showed that the test had asked too little in one case. After a restore, a reverted primary takes a closed log before it is accepted. With no restore it does not, so those writes are lost if the other copy is gone too.
-That needs the primary to take a log that it must not wait for, which is a new path in the replica. Done simply, the log would lift the primary to its floor, and it would serve unasked without the writes that came after the dismissal. It was not built, and `TestARevertedPrimaryTakesAClosedLogBeforeItIsAccepted` shows it.
+That needs the primary to take a log that it must not wait for, which is a new path in the replica. Done simply, the log would lift the primary to its floor, and it would serve unasked without the writes that came after the dismissal. It was [built later](../copies/an-old-disk-took-no-log.md).
 
 **Test.** `TestFollowingTheAdviceOfStatusLosesNoMoreThanItMust` plays one disaster in thirteen, and with `CAUSEWAY_ALL_DISASTERS=1` all 231. It does not cover three copies.

@@ -1,14 +1,15 @@
 # An owner that had looked through another socket could lose its volume
 
-**Found by** an independent tester (a model), on real processes. It is still open, as is a second find of that tester's, below.
+**Found by** an independent tester (a model), on real processes. A second find of that tester's, below, is still open.
 
 **How it showed.** A process opened a volume on one socket, looked at it through a second, and wrote through the first. That `attach` then crashed. Another process took the volume, though the owner still ran.
 
 **Cause.** The look moved the process's entry to the second socket's token while the volume had no owner, so `OwnsAs` was not set. The write made the first token the owner's, and `processWith` then found nobody.
 
-**The likely fix** is to keep the process's name with the ownership, or an entry's earlier tokens. None has been tried.
+**Fix.** A claim of the volume names its process, and the log sets that entry's `OwnsAs`. It takes one field of at most 17 bytes, from level 9.
+Keeping an entry's earlier tokens was rejected on paper. That list would need a bound and a place in the catalogs, and would change what stored entries do.
 
-**Test:** `TestAnOwnerThatFirstLookedThroughAnotherSocketKeepsItsVolume`, which is expected to fail.
+**Test:** `TestAnOwnerThatFirstLookedThroughAnotherSocketKeepsItsVolume`.
 
 ## A needless refusal
 

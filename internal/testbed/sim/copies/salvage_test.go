@@ -96,14 +96,18 @@ func TestACopyThatIsRefilledBesideADeputyIsAcceptedWithEveryLoggedWrite(t *testi
 // The primary's copy is the only one, and its disk is from before the log's start, or from its middle.
 func TestAnOldDiskOfTheOnlyCopyIsAcceptedWithEveryLoggedWrite(t *testing.T) {
 	t.Parallel()
-	for _, d := range []struct{ beforeLog, restarted, dismissed bool }{
-		{true, false, false}, {true, false, true}, {false, true, false}, {false, true, true}, {true, true, true},
+	for _, d := range []struct{ earlierTerm, beforeLog, restarted, dismissed bool }{
+		{beforeLog: true}, {beforeLog: true, dismissed: true}, {restarted: true}, {restarted: true, dismissed: true},
+		{beforeLog: true, restarted: true, dismissed: true}, {earlierTerm: true, beforeLog: true},
 	} {
 		t.Run(fmt.Sprintf("%+v", d), func(t *testing.T) {
 			sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 				s.WriteTo("v", map[int64]byte{0: '1', 4096: '1'})
 				putBack, err := s.CopyDisk(s.A)
-				s.Must(err)
+				if s.Must(err); d.earlierTerm {
+					s.Restart(s.A, s.B)
+					s.Whole()
+				}
 				s.WriteTo("v", map[int64]byte{8192: '1'})
 				s.Must(s.Stop(s.B, true))
 				if s.WriteTo("v", map[int64]byte{0: '2'}); !d.beforeLog {

@@ -15,6 +15,7 @@ import (
 
 func TestAtLevel8AReturningCopyRelievesItsPrimary(t *testing.T) {
 	sim.TellOn(t, sim.Shapes[0].AtLevel(cluster.OldestLevel), sim.OneUnit, func(s *sim.Story) {
+		s.Roll()
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		s.CopyRate("1MiB")
@@ -25,7 +26,10 @@ func TestAtLevel8AReturningCopyRelievesItsPrimary(t *testing.T) {
 		s.Await("the return", func() bool { return s.CopiedByAll() > 2*sim.MiB })
 		s.Must(s.Stop(s.A, true))
 		time.Sleep(sim.Recovery)
-		known.Bug(s, known.Always, s.ByteAt(c, 15*sim.MiB) == sim.Failing, "the refill has made the deputy's log useless")
+		known.Bug(s, known.Always, s.ByteAt(c, 15*sim.MiB) == sim.Failing, "the refilled copy waits for an operator")
+		c.Disconnect(s.Context())
+		s.AcceptLoss(s.B)
+		s.ExpectIn("v", map[int64]byte{0: '2', 15 * sim.MiB: '2'})
 	})
 }
 

@@ -1,0 +1,47 @@
+# A copy that cannot take a log salvages it
+
+**The problem.** A deputy's log served only a copy that was a prefix of it. [The gate](never-fork.md), [the return through the log](returning-through-the-log.md) and [the meeting](a-restarted-primary-meets-its-dropped-copy.md) keep a dropped copy one.
+But failing tests showed five ways round them: a refill while the log's keeper is away, a fork among three copies, a tail that was freed, a refill's end, and a primary on an old disk. Each ended in an `accept-loss` that gave up writes which a running server had.
+Every earlier fix had closed one such way, and testers had then found the next.
+
+## Options
+
+| option | result |
+| --- | --- |
+| A refill waits for the keeper. | Rejected on paper. The unit would stay on one disk for as long as a third server is away. It also does nothing for forks. |
+| Prevent the fork among three copies. | We found no way. Either secondary may be the one that is left, and either may be ahead, unless each waits for the other before it stores. |
+| [Mend the copy](mending-from-the-log.md), so that it relieves. | Built earlier, and removed. It must prove that the copy equals the primary, so it failed across restarts and snapshots. |
+| Apply the log's changes as they are, with their layers and merges. | Designed, and not built. A half-refilled copy has a later table than the log, in which a layer may be gone or its number reused. |
+| **Write only the clients' changes, over the top layer, with no head.** | Chosen. It proves nothing, so it needs no rule for any of those. The result is a mixed copy, which `accept-loss`, refills and restores already know. |
+
+So a way round the prefix rule now costs a command, and no longer data. `replica/salvage.go` has the rule.
+
+## The details that needed a choice
+
+| question | answer |
+| --- | --- |
+| A refill has brought later writes than the log's. | A blind replay would undo them, and so lose writes that the copy had. Versions are random, and say nothing of order. So a refill that follows a closed log has the store list the chunks that it changes, and the salvage leaves those alone. |
+| The copy restarts halfway, and that list now has the salvage's own chunks. | Their versions have the top bit set, which no other has. |
+| The log is live. | It has every later write too, so all of it is replayed. That undoes part of the refill, so it waits until the primary is down or stalled, and not merely late. |
+| The volume was rolled back. | Writes from before that are left out. The copy first makes up for the rollback, or its acceptance would discard the salvaged writes. |
+| The disk may be the right one, after all others were reverted. | Its head is the only evidence of that. It keeps its head while the other copy may yet lead, unless the log begins later in the disk's own term. |
+
+## What it costs
+
+Nothing while a unit is served, but for that list during a refill after a dismissal: some 50 bytes of memory for each chunk that it sends. A salvage reads the whole log once, as a relief does.
+
+## Checked
+
+| check | result |
+| --- | --- |
+| `TestSeedsOfSalvages` | It writes, trims and takes snapshots before, during and after the log, cuts the refill at a random point, and restarts the copy as it salvages. 40 seeds pass, and four are in the suite. |
+| All 231 disasters of `TestFollowingTheAdviceOfStatusLosesNoMoreThanItMust` | They pass with no excuse for a loss. |
+
+No model has the salvage. It never makes a copy current, so the models' rules are as they were.
+
+## What remains
+
+- A salvaged copy needs `accept-loss`, even where it has every write. A forked one may show a write that was never acknowledged.
+- It lacks the snapshots since its drop. If the volume was rolled back to one of those, it lacks the writes before that rollback too.
+- A copy that began empty salvages nothing. The log's blocks give `EIO` there, like the rest of what it lacks.
+- Two kinds of later write can still give way to the log's: a trim that the refill had brought, and a write above a newer snapshot, in a MiB whose refill had not ended.
