@@ -2,6 +2,7 @@ package policy
 
 import (
 	"slices"
+	"sync"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -11,6 +12,7 @@ import (
 // reviewClosedLogs offers copies the logs that they await (placement/closed_logs.go). It also returns the logs that are gone,
 // since their keepers report a working disk with none. One that turns up on another disk is listed again when it is shown.
 func (b *Planner) reviewClosedLogs() (offers []placement.Change, gone []placement.UnitLog) {
+	heads := sync.OnceValue(b.lostHeads)
 	for _, keeper := range b.nodes(cluster.Server) {
 		said, fresh := b.report(keeper)
 		if !fresh {
@@ -25,7 +27,7 @@ func (b *Planner) reviewClosedLogs() (offers []placement.Change, gone []placemen
 			if isBare && knowsOfTermsEnd(u) {
 				at := slices.IndexFunc(u.Closed, func(l placement.KeptLog) bool { return l.Server == keeper.ID })
 				gone = append(gone, placement.UnitLog{Ref: u.Ref(), KeptLog: u.Closed[at]})
-			} else if log := b.logToOffer(u); log != nil && log.Server == keeper.ID {
+			} else if log := b.logToOffer(u, heads); log != nil && log.Server == keeper.ID {
 				offer.Claims = append(offer.Claims, wire.Claim{Unit: u.ID, Epoch: u.Epoch, Since: log.Named})
 			}
 		}
@@ -37,11 +39,14 @@ func (b *Planner) reviewClosedLogs() (offers []placement.Change, gone []placemen
 }
 
 // logToOffer spares a primary that is back, though its verdict still stands. Its writes would wait until it had dismissed the keeper again.
-func (b *Planner) logToOffer(u *placement.Unit) *cluster.Deputy {
+func (b *Planner) logToOffer(u *placement.Unit, heads func() lostHeads) *cluster.Deputy {
 	if !u.MayLackLogged(u.Primary) && b.heardSinceDown(u.Primary) {
 		return nil
 	}
 	for _, taker := range u.LogTakers() {
+		if taker == u.Primary && !heads().hasOldCopy(u) {
+			continue
+		}
 		if log := b.state.AwaitedLog(u, taker); log != nil && b.state.MayOfferLog(u, taker, log.Server, log.Named) {
 			return log
 		}

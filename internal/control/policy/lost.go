@@ -24,6 +24,9 @@ func (b *Planner) lostHeads() lostHeads {
 	return heads
 }
 
+// hasOldCopy reports whether the disk on which a unit's primary has come back has a copy of it, to which a log could be added.
+func (h lostHeads) hasOldCopy(u *placement.Unit) bool { return h[u.Primary][u.ID] != cluster.Head{} }
+
 // favourPrimary reports whether the other disk on which a unit's primary has come back is ahead of a stale copy.
 // A head from before an accepted loss is of a history that was passed over.
 func (h lostHeads) favourPrimary(u *placement.Unit, stale cluster.NodeID) bool {

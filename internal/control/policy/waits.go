@@ -142,7 +142,7 @@ func (b *Planner) waits() []Wait {
 	staleCopyServes := func(u *placement.Unit) bool { return atHand(stale(u)) }
 	heads := sync.OnceValue(b.lostHeads)
 	primaryIsAhead := func(u *placement.Unit) bool { return !out(u.Primary) && heads().favourPrimary(u, stale(u)) }
-	hasOldCopy := func(u *placement.Unit) bool { return !out(u.Primary) && heads()[u.Primary][u.ID] != cluster.Head{} }
+	hasOldCopy := func(u *placement.Unit) bool { return !out(u.Primary) && heads().hasOldCopy(u) }
 	relief := reliefAdvice{b, groups, atHand, primaryIsAhead, hasOldCopy}
 	// A spare is newer than the stale copy, so it is the one to offer. It reports false if none is at hand.
 	addForSpare := func(u *placement.Unit, or cluster.NodeID) bool {
