@@ -67,7 +67,9 @@ func TestASecondaryKeepsItsTailForAPrimaryThatHasRestarted(t *testing.T) {
 // No client waits any longer, or its gateway's hints would keep the tail. A server sweeps once a second.
 func TestASecondaryKeepsItsTailForAPrimaryWhoseDiskHangs(t *testing.T) {
 	for _, firstAfter := range []time.Duration{0, 300 * time.Millisecond, time.Second} {
-		if !relievesAfterSweeps(t, func(s *script) { s.play(fmt.Sprint("wait ", firstAfter), "sweep", "wait 1s", "sweep", "wait 1s", "sweep") }) {
+		if !relievesAfterSweeps(t, func(s *script) {
+			s.play(fmt.Sprint("wait ", firstAfter), "sweep", "wait 1s", "sweep", "wait 1s", "sweep")
+		}) {
 			t.Errorf("with a first sweep after %v, the log begins above A's disk", firstAfter)
 		}
 	}
