@@ -8,7 +8,7 @@ import (
 
 // counts are totals since the manager started.
 type counts struct {
-	reports, watches, proposals, probeRounds atomic.Uint64
+	reports, watches, proposals, probeRounds, dropRequests atomic.Uint64
 }
 
 // Collector returns the metrics of this manager's own work.
@@ -33,6 +33,7 @@ func (m *Manager) Collector() prometheus.Collector {
 		emit(prometheus.CounterValue, "reports_total", "Reports from servers and gateways.", m.counts.reports.Load())
 		emit(prometheus.CounterValue, "watches_total", "Requests for placement changes.", m.counts.watches.Load())
 		emit(prometheus.CounterValue, "proposals_total", "Commands that this manager proposed.", m.counts.proposals.Load())
+		emit(prometheus.CounterValue, "drop_requests_total", "Servers' requests to go on without another server.", m.counts.dropRequests.Load())
 		emit(prometheus.CounterValue, "witness_rounds_total", "Times that probers were asked about a server.", m.counts.probeRounds.Load())
 	})
 }

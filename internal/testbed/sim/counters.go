@@ -56,9 +56,18 @@ func counter(of prometheus.Collector, name string) (n int64, found bool) {
 }
 
 // ProbeRounds returns how often the leader has asked probers about a server.
-func (c *Cluster) ProbeRounds() (sum int64) {
+func (c *Cluster) ProbeRounds() int64 {
+	return c.managersTotal("causeway_manager_witness_rounds_total")
+}
+
+// DropRequests returns how often servers have asked the leader to go on without another.
+func (c *Cluster) DropRequests() int64 {
+	return c.managersTotal("causeway_manager_drop_requests_total")
+}
+
+func (c *Cluster) managersTotal(name string) (sum int64) {
 	for _, p := range c.RunningManagers() {
-		n, _ := counter(p.Manager.Collector(), "causeway_manager_witness_rounds_total")
+		n, _ := counter(p.Manager.Collector(), name)
 		sum += n
 	}
 	return sum
