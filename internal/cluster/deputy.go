@@ -14,6 +14,9 @@ const DeputyLevel Level = 8
 // LateCopyLevel is the first at which a deputy takes the place of a copy that is late, and not only of one that is silent.
 const LateCopyLevel Level = 9
 
+// SilenceLevel is the first at which a request for a quick drop says how long the partner has been silent.
+const SilenceLevel Level = 9
+
 // ClosedLogsLevel is the first at which a log serves repairs and restores, and is shown to the leader once its term is over.
 const ClosedLogsLevel Level = 9
 

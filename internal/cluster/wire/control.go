@@ -256,6 +256,8 @@ type Change struct {
 	Cause   Cause
 	Partner cluster.NodeID
 	Claims  []Claim
+	// Silence goes with MissedPing, from cluster.SilenceLevel. The asker has then just heard from the deputy that it names. The log never has it.
+	Silence Silence `cbor:",omitzero" json:",omitzero"`
 }
 
 // Claim is one unit of a Change.

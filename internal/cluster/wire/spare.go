@@ -18,3 +18,13 @@ const (
 
 // Quick reports whether a drop for this cause needs no probers.
 func (c Cause) Quick() bool { return c == Overdue || c == MissedPing }
+
+// Silence is what a server says of a partner that has missed a ping.
+type Silence struct {
+	// For is how long the asker has missed it.
+	For time.Duration
+	// Patience, if the asker is early, is how long that must have lasted before the drop.
+	Patience time.Duration `cbor:",omitempty"`
+	// Refuses is set if the partner's port has just refused a connection, which is no hiccup.
+	Refuses bool `cbor:",omitempty"`
+}

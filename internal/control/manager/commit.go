@@ -49,7 +49,7 @@ func (l *leader) commitWaiting() {
 	// Without a quorum an entry would lie uncommitted, and might take effect under a later cut that it does not suit.
 	// So it would while the managers' disks hang, which a confirmation does not show.
 	var err error
-	if l.committing.since() > timing.Tick { // or else that commit was as good, and in a burst this halves the log's round trips
+	if l.committing.sinceConfirmed() > timing.Tick { // in a burst this halves the log's round trips
 		err = l.log.Confirm(l.ctx, l.term)
 	}
 	if err == nil {

@@ -3,6 +3,7 @@ package manager
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/cluster/wire"
@@ -20,6 +21,8 @@ const commitLasts = 500 * time.Millisecond
 type committing struct {
 	mu   sync.Mutex
 	last time.Time
+	// confirmed is when a request that had been confirmed for itself was last let through.
+	confirmed time.Time
 	// trial is closed when the empty entry that is under way has ended. It is nil if there is none.
 	trial chan struct{}
 }
@@ -30,10 +33,25 @@ func (c *committing) note() {
 	c.last = time.Now()
 }
 
-func (c *committing) since() time.Duration {
+// sinceConfirmed counts a commit too, which is as good.
+func (c *committing) sinceConfirmed() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Since(c.last)
+	return min(time.Since(c.last), time.Since(c.confirmed))
+}
+
+// prepareCommit makes the checks that come before an entry while a request is still being judged. Call prepared as it is let through.
+func (l *leader) prepareCommit(ctx context.Context) (prepared func()) {
+	l.tryCommit()
+	var isConfirmed atomic.Bool
+	go func() { isConfirmed.Store(l.log.Confirm(ctx, l.term) == nil) }()
+	return func() {
+		if c := &l.committing; isConfirmed.Load() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.confirmed = time.Now()
+		}
+	}
 }
 
 // awaitCommit returns once the log has lately committed something, if need be an empty entry.

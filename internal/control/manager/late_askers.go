@@ -9,13 +9,13 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// A unit asks for its quick drop every few milliseconds, so in an overload some race is won by luck. The other races show
-// the overload: their askers, who have only just spoken, do not answer in time. One fault makes one such asker, or a small rack of them.
+// In an overload some race is won promptly by luck. The other races show the overload: their askers, who
+// have only just spoken, are not prompt. One fault makes one such asker, or a small rack of them.
 
 // An overload takes leastLateAskers within timing.Retry, and one node in lateAskerShare.
 const leastLateAskers, lateAskerShare = 3, 20
 
-// lateAskers has when each server last lost its own race.
+// lateAskers has when each server was last late in its own race.
 type lateAskers struct {
 	mu sync.Mutex
 	at map[cluster.NodeID]time.Time

@@ -2,7 +2,6 @@ package manager
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,66 +14,115 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/member"
 	"causeway/internal/control/placement"
+	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
 
-// A unit drops a late copy without probers, if two copies stay, or one and a deputy. That helps only if its server is the odd one out. So the leader
-// pings the asker, the copies that stay and a silent partner together, and the partner must lose by far. An overload
-// slows them all, and so raises the bar by itself. Nothing here bears on safety: see change.go.
+// A unit drops a late copy without probers, if two copies stay, or one and a deputy. That helps only if its server is the odd one out,
+// which a race of pings shows (ping_race.go). Among busy machines a drop for a hiccup would only add load. So the slower the winners
+// were, the more of a hiccup the request sits out here, and from promptPing on all of it. A silence that outlasts a hiccup is decided
+// for all the server's partners (silences.go). Nothing here bears on safety: see change.go.
 
-const (
-	// loserTimes is how many times as long as the others a silent partner must take.
-	loserTimes = 3
-	// leastMargin is the least by which it must lose.
-	leastMargin = time.Millisecond
-	// promptPing is the time in which the others must answer. Where they all take longer, a drop would only add load.
-	promptPing = 2 * timing.Tick
-	// quickDropRate is the budget of copies to drop in a second. The burst covers the units with work in a lost rack.
-	quickDropRate, quickDropBurst = 1000, entryClaims
-)
+// quickDropRate is the budget of copies to drop in a second. The burst covers the units with work in a lost rack.
+const quickDropRate, quickDropBurst = 1000, entryClaims
 
 func newQuickDropBudget() *rate.Limiter { return rate.NewLimiter(quickDropRate, quickDropBurst) }
 
 // quickDrops returns the part of a request that the log should grant.
-func (l *leader) quickDrops(ctx context.Context, c placement.Change) placement.Change {
+func (l *leader) quickDrops(ctx context.Context, c placement.Change, said wire.Silence) placement.Change {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	staying, deputised := l.staying(c)
-	partner := l.peer(c.Partner)
 	if len(staying) == 0 {
 		c.Claims = nil
 		return c
 	}
-	var askerAnswered atomic.Bool
-	ping := func(id cluster.NodeID) bool {
-		if id != c.From {
-			return l.peer(id).Reach(ctx)
-		}
-		askerAnswered.Store(l.pingAsker(ctx, id))
-		return askerAnswered.Load()
-	}
-	race := pingRace{asker: c.From, staying: staying, deputised: deputised, ping: ping}
+	partner, silentSince := l.peer(c.Partner), time.Now().Add(-said.For)
+	race := pingRace{asker: c.From, staying: staying, deputised: deputised, patient: said.For > 0 || said.Refuses}
+	silence := newSilence(nil) // a partner that only lags has none to share
 	if c.Cause == wire.MissedPing {
 		race.silent, race.silentFor = c.Partner, func() time.Duration { return partner.Evidence().Unanswered }
+		silence = l.silences.of(c.Partner, partner)
 	}
-	began := time.Now()
-	won := race.run()
-	if !askerAnswered.Load() && time.Since(began) >= promptPing {
-		l.lateAskers.note(c.From)
+	if race.patient && l.needsOnlyDeputies(c) {
+		race.decided = silence.decided
 	}
-	c.Claims = slices.DeleteFunc(slices.Clone(c.Claims), func(claim wire.Claim) bool { return !won[claim.Unit] })
-	wakes := func(within time.Duration) bool { return reaches(ctx, partner, within) }
-	budget := l.quickBudget
-	if len(c.Claims) > 0 && l.lateAskers.showOverload(l.countNodes()) {
-		budget = rate.NewLimiter(0, 0)
+	prepared := l.prepareCommit(ctx)
+	outcome := l.runRace(ctx, race)
+	c.Claims = slices.DeleteFunc(slices.Clone(c.Claims), func(claim wire.Claim) bool { return !outcome.won[claim.Unit] })
+	if len(c.Claims) == 0 {
+		return c
 	}
-	if !affords(budget, len(c.Claims), partner.Evidence().Unanswered, wakes) {
+	if c.Cause == wire.MissedPing {
+		silence.timing.Do(func() { go l.timeSilence(c.Partner, silence, silentSince) })
+	}
+
+	hiccup, patience := l.silences.hiccupOf(l.now(), c.Partner), said.Patience
+	switch {
+	case !l.mayDropForHiccup(len(c.Claims)):
+		patience = max(patience, hiccup)
+	case race.patient:
+		patience = max(patience, hiccup*min(outcome.took, promptPing)/promptPing)
+	}
+	left := patience - max(time.Since(silentSince), partner.Evidence().Unanswered)
+	mustWait := left > 0 && !said.Refuses && !wait.Happened(race.decided)
+	if mustWait && wakes(ctx, partner, left, race.decided) || wait.Happened(silence.answered) {
 		c.Claims = nil
+		return c
 	}
-	if len(c.Claims) > 0 && c.Cause == wire.MissedPing {
+
+	if said.Refuses || time.Since(silentSince) >= hiccup {
+		silence.decide()
+	}
+	if c.Cause == wire.MissedPing {
 		go l.timePause(c.Partner)
 	}
+	prepared()
 	return c
+}
+
+// mayDropForHiccup spends the budget, unless the races show an overload.
+func (l *leader) mayDropForHiccup(drops int) bool {
+	return !l.lateAskers.showOverload(l.countNodes()) && affords(l.quickBudget, drops)
+}
+
+// wakes reports whether a server answers within some time, and before its silence is decided. It does if ctx ends first.
+func wakes(ctx context.Context, server *link.Peer, within time.Duration, decided <-chan struct{}) bool {
+	answered := make(chan bool, 1)
+	go func() { answered <- reaches(ctx, server, within) }()
+	select {
+	case yes := <-answered:
+		return yes || ctx.Err() != nil
+	case <-decided:
+		return false
+	}
+}
+
+// runRace gives a race its pings, and notes an asker that is late.
+func (l *leader) runRace(ctx context.Context, race pingRace) raceOutcome {
+	var askerWasPrompt atomic.Bool
+	began := time.Now()
+	race.ping = func(id cluster.NodeID) bool {
+		if id != race.asker {
+			return l.peer(id).Reach(ctx)
+		}
+		answered := l.pingAsker(ctx, id)
+		askerWasPrompt.Store(answered && time.Since(began) < promptPing)
+		return answered
+	}
+	outcome := race.run(ctx)
+	if !askerWasPrompt.Load() && time.Since(began) >= promptPing {
+		l.lateAskers.note(race.asker)
+	}
+	return outcome
+}
+
+// needsOnlyDeputies reports whether no unit of a request has another current copy, of which its asker could not speak.
+func (l *leader) needsOnlyDeputies(c placement.Change) (only bool) {
+	l.View(func(s *placement.State) {
+		only = !slices.ContainsFunc(c.Claims, func(claim wire.Claim) bool { u := s.Unit(claim.Unit); return u != nil && u.CanSpareOne() })
+	})
+	return only
 }
 
 // askerPadding is more than an ordinary packet holds. Nothing writes to it.
@@ -117,10 +165,9 @@ func (l *leader) countNodes() (n int) {
 	return n
 }
 
-// affords reports whether to drop so many copies of a server that has been silent for some time.
-// Beyond the budget, clients sit a hiccup out: it waits, and says yes only if the server has not woken.
-func affords(budget *rate.Limiter, drops int, silent time.Duration, wakes func(within time.Duration) bool) bool {
-	return budget.AllowN(time.Now(), min(drops, quickDropBurst)) || silent >= wire.Hiccup || !wakes(wire.Hiccup-silent)
+// affords reports whether the budget has so many drops left. Beyond it, clients sit a hiccup out.
+func affords(budget *rate.Limiter, drops int) bool {
+	return budget.AllowN(time.Now(), min(drops, quickDropBurst))
 }
 
 // staying returns the servers, other than the asker, that must be alive for each drop to leave two disks for the writes.
@@ -146,94 +193,4 @@ func (l *leader) staying(c placement.Change) (staying map[cluster.UnitID][]clust
 		}
 	})
 	return staying, deputised
-}
-
-// pingRace is one round of pings for a quick drop.
-type pingRace struct {
-	asker   cluster.NodeID
-	staying map[cluster.UnitID][]cluster.NodeID
-	// deputised units may go on though nobody who stays has answered, if another unit wins. Otherwise the asker must have beaten them all by far.
-	deputised map[cluster.UnitID]bool
-	// silent is the partner that must lose, or zero if the request does not call it silent.
-	silent cluster.NodeID
-	// silentFor is how long it has left the leader's pings unanswered, earlier ones included.
-	silentFor func() time.Duration
-	// ping waits for a server's answer. It returns false if it is given up.
-	ping func(cluster.NodeID) bool
-}
-
-// run returns the units that may drop their copy. One that is left out is soon asked for again, so a late server holds up only its own units.
-//
-// The asker must be prompt. A server that has just gone deaf, or whose own port is full, finds sound partners late.
-// It would have one dropped, and then be dropped itself.
-func (r pingRace) run() (won map[cluster.UnitID]bool) {
-	began, answers, pinged := time.Now(), r.pingAll(), len(r.staying)
-	end := time.NewTimer(promptPing)
-	defer end.Stop()
-	answered := map[cluster.NodeID]bool{}
-	var firstWon time.Duration
-	var askerWonByFar bool
-	for {
-		select {
-		case <-end.C:
-			if len(won) == 0 && askerWonByFar {
-				return r.deputised
-			}
-			return won
-		case id := <-answers:
-			answered[id] = true
-			took := time.Since(began)
-			if id == r.silent {
-				return nil
-			}
-			askerWonByFar = askerWonByFar || id == r.asker && loserTimes*took <= promptPing
-			wasFirst := len(won) == 0
-			if won = r.unitsAmong(answered); len(won) > 0 {
-				maps.Copy(won, r.deputised)
-			}
-			switch {
-			case len(won) > 0 && wasFirst:
-				firstWon = took
-				end.Reset(max(leastMargin, (loserTimes-1)*took))
-			case len(won) == 0 && id == r.asker && askerWonByFar && len(r.deputised) == pinged: // earlier races' pings count
-				end.Reset(max(leastMargin, (loserTimes-1)*took, promptPing-r.silentFor()))
-			}
-			if len(won) == pinged && (r.silent == 0 || r.silentFor() >= loserTimes*firstWon+leastMargin) {
-				return won
-			}
-		}
-	}
-}
-
-// pingAll returns the servers as they answer.
-func (r pingRace) pingAll() <-chan cluster.NodeID {
-	servers := map[cluster.NodeID]bool{r.asker: true}
-	if r.silent != 0 {
-		servers[r.silent] = true
-	}
-	for _, ids := range r.staying {
-		for _, id := range ids {
-			servers[id] = true
-		}
-	}
-	answers := make(chan cluster.NodeID, len(servers))
-	for id := range servers {
-		go func() {
-			if r.ping(id) {
-				answers <- id
-			}
-		}()
-	}
-	return answers
-}
-
-// unitsAmong returns the units whose asker and staying copies have all answered.
-func (r pingRace) unitsAmong(answered map[cluster.NodeID]bool) map[cluster.UnitID]bool {
-	units := map[cluster.UnitID]bool{}
-	for unit, ids := range r.staying {
-		if answered[r.asker] && !slices.ContainsFunc(ids, func(id cluster.NodeID) bool { return !answered[id] }) {
-			units[unit] = true
-		}
-	}
-	return units
 }

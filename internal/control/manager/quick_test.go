@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/cluster/wire"
 )
 
 func TestThePingRace(t *testing.T) {
@@ -19,6 +18,8 @@ func TestThePingRace(t *testing.T) {
 		trips     [4]time.Duration
 		lags      bool
 		deputised bool
+		patient   bool
+		decidedAt time.Duration
 		silentFor time.Duration
 		won       []cluster.UnitID
 		took      time.Duration
@@ -34,6 +35,11 @@ func TestThePingRace(t *testing.T) {
 		{name: "nobody stays, but a deputy could", trips: [4]time.Duration{ms, never, never, never}, deputised: true,
 			won: []cluster.UnitID{1}, took: promptPing},
 		{name: "the same in a busy cluster", trips: [4]time.Duration{4 * ms, never, never, never}, deputised: true, took: promptPing},
+		{name: "a busy leader", trips: [4]time.Duration{12 * ms, never, 15 * ms, 9 * ms}, patient: true, won: []cluster.UnitID{1, 2}, took: 36 * ms},
+		{name: "a busy leader, and a partner that is as busy", trips: [4]time.Duration{12 * ms, 30 * ms, 15 * ms, 9 * ms}, patient: true, took: 30 * ms},
+		{name: "a busy leader, and nobody stays", trips: [4]time.Duration{12 * ms, never, never, never}, patient: true, took: 36 * ms},
+		{name: "a late asker, and another's race is won", trips: [4]time.Duration{never, never, ms, ms}, patient: true, decidedAt: 50 * ms,
+			won: []cluster.UnitID{1, 2}, took: 50 * ms},
 		{name: "a partner that lags", trips: [4]time.Duration{ms, ms / 2, ms, ms}, lags: true, won: []cluster.UnitID{1, 2}, took: ms},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -45,10 +51,15 @@ func TestThePingRace(t *testing.T) {
 				if c.deputised {
 					race.deputised = map[cluster.UnitID]bool{1: true}
 				}
+				if race.patient = c.patient; c.decidedAt > 0 {
+					silence := newSilence(nil)
+					race.decided = silence.decided
+					time.AfterFunc(c.decidedAt, silence.decide)
+				}
 				race.silentFor = func() time.Duration { return c.silentFor }
 				race.ping = func(id cluster.NodeID) bool { time.Sleep(c.trips[id-1]); return true }
 				began := time.Now()
-				won := slices.Sorted(maps.Keys(race.run()))
+				won := slices.Sorted(maps.Keys(race.run(t.Context()).won))
 				if took := time.Since(began); !slices.Equal(won, c.won) || took != c.took {
 					t.Errorf("units %v may drop it, after %v, and not %v after %v", won, took, c.won, c.took)
 				}
@@ -61,10 +72,10 @@ func TestThePingRace(t *testing.T) {
 // A fleet of 400 servers has 40 hiccups a second, and each catches 100 busy units.
 func TestHiccupsCostTheLogNoMoreThanItsBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const seconds, every, units, silent = 30, 25 * time.Millisecond, 100, 10 * time.Millisecond
+		const seconds, every, units = 30, 25 * time.Millisecond, 100
 		budget, dropped := newQuickDropBudget(), 0
 		for began := time.Now(); time.Since(began) < seconds*time.Second; time.Sleep(every) {
-			if affords(budget, units, silent, func(time.Duration) bool { return true }) {
+			if affords(budget, units) {
 				dropped += units
 			}
 		}
@@ -72,15 +83,12 @@ func TestHiccupsCostTheLogNoMoreThanItsBudget(t *testing.T) {
 			t.Errorf("%d copies were dropped, and not about %d", dropped, most)
 		}
 
-		var waited time.Duration
-		staysAway := func(within time.Duration) bool { waited = within; return false }
-		if granted := affords(budget, 2*quickDropBurst, silent, staysAway); !granted || silent+waited != wire.Hiccup {
-			t.Errorf("with no budget left, a real pause is waited for for %v, and its drop granted: %v", waited, granted)
+		if affords(budget, 2*quickDropBurst) {
+			t.Error("the budget is spent, and yet affords a rack")
 		}
-
 		time.Sleep(quickDropBurst * time.Second / quickDropRate)
-		if waited = 0; !affords(budget, 2*quickDropBurst, silent, staysAway) || waited > 0 {
-			t.Errorf("after a calm, a lost rack is waited for for %v", waited)
+		if !affords(budget, 2*quickDropBurst) {
+			t.Error("after a calm, the budget does not afford a lost rack")
 		}
 	})
 }

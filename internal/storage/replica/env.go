@@ -88,6 +88,8 @@ type Peer interface {
 	// Overdue comes sooner, and is enough to drop one of three copies. The units that clients wait for
 	// are stepped while it lasts, and the others too when the server then answers.
 	Overdue() bool
+	// MayBeLost comes no later than Overdue, and is enough to ask for that drop. The leader waits for the rest.
+	MayBeLost() bool
 	// Wavers reports whether it has lately been far later than this more than once, and full ports may be the cause.
 	Wavers() bool
 	// Gone comes later: it has been silent for about as long as a verdict takes.

@@ -51,6 +51,10 @@ func (p *proposer) ready(t Topic) bool { return p.pending[t.slot()] != p.rec.Epo
 
 func (p *proposer) awaitsAnswer(kind wire.ChangeKind) bool { return p.pending[kind] == p.rec.Epoch }
 
+func (p *proposer) awaitsQuickDrop() bool {
+	return p.awaitsAnswer(Topic{Cause: wire.MissedPing}.slot())
+}
+
 // propose may do nothing. Its callers ask again at each step, for as long as they have cause.
 func (p *proposer) propose(t Topic, claim wire.Claim) {
 	if p.ready(t) {

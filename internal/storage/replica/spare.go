@@ -42,7 +42,7 @@ func (v *failover) awaitsThirdCopy() bool {
 	return v.rec.hasSpare() && slices.ContainsFunc(v.primary.followers, unanswered)
 }
 
-// dropOverdue asks for a quick drop. The leader refuses those in an overload, so any other cause is given as well.
+// dropOverdue asks for a quick drop. The leader may refuse that, so any other cause is given as well.
 func (v *failover) dropOverdue(watched []cluster.NodeID) {
 	hedgesServe := !v.rec.hasSpare() && !v.expectsWrites() && v.onlyReadsWait()
 	if !v.rec.MayDropQuickly() || !v.trust.trusted || hedgesServe {
@@ -65,9 +65,10 @@ func (v *failover) dropOverdue(watched []cluster.NodeID) {
 }
 
 // mayBeHiccup reports whether it is too soon to trouble the probers. No client needs them, unless a quick drop has just been refused.
+// While that request is open, the leader times the silence.
 func (v *failover) mayBeHiccup(id cluster.NodeID, peer Peer) bool {
 	refused := v.now.Sub(v.log.quickNotBefore) < wire.Hiccup
-	if refused || peer.Silent() >= wire.Hiccup || peer.Gone() {
+	if refused || peer.Silent() >= wire.Hiccup && !v.log.awaitsQuickDrop() || peer.Gone() {
 		return false
 	}
 	return v.rec.hasSpare() || !v.rec.Alone() && v.deputyFor(id) != 0

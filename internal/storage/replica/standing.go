@@ -23,7 +23,7 @@ func (v *failover) standingOf(id cluster.NodeID) (standing.State, wire.Cause) {
 	}
 	awaited = awaited || v.expectsWrites()
 	c := standing.Counted{Spare: v.rec.hasSpare(), Behind: v.foundLate(id) || f != nil && f.lag.late && v.rec.hasSpare()}
-	if c.Silent = awaited && peer.Overdue(); c.Silent || c.Behind {
+	if c.Silent = awaited && peer.MayBeLost(); c.Silent || c.Behind {
 		c.DeputyAnswers = v.deputyFor(id) != 0
 	}
 	return c.Judge()

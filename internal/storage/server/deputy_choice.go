@@ -137,10 +137,10 @@ func (s *Server) knownPartner(id cluster.NodeID) *partner {
 	return s.partners[id]
 }
 
-// chooseAfresh replaces the deputies in a request, which may have been held for long.
-func (s *Server) chooseAfresh(t replica.Topic, claims []wire.Claim) {
-	if !slices.ContainsFunc(claims, func(c wire.Claim) bool { return c.Deputy != 0 }) {
-		return
+// chooseAfresh replaces the deputies in a request, which may have been held for long. It returns the one that they now name, or nil.
+func (s *Server) chooseAfresh(t replica.Topic, claims []wire.Claim) *partner {
+	if !slices.ContainsFunc(claims, namesDeputy) {
+		return nil
 	}
 	absent := s.partner(t.Partner)
 	deputy := absent.Deputy()
@@ -151,4 +151,5 @@ func (s *Server) chooseAfresh(t replica.Topic, claims []wire.Claim) {
 			claims[i].Deputy, claims[i].Patient = deputy, isPatient && deputy != 0
 		}
 	}
+	return s.knownPartner(deputy)
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -16,7 +15,7 @@ import (
 // because of a missed ping, the two exchange a body, beside the round that the request needs anyway.
 
 const (
-	// An echo of portTestSize that takes over portTestTime shows a port of under 12 MiB/s.
+	// An echo of portTestSize that takes portTestTime longer than a bare round trip shows a port of under 12 MiB/s.
 	portTestSize, portTestTime = 64 << 10, 2 * timing.Tick
 	// A pass holds for passLasts. A failure holds for failureLasts times the excess, so the tests take little of a narrow port.
 	passLasts, failureLasts = wire.Hiccup, 16
@@ -28,57 +27,70 @@ type portFinding struct {
 	until time.Time
 }
 
-// ports is what a server knows of the width of its own port, and of its deputies'.
-type ports struct{ found atomic.Pointer[portFinding] }
+func (f *portFinding) holds() bool { return f != nil && time.Now().Before(f.until) }
 
-// test begins a test, unless the last one's finding holds. The function that it returns waits for the outcome.
-func (ps *ports) test(ctx context.Context, deputy *partner) (wide func() bool) {
-	if f := ps.found.Load(); f != nil && time.Now().Before(f.until) {
+// testPorts begins a test, unless the last one's finding holds. The function that it returns waits for the outcome.
+func (sp *spares) testPorts(ctx context.Context, deputy *partner) (wide func() bool) {
+	if f := sp.portFinding.Load(); f.holds() {
 		return func() bool { return f.wide }
 	}
-	ended := deputy.portTests.DoChan("", func() (any, error) { return ps.echo(ctx, deputy), nil })
-	return func() bool { return awaitPortTest(ended) }
+	return sp.awaitTest(deputy.portTests.DoChan("", func() (any, error) { return sp.echo(ctx, deputy), nil }))
 }
 
-// allowDrop is test, but refuses if the links to the silent server and to the deputy have both lately had a queue.
-// After an overload one queue is always the last to end.
-func (ps *ports) allowDrop(ctx context.Context, silent, deputy *partner) (wide func() bool) {
-	if silent != nil && silent.main.Queued() && deputy.main.Queued() {
+// allowDrop is testPorts, for a deputy that may be nil, and must answer afresh. It refuses if the links to the silent server and
+// to the deputy have both lately had a queue. After an overload one queue is always the last to end.
+func (sp *spares) allowDrop(ctx context.Context, silent, deputy *partner) (allowed func() bool) {
+	f := sp.portFinding.Load()
+	switch {
+	case deputy == nil || silent != nil && silent.main.Queued() && deputy.main.Queued():
 		return func() bool { return false }
+	case !f.holds() || !f.wide:
+		return sp.testPorts(ctx, deputy)
 	}
-	return ps.test(ctx, deputy)
+	return sp.awaitTest(deputy.portTests.DoChan("ping", func() (any, error) {
+		ctx, cancel := context.WithTimeout(ctx, timing.Retry)
+		defer cancel()
+		return deputy.main.Reach(ctx), nil
+	}))
 }
 
-// areWide is test for a caller that cannot wait, and asks again soon.
-func (ps *ports) areWide(ctx context.Context, deputy *partner) bool {
-	ps.test(ctx, deputy)
-	f := ps.found.Load()
-	return f != nil && f.wide && time.Now().Before(f.until)
+// portsAreWide is testPorts for a caller that cannot wait, and asks again soon.
+func (sp *spares) portsAreWide(ctx context.Context, deputy *partner) bool {
+	sp.testPorts(ctx, deputy)
+	f := sp.portFinding.Load()
+	return f.holds() && f.wide
 }
 
-func (ps *ports) echo(ctx context.Context, deputy *partner) (wide bool) {
+func (sp *spares) echo(ctx context.Context, deputy *partner) (wide bool) {
 	ctx, cancel := context.WithTimeout(ctx, timing.Retry)
 	defer cancel()
+	pinged := time.Now()
 	if !deputy.main.Reach(ctx) { // a silence says nothing of a port
 		return false
 	}
 	began := time.Now()
+	bareTrip := min(began.Sub(pinged), sp.usualChange.Value(), timing.Stall) // the ping may have met the queue too
 	err := exchange(ctx, deputy, raceBody[:portTestSize])
-	excess := time.Since(began) - portTestTime
-	switch {
+	excess := time.Since(began) - bareTrip - portTestTime
+	switch last := sp.portFinding.Load(); {
+	case excess > 0 && (last == nil || last.wide || time.Since(last.until) > timing.Retry): // it may have been a hiccup
+		sp.portFinding.Store(&portFinding{until: time.Now()})
 	case excess > 0:
-		ps.found.Store(&portFinding{until: time.Now().Add(min(failureLasts*excess, timing.Retry))})
+		sp.portFinding.Store(&portFinding{until: time.Now().Add(min(failureLasts*excess, timing.Retry))})
 	case err == nil:
-		ps.found.Store(&portFinding{wide: true, until: time.Now().Add(passLasts)})
+		sp.portFinding.Store(&portFinding{wide: true, until: time.Now().Add(passLasts)})
 	}
 	return excess <= 0 && err == nil
 }
 
-func awaitPortTest(ended <-chan singleflight.Result) (wide bool) {
-	select {
-	case result := <-ended:
-		return result.Val.(bool)
-	case <-time.After(portTestTime):
-		return false
+// awaitTest gives a test the time for its two round trips, on busy machines too.
+func (sp *spares) awaitTest(ended <-chan singleflight.Result) (passed func() bool) {
+	return func() bool {
+		select {
+		case result := <-ended:
+			return result.Val.(bool)
+		case <-time.After(max(portTestTime, sp.pingPatience()/2)):
+			return false
+		}
 	}
 }

@@ -50,7 +50,7 @@ func (s *Server) raceCopies(ids []cluster.UnitID) {
 			continue
 		}
 		s.spawn(func() {
-			if rivals.SecondIsDeputy && !s.spares.ports.test(s.ctx, b)() { // the bodies would choke a bystander, who would pass for dead
+			if rivals.SecondIsDeputy && !s.spares.testPorts(s.ctx, b)() { // the bodies would choke a bystander, who would pass for dead
 				return
 			}
 			// A server that was paused gets the hint together with the news of its drop, which that test has given time to arrive.

@@ -34,7 +34,7 @@ type spares struct {
 	// usualChange is the median time in which their followers answer a change.
 	usualChange median.Steady
 	races       *rate.Limiter
-	ports       ports
+	portFinding atomic.Pointer[portFinding]
 	// toldOfSilenceUntil is when the last hint of a silent primary lapses, on the adviser's clock.
 	toldOfSilenceUntil atomic.Int64
 }
@@ -57,8 +57,20 @@ func (h host) LagPatience() time.Duration {
 	return max(wire.LeastLag, 2*h.s.spares.pingPatience(), lagTimes*max(w.late.worst(), w.diskPauses.worst()))
 }
 
-// Overdue is quicker than LagPatience, since silence says more than a late disk does. An operator who has asked for more patience gets it.
-func (p *partner) Overdue() bool {
+// Overdue is quicker than LagPatience, since silence says more than a late disk does.
+func (p *partner) Overdue() bool { return p.isSilentFor(p.spares.pingPatience()) }
+
+// MayBeLost comes before Overdue where the patience is long. The request's round trips then pass during the rest, which the leader waits out.
+func (p *partner) MayBeLost() bool {
+	patience := p.spares.pingPatience()
+	if p.standIn.s.member.View().Level >= cluster.SilenceLevel {
+		patience = min(patience, max(patience, wire.Hiccup)/2)
+	}
+	return p.isSilentFor(patience)
+}
+
+// isSilentFor gives an operator who has asked for more patience that.
+func (p *partner) isSilentFor(patience time.Duration) bool {
 	e := p.main.Evidence()
 	switch asked := p.patience(); {
 	case p.refuses.Load():
@@ -66,7 +78,19 @@ func (p *partner) Overdue() bool {
 	case asked > timing.Stall && e.Unanswered < asked:
 		return false
 	}
-	return e.MissedPing() && e.Unanswered >= p.spares.pingPatience() // a machine that hiccups has a mute kernel too
+	return e.MissedPing() && e.Unanswered >= patience // a machine that hiccups has a mute kernel too
+}
+
+func (p *partner) silence() wire.Silence {
+	refusedAt := time.Duration(p.refusedAt.Load())
+	if refusedAt != 0 && time.Since(p.origin)-refusedAt < wire.Hiccup && !p.Back() {
+		return wire.Silence{Refuses: true}
+	}
+	silence := wire.Silence{For: p.main.Evidence().Unanswered}
+	if patience := p.spares.pingPatience(); patience > wire.Hiccup/2 {
+		silence.Patience = patience
+	}
+	return silence
 }
 
 func (p *partner) Wavers() bool {
@@ -76,7 +100,7 @@ func (p *partner) Wavers() bool {
 	}
 	s := p.standIn.s
 	deputy := s.partner(p.Deputy())
-	return deputy == nil || !p.spares.ports.areWide(s.ctx, deputy) // otherwise it has only had hiccups
+	return deputy == nil || !p.spares.portsAreWide(s.ctx, deputy) // otherwise it has only had hiccups
 }
 
 // watchPing runs when a server misses a ping. While that server is overdue, the units that wait for it look at
@@ -89,7 +113,7 @@ func (s *Server) watchPing(n *cluster.Node, p *partner) {
 	answered, stepped := p.main.NextAnswer(), false
 	for began := time.Now(); time.Since(began) < timing.Retry; {
 		pause := timing.Tick
-		if p.Overdue() {
+		if p.MayBeLost() {
 			stepped = s.stepWaiting(n.ID) || stepped
 		} else if p.main.Owes() && time.Since(began) < wire.Hiccup {
 			pause = lookAgain
