@@ -24,6 +24,8 @@ func (OpenLog) output() {}
 // deputyState is what a primary keeps for its deputy, beside what it keeps for any follower.
 type deputyState struct {
 	named cluster.Epoch
+	// takenAt is when this primary learnt of it.
+	takenAt time.Time
 	// enteredAt is an op by which the head had reached that epoch. levelAt is the last that the first
 	// session's replay covered, and until then is never reached: a write that is repeated has no op of its own.
 	enteredAt, levelAt opNumber
@@ -59,7 +61,7 @@ func (p *primary) reviewDeputy() bool {
 		if f = p.add(named.Server); f == nil {
 			return false
 		}
-		f.required, f.deputy, p.alone = true, &deputyState{named: named.Named, levelAt: math.MaxUint64}, false
+		f.required, f.deputy, p.alone = true, &deputyState{named: named.Named, takenAt: p.now, levelAt: math.MaxUint64}, false
 		p.noteLevelAtDrop()
 	}
 	dropped := p.Host.Node(p.rec.lastDropped())
@@ -187,6 +189,20 @@ func (e *env) deputyFor(id cluster.NodeID) cluster.NodeID {
 	return e.Host.Peer(id).Deputy()
 }
 
+// quickReturn is how long after its drop a copy that has only had a hiccup counts again, on busy machines too.
+const quickReturn = 3 * wire.Hiccup
+
+// expectsDroppedCopy reports whether the drop may have been for a hiccup, and that copy will soon count again.
+// A lost deputy is then not dismissed, or one fault would put writes on one disk.
+func (p *primary) expectsDroppedCopy(deputy *follower) bool {
+	id, age := p.rec.lastDropped(), p.now.Sub(deputy.deputy.takenAt)
+	if node := p.Host.Node(id); node == nil || node.Down || age >= quickReturn {
+		return false
+	}
+	returning := p.follower(id)
+	return age < wire.Hiccup || returning != nil && returning.state == streaming
+}
+
 // watchDeputy asks the log to dismiss a deputy, on the evidence that it needs to leave one copy of two.
 func (v *failover) watchDeputy() {
 	f := v.primary.deputy()
@@ -199,6 +215,10 @@ func (v *failover) watchDeputy() {
 	cause := wire.Differs
 	if !v.primary.isUnfit(f) {
 		cause = v.causeToDrop(f.id, f)
+	}
+	if cause == wire.Unreachable && v.primary.expectsDroppedCopy(f) {
+		v.wantTick()
+		return
 	}
 	if cause == 0 && f.stall.awaitedFor >= v.primary.longestHeld() { // its server's other work says nothing of its log
 		cause = wire.Stalled
