@@ -209,6 +209,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [The leader's shadow](the-leaders-shadow.md)
 - [Dropping only the odd one out](the-odd-one-out.md)
 - [A page that names the victim and the cause](the-page.md)
+- [Where the time goes, after the relief's redesign](the-time-after-the-relief.md)
 - [The work of a lost rack](the-work-of-a-lost-rack.md)
 - [Three copies after a power cut](three-copies-after-a-power-cut.md)
 - [Three copies in the managers](three-copies-control.md)

@@ -43,7 +43,7 @@ class Loader:
         self.start("small", begin, "--volumes", self.plan.clients_on_a_loader, "--size", "2MiB", "--client-skew", .25, "--by-volume",
                    "--rate", ",".join(str(step.rate) for step in steps), "--duration", ",".join(f"{step.seconds}s" for step in steps))
         self.start("video", begin, "--volumes", 1, "--size", "16MiB", "--mix", "editing", "--rate", VIDEO_RATE, "--duration", f"{self.turn.load_seconds}s")
-        sleep_until(begin - 4)
+        sleep_until(begin - self.turn.set_up_seconds / 7)
         found["copies"] = self.copies()
         for name, child in zip(("small", "video"), self.children):
             try:
@@ -55,19 +55,17 @@ class Loader:
             found[name] = {"exited": child.wait(), "ended_at": time.time(), "result": json.loads(output or "null"), "notes": notes}
         return found
 
-    def ask(self, connection: http.client.HTTPSConnection, question: str, **arguments: object) -> Any:
-        connection.request("POST", f"/v1/{question}", json.dumps(arguments), {"Content-Type": "application/json"})
+    def ask(self, question: str) -> Any:
+        connection = http.client.HTTPSConnection(self.plan.managers[self.index % len(self.plan.managers)], ADMIN_PORT, context=self.tls, timeout=30)
+        connection.request("POST", f"/v1/{question}", "{}", {"Content-Type": "application/json"})
         return json.load(connection.getresponse()).get("result")
-
-    def connect(self) -> http.client.HTTPSConnection:
-        return http.client.HTTPSConnection(self.plan.managers[self.index % len(self.plan.managers)], ADMIN_PORT, context=self.tls, timeout=15)
 
     def await_nodes(self, deadline: float) -> None:
         wanted = len(self.plan.nodes()) - len(self.plan.managers)
         while time.time() < deadline:
             time.sleep(1)
             try:
-                status = self.ask(self.connect(), "status")
+                status = self.ask("status")
             except OSError:
                 continue
             if status and status["servers"]["reporting"] + status["gateways"]["reporting"] >= wanted:
@@ -88,11 +86,6 @@ class Loader:
             self.children.append(subprocess.Popen([str(word) for word in command], stdout=output, stderr=log))
 
     def copies(self) -> dict[str, list[str]]:
-        """Each volume's servers, from which the report knows whom a fault touched."""
-        found, connection = {}, self.connect()
-        for name in (f"small{self.index}-{number + 1}" for number in range(self.plan.clients_on_a_loader)):
-            try:
-                found[name] = [server for unit in self.ask(connection, "placement", name=name) or [] for server in unit["copies"]]
-            except OSError:
-                connection = self.connect()
-        return found
+        """Each volume's servers, from which the report knows whom a fault touched. One machine asks once for all."""
+        units = self.ask("placement") or [] if self.index == 0 else []
+        return {unit["volume"]: unit["copies"] for unit in units if unit["volume"].startswith("small")}

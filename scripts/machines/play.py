@@ -23,12 +23,13 @@ from probe import Probe, sleep_until
 
 CLEARING_SECONDS = 4
 PROFILED = ("m1", "m2", "m3", "s1", "g1")
+LONGEST_PROFILE = 10  # seconds
 
 
 def watch(process: nodes.Process, start: float, end: float) -> dict[str, str]:
     sleep_until(start)
     found = {"before": process.scrape()}
-    if process.node.name in PROFILED:
+    if process.node.name in PROFILED and end - start <= LONGEST_PROFILE:
         found["profile"] = base64.b64encode(process.get(f"debug/pprof/profile?seconds={int(end - start)}")).decode()
     sleep_until(end)
     return found | {"after": process.scrape()}

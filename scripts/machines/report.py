@@ -84,11 +84,11 @@ class Run:
         return [max(self.stalls[volume].get(second, 0) for second in range(first, last)) for volume in volumes]
 
     def stretches(self) -> list[tuple[int, int]]:
-        """The end of each step's time before its first fault."""
+        """The end of each step's time before its first fault. The first leaves out the clients' first writes, which make them owners."""
         found, start = [], 0
         for step in self.turn.steps:
             end = min([start + step.seconds] + [fault.at for fault in self.turn.faults if fault.at >= start])
-            found.append((max(start + 2, end - 8), end))
+            found.append((max(start + 2, end - 8, min(8, end - 4)), end))
             start += step.seconds
         return found
 
@@ -114,6 +114,7 @@ def phases(run: Run) -> None:
     row("A load machine's volumes", quantiles(result["create_seconds"] for result in results))
     row("Filling them", quantiles(result["fill_seconds"] for result in results))
     row("Connecting them", quantiles(result["steps"][0]["connect_seconds"] for result in results))
+    row("Their first writes", quantiles(stall / 1000 for stall in run.longest(run.stalls, 0, run.stretches()[0][0])))
     row("Stopping, and reading back", quantiles(loader["small"]["ended_at"] - run.begin - run.turn.load_seconds for loader in run.loaders))
 
 
