@@ -26,6 +26,17 @@ So a way round the prefix rule now costs a command, and no longer data. `replica
 | The volume was rolled back. | Writes from before that are left out. The copy first makes up for the rollback, or its acceptance would discard the salvaged writes. |
 | The disk may be the right one, after all others were reverted. | Its head is the only evidence of that. It keeps its head while the other copy may yet lead, unless the log begins later in the disk's own term. |
 
+## What the first version had wrong
+
+We found these by reading it again, before any tester had it. Each has a test.
+
+| guess | the rule now |
+| --- | --- |
+| A salvaged copy is like any mixed one. | Not for repairs. A mixed copy vouches for each block that its primary has not written since the copy was whole. A salvage may put a later layer's write there, so a returning primary could have repaired a snapshot with later data. A salvaged chunk now proves nothing by its head. |
+| It can begin anew with each record. | That put older writes over newer ones for a while, and `node disk-lost` brings a record. It now goes on from where it was. |
+| A rotten entry ends it. | Blocks that a refill had brought then stayed at older logged writes. It now goes on behind that entry. |
+| A copy that says it takes no log has taken it. | It may not have heard of the offer yet. This race was older than the salvage. Such a copy now says that it may gain. |
+
 ## What it costs
 
 Nothing while a unit is served, but for that list during a refill after a dismissal: some 50 bytes of memory for each chunk that it sends. A salvage reads the whole log once, as a relief does.
@@ -35,6 +46,7 @@ Nothing while a unit is served, but for that list during a refill after a dismis
 | check | result |
 | --- | --- |
 | `TestSeedsOfSalvages` | It writes, trims and takes snapshots before, during and after the log, cuts the refill at a random point, and restarts the copy as it salvages. 40 seeds pass, and four are in the suite. |
+| Real processes, with 24 logged writes of a MiB and the keeper killed before the refill | Commit 1dade88c lost 20 of them. None is lost now, nor a later write that the refill had brought. |
 | All 231 disasters of `TestFollowingTheAdviceOfStatusLosesNoMoreThanItMust` | They pass with no excuse for a loss. |
 
 No model has the salvage. It never makes a copy current, so the models' rules are as they were.
@@ -44,4 +56,5 @@ No model has the salvage. It never makes a copy current, so the models' rules ar
 - A salvaged copy needs `accept-loss`, even where it has every write. A forked one may show a write that was never acknowledged.
 - It lacks the snapshots since its drop. If the volume was rolled back to one of those, it lacks the writes before that rollback too.
 - A copy that began empty salvages nothing. The log's blocks give `EIO` there, like the rest of what it lacks.
+- A prefix of the log stops before a damaged entry, and salvages nothing behind it. It keeps its head, since the deputy may yet return on a sound disk.
 - Two kinds of later write can still give way to the log's: a trim that the refill had brought, and a write above a newer snapshot, in a MiB whose refill had not ended.

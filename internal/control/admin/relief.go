@@ -81,7 +81,7 @@ func reliefsOf(e manager.Evidence, u *placement.Unit, accepted *placement.Node, 
 // mayGain takes the copy's answer, if it gave one.
 func (r relief) mayGain(held wire.Holding, answered bool) bool {
 	isEmptied := r.isPrimary && held.Head == cluster.Head{} && !held.Mixed
-	return !answered || held.TakesLog || r.copyIsMute || r.unoffered && !isEmptied
+	return !answered || !isEmptied && (held.TakesLog || r.copyIsMute || r.unoffered)
 }
 
 // withoutReliefs leaves out the units for which accepting a server's copy may give up writes that a log can still supply.

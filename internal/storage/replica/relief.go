@@ -117,7 +117,8 @@ const (
 func (t *relief) forget() {
 	t.state, t.asking, t.lacksReceipt, t.notBefore = behindLog, false, false, time.Time{}
 	t.returning, t.lacksSpace, t.meeting, t.taken, t.unpaid = false, false, meeting{}, 0, 0
-	t.recall, t.salvage, t.added, t.free = recall{}, salvage{}, 0, 0
+	t.recall, t.added, t.free = recall{}, 0, 0
+	t.salvage.goOn(t.rec.Deputy)
 	if !t.rec.MayRelieve(t.Self) {
 		t.pause = 0
 	} else if t.shut {
@@ -133,7 +134,8 @@ func (t *relief) reviewDeputy() {
 		return
 	}
 	if deputy := t.Host.Node(t.rec.Deputy.Server); deputy != nil && deputy.Joined > t.givenBy {
-		t.state, t.givenBy, t.salvage, t.asking = behindLog, deputy.Joined, salvage{}, false
+		t.state, t.givenBy = behindLog, deputy.Joined
+		t.salvage.goOn(t.rec.Deputy)
 	}
 }
 
@@ -171,9 +173,12 @@ func (t *relief) mayBeHalfFilled() bool {
 }
 
 // TakesLog reports whether the copy may yet gain writes from the deputy's log, if it is left to relieve the primary.
+// One that has yet to hear of the log may.
 func (r *Replica) TakesLog() bool {
 	t := &r.relief
 	switch {
+	case !t.rec.HasDeputy():
+		return !t.Store.Usage().Failed
 	case t.isOnOldDisk():
 		return t.gainsOnOldDisk() || t.local.durable < t.local.submitted && !t.Store.Usage().Failed
 	case !t.rec.MayRelieve(t.Self) || t.Store.Usage().Failed:

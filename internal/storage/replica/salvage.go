@@ -13,17 +13,18 @@ import (
 //
 // Only a prefix of the log can take it as history (relief.go). A copy that is half refilled, has forked, or is below the log's start cannot.
 // So once the primary is gone, such a copy salvages the log: it gives up its head, as for a refill, and writes the clients' logged
-// changes over its top layer, in order. Each block is then as the copy had it, or as a later write left it, so the copy is mixed
+// changes over its top layer, in order. Each block is then as it was when the copy was whole, or newer, so the copy is mixed
 // (mixed.go). It gives no relief, keeps its own snapshots, and gains none. No loss is accepted until it has finished (admin/relief.go).
 //
-// A salvage may stop at any change, and begins again from the log's start. A refill replaces its chunks, since no primary has their versions.
+// A salvage may stop at any change. After a restart or a session it begins again from the log's start. A refill replaces its chunks, since
+// no primary has their versions. Those chunks prove no block for a repair (repair.go), since a write may belong in a layer that the copy lacks.
 //
 // A refill that began after the log was closed has brought chunks that are newer than all of the log. The store's ChangeLog lists
 // those, and the salvage leaves them alone. Without that list it is only their later writes that are lost, and none of the log's.
 //
 // journal/design/salvaging-a-log.md has the choices.
 
-// salvagedVersion marks the version of a chunk that a salvage has written. Host.NewVersion never sets it.
+// salvagedVersion marks the version of a chunk that a salvage has written. Host.NewVersion gives none above it.
 const salvagedVersion store.Version = 1 << 63
 
 // salvage is how far the copy has come with that, since its last session.
@@ -31,10 +32,20 @@ type salvage struct {
 	// isApart is set once a copy with a head has found that the log may have acknowledged writes which do not follow it.
 	// isBelowLog is set if the log begins later in the copy's own term, which shows that the copy has nothing else.
 	isApart, isBelowLog, isOver bool
+	// named is that of the log's deputy.
+	named cluster.Epoch
 	// after is the head of the last change that has been dealt with, and is zero at first.
 	after cluster.Head
 	// written has the columns that it has written. They get every later change.
 	written roaring.Bitmap
+}
+
+// goOn has the copy look at the log again, from where it was. Beginning anew would put older writes over the newer for a while.
+func (s *salvage) goOn(deputy *cluster.Deputy) {
+	if deputy == nil || deputy.Named != s.named {
+		*s = salvage{}
+	}
+	s.isApart, s.isBelowLog, s.isOver = false, false, false
 }
 
 // mustSalvage reports whether the copy may yet gain writes in this way.
@@ -69,8 +80,14 @@ func (t *relief) takeToSalvage() {
 // salvagePage takes the log's next changes.
 func (t *relief) salvagePage(page wire.LogPage, changes []byte) (code wire.Code) {
 	t.givenBy, t.restarted = page.Joined, page.Joined != t.rec.Deputy.Joined
-	if hasNews := page.End.Head.Epoch >= t.rec.Deputy.Named; len(changes) == 0 || !hasNews {
-		t.state, t.awaitsEntry, t.salvage = apartFromLog, false, salvage{isOver: true}
+	s := &t.salvage
+	s.named = t.rec.Deputy.Named
+	switch hasNews := page.End.Head.Epoch >= s.named; {
+	case len(changes) > 0 && hasNews:
+	case s.after != cluster.Head{} && s.after.Seq < page.End.Head.Seq: // the next entry is damaged
+		s.after.Seq++
+	default:
+		t.state, t.awaitsEntry, s.isOver = apartFromLog, false, true
 		return wire.OK
 	}
 	for rest := changes; len(rest) > 0 && code == wire.OK; {
@@ -82,7 +99,7 @@ func (t *relief) salvagePage(page wire.LogPage, changes []byte) (code wire.Code)
 			code = t.salvageWrite(&c)
 		}
 		if code == wire.OK {
-			t.salvage.after = c.Head
+			s.after = c.Head
 		}
 	}
 	return code
@@ -146,9 +163,15 @@ func (t *relief) isRefilled(chunk int64) bool {
 	if !t.local.logsChanges || t.salvage.written.Contains(store.InLayer(0, uint32(chunk))) {
 		return false
 	}
-	version, _, _ := t.Store.Chunk(t.rec.ID, chunk) // the index outlives a failed disk
+	version, _, _ := t.Store.Chunk(t.rec.ID, chunk) // as in isSalvaged
 	changes := t.Store.Changes(t.rec.ID, chunk)
-	return len(changes) > 0 && changes[0].Base != version && version&salvagedVersion == 0 && version != allBadVersion
+	return len(changes) > 0 && changes[0].Base != version && version != allBadVersion && !t.local.isSalvaged(chunk)
+}
+
+// isSalvaged reports whether a salvage was the last to write a chunk, here or on the copy that this one got it from.
+func (l *local) isSalvaged(chunk int64) bool {
+	version, _, _ := l.Store.Chunk(l.rec.ID, chunk) // the index outlives a failed disk
+	return version > salvagedVersion
 }
 
 // writeOnTop writes a range of a change. The logged layer may have another meaning here, and the top one is in no snapshot.

@@ -51,6 +51,21 @@ func TestADeputysLogGivesTheLastWriteOfBlocksWhoseChecksumsHaveRotted(t *testing
 	})
 }
 
+// rotInLog damages the deputy's entry of a block.
+func rotInLog(s *sim.Story, b byte) {
+	s.Helper()
+	deputy := s.Disk(s.Deputy())
+	for _, file := range s.DeputyFiles(s.Deputy()) {
+		log, err := disk.ReadFile(deputy, file)
+		s.Must(err)
+		if at := bytes.Index(log, sim.BlockOf(b)); at >= 0 && deputy.FlipBit(file, int64(at)+99) {
+			deputy.DropCache()
+			return
+		}
+	}
+	s.Fatalf("the log has no block of %q", b)
+}
+
 func TestADeputysLogGivesNoEarlierWriteForOneThatHasRottedThereToo(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		c := s.Connect("w1", "g1")
@@ -60,12 +75,7 @@ func TestADeputysLogGivesNoEarlierWriteForOneThatHasRottedThereToo(t *testing.T)
 		s.Write(c, '3')
 		s.Must(c.Write(sim.BlockOf('z'), 4096))
 		time.Sleep(time.Minute)
-		deputy := s.Disk(s.Deputy())
-		file := s.DeputyFiles(s.Deputy())[0]
-		log, err := disk.ReadFile(deputy, file)
-		s.Must(err)
-		deputy.FlipBit(file, int64(bytes.Index(log, sim.BlockOf('3')))+99)
-		deputy.DropCache()
+		rotInLog(s, '3')
 		s.Rot(s.A, sim.BlockOf('3'))
 		s.Disk(s.A).DropCache()
 		s.Must(s.Start(s.B))

@@ -72,24 +72,40 @@ func TestASalvageKeepsTheWritesSinceARollbackAndNoneThatItDiscarded(t *testing.T
 	})
 }
 
-// b's disk is from before the log's start, so b is refilled while the deputy goes on logging.
+// loseSourceBesideADeputy has b return on a disk from before the log, and so be refilled while the deputy goes on logging.
+// The unit has '3', and then '4' at 14 MiB. a dies during the refill, and b's copy is accepted.
+func loseSourceBesideADeputy(s *sim.Story, meanwhile func(c *nbdclient.Client)) {
+	c := s.Connect("w1", "g1")
+	s.Write(c, '1')
+	putBack := s.OutdateLater(s.B, func() { s.Write(c, '2') })
+	s.Must(s.Stop(s.B, true))
+	putBack()
+	s.Fill(c, 16, '3')
+	s.CopyRate("1MiB")
+	s.Must(s.Start(s.B))
+	s.Await("the refill", func() bool { return s.Copied(s.A) > 2*sim.MiB })
+	meanwhile(c)
+	s.Must(c.Write(sim.BlockOf('4'), 14*sim.MiB))
+	c.Disconnect(s.Context())
+	s.Must(s.Stop(s.A, true))
+	time.Sleep(sim.Recovery)
+	s.AcceptLoss(s.B)
+}
+
 func TestACopyThatIsRefilledBesideADeputyIsAcceptedWithEveryLoggedWrite(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		c := s.Connect("w1", "g1")
-		s.Write(c, '1')
-		putBack := s.OutdateLater(s.B, func() { s.Write(c, '2') })
-		s.Must(s.Stop(s.B, true))
-		putBack()
-		s.Fill(c, 16, '3')
-		s.CopyRate("1MiB")
-		s.Must(s.Start(s.B))
-		s.Await("the refill", func() bool { return s.Copied(s.A) > 2*sim.MiB })
-		s.Must(c.Write(sim.BlockOf('4'), 14*sim.MiB))
-		c.Disconnect(s.Context())
-		s.Must(s.Stop(s.A, true))
-		time.Sleep(sim.Recovery)
-		s.AcceptLoss(s.B)
+		loseSourceBesideADeputy(s, func(*nbdclient.Client) {})
 		s.ExpectIn("v", map[int64]byte{0: '3', 14 * sim.MiB: '4', 15 * sim.MiB: '3'})
+	})
+}
+
+func TestASalvageGoesOnBehindARottenEntry(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		loseSourceBesideADeputy(s, func(c *nbdclient.Client) {
+			s.Must(c.Write(sim.BlockOf('r'), 13*sim.MiB))
+			rotInLog(s, 'r')
+		})
+		s.ExpectIn("v", map[int64]byte{13 * sim.MiB: '3', 14 * sim.MiB: '4'})
 	})
 }
 
