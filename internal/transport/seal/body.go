@@ -50,10 +50,20 @@ func NewBodyKey(suite Suite, body []byte) BodyKey {
 // boundTo gives different bodies different keys, even if a process that was reverted draws the same again. No source of
 // random bits would do that: a snapshot holds the kernel's generator, and a hypervisor can replay the processor's.
 //
-// It takes a pass over the body, whose GMAC under the drawn key stands for it. Nobody sees either.
+// It takes a pass over the body, whose digest under the drawn key stands for it. Nobody sees either, so whoever chooses
+// two bodies cannot aim for one digest. No single pass would do: what a cipher sends first cannot depend on what it reads later.
 func (k *BodyKey) boundTo(suite Suite, body []byte) BodyKey {
-	drawn := k.Cipher(GCM)
-	return BodyKey(derive(k[:], "body", []byte{byte(suite)}, drawn.gcm.Seal(nil, drawn.nonce[:gcmNonceSize], nil, body)))
+	digest := k.digest(body)
+	return BodyKey(derive(k[:], "body", []byte{byte(suite)}, digest[:]))
+}
+
+// digest is in the cheapest suite that this process has, since no other process computes it.
+func (k *BodyKey) digest(body []byte) [Overhead]byte {
+	drawn := k.Cipher(BestSuite())
+	if drawn.gcm == nil {
+		return drawn.key.Digest(&drawn.nonce, body)
+	}
+	return [Overhead]byte(drawn.gcm.Seal(nil, drawn.nonce[:gcmNonceSize], nil, body))
 }
 
 const gcmNonceSize = 12

@@ -29,6 +29,22 @@ func TestOnlyItsBodyAndSuiteTellAKeyFromAnotherHistorys(t *testing.T) {
 	}
 }
 
+func TestEveryByteOfABodyGoesIntoItsKey(t *testing.T) {
+	drawn := BodyKey{1}
+	for _, size := range []int{63, 64, 16<<10 + 65} {
+		body := make([]byte, size+1)
+		keys := map[BodyKey]bool{drawn.boundTo(GCM, body[:size]): true, drawn.boundTo(GCM, body): true}
+		for i := range size {
+			body[i] = 1 << (i % 8)
+			keys[drawn.boundTo(GCM, body[:size])] = true
+			body[i] = 0
+		}
+		if len(keys) != size+2 {
+			t.Errorf("%d bodies of about %d bytes have %d keys", size+2, size, len(keys))
+		}
+	}
+}
+
 func TestABodyAloneDoesNotGiveItsKey(t *testing.T) {
 	if first, second := NewBodyKey(GCM, repeated), NewBodyKey(GCM, repeated); first == second {
 		t.Error("the key does not depend on what was drawn")

@@ -71,6 +71,13 @@ func (k *Key) Open(plain []byte, nonce *Nonce, sealed, additional []byte) (ok bo
 	return true
 }
 
+// Digest returns the tag of an empty message that has the text as its additional data. It makes no key stream, so it is
+// quicker than Seal. To whoever knows neither the key nor a tag, two texts have one digest only by a forgery's chance.
+func (k *Key) Digest(nonce *Nonce, text []byte) (tag [TagSize]byte) {
+	k.Seal(tag[:], nonce, nil, text)
+	return tag
+}
+
 func lengthsOf(additional, plain []byte) (bits [16]byte) {
 	binary.LittleEndian.PutUint64(bits[:], 8*uint64(len(additional)))
 	binary.LittleEndian.PutUint64(bits[8:], 8*uint64(len(plain)))
@@ -79,10 +86,12 @@ func lengthsOf(additional, plain []byte) (bits [16]byte) {
 
 func (s *state) begin(key *Key, nonce *Nonce, additional []byte) {
 	initialize(s, key, nonce)
-	for len(additional) > 0 {
-		n := min(len(additional), rate)
-		s.absorb(additional[:n])
-		additional = additional[n:]
+	whole := len(additional) &^ (rate - 1)
+	if whole > 0 {
+		absorbBlocks(s, &additional[0], whole)
+	}
+	if whole < len(additional) {
+		s.absorb(additional[whole:])
 	}
 }
 

@@ -7,6 +7,11 @@ package aegis
 //go:noescape
 func initialize(s *state, key *Key, nonce *Nonce)
 
+// absorbBlocks is Absorb for n bytes, a positive multiple of rate.
+//
+//go:noescape
+func absorbBlocks(s *state, src *byte, n int)
+
 // encryptBlocks is Enc for n bytes, a positive multiple of rate.
 //
 //go:noescape

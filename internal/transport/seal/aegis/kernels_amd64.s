@@ -14,6 +14,7 @@
 #define Z0 Y10
 #define Z1 Y11
 #define T  Y12
+#define U  Y13
 
 DATA c0<>+0(SB)/8, $0x0d08050302010100
 DATA c0<>+8(SB)/8, $0x6279e99059372215
@@ -50,6 +51,19 @@ GLOBL contexts<>(SB), RODATA|NOPTR, $32
 	VAESENC Y1, Y0, Y1; \
 	VPXOR   M0, T, Y0;  \
 	VPXOR   M1, Y4, Y4
+
+// UPDATE_KNOWN is UPDATE for a text that does not come from the state. Y0 and Y4 then each wait for one sum, and for no round of their own.
+#define UPDATE_KNOWN \
+	VAESENC M0, Y7, T;  \
+	VAESENC Y7, Y6, Y7; \
+	VAESENC Y6, Y5, Y6; \
+	VAESENC Y5, Y4, Y5; \
+	VAESENC M1, Y3, U;  \
+	VAESENC Y3, Y2, Y3; \
+	VAESENC Y2, Y1, Y2; \
+	VAESENC Y1, Y0, Y1; \
+	VPXOR   T, Y0, Y0;  \
+	VPXOR   U, Y4, Y4
 
 #define KEY_STREAM \
 	VPAND Y2, Y3, Z0; VPXOR Y1, Z0, Z0; VPXOR Y6, Z0, Z0; \
@@ -92,12 +106,32 @@ loop:
 	VZEROUPPER
 	RET
 
+// func absorbBlocks(s *state, src *byte, n int)
+TEXT ·absorbBlocks(SB), NOSPLIT, $0-24
+	MOVQ s+0(FP), AX
+	MOVQ src+8(FP), SI
+	MOVQ n+16(FP), CX
+	LOAD(AX)
+
+loop:
+	VMOVDQU 0(SI), M0
+	VMOVDQU 32(SI), M1
+	UPDATE_KNOWN
+	PREFETCHT0 AHEAD(SI)
+	ADDQ    $const_rate, SI
+	SUBQ    $const_rate, CX
+	JG      loop
+
+	STORE(AX)
+	VZEROUPPER
+	RET
+
 // ENCRYPT leaves the next block's cipher text in Z0 and Z1.
 #define ENCRYPT \
 	VMOVDQU 0(SI), M0;  \
 	VMOVDQU 32(SI), M1; \
 	KEY_STREAM;         \
-	UPDATE;             \
+	UPDATE_KNOWN;       \
 	VPXOR   M0, Z0, Z0; \
 	VPXOR   M1, Z1, Z1
 
