@@ -51,6 +51,13 @@ func (a *admission) now() time.Duration              { return time.Since(a.born)
 // time is time.Now for measuring waits. It reads one clock, where that reads two.
 func (a *admission) time() time.Time { return a.born.Add(a.now()) }
 
+// noteBusyGateway takes a gateway's word that it is short of processors.
+func (a *admission) noteBusyGateway() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.scheduler.NoteBusy(a.now())
+}
+
 func (j *job) sender() *sender { return j.e.senderOf(j.req.Op) }
 
 func (e *export) senderOf(op frontend.Op) *sender {

@@ -91,6 +91,7 @@ func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attache
 	a := wire.Attached{Cluster: joined.Cluster, Joined: joined.Epoch, Restored: view.Restored, Deadline: view.Settings.Deadline, StallAfter: view.Settings.StallAfter}
 	a.Slow, a.Lossy, a.Sound = g.outdone(), g.lossy(), g.sound()
 	a.ReadsNameWriters, a.ListsProcesses = true, view.Level >= 9
+	a.Busy = view.Level >= 9 && g.procs.Short()
 	g.mu.RLock()
 	v := g.named[q.Volume]
 	a.Epoch = cluster.Epoch(g.applied.Load())

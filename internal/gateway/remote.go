@@ -128,6 +128,9 @@ func (r *Remote) Ask(ctx context.Context, gateway string, q wire.Attach) (wire.A
 	if q.Cluster != 0 && found.Cluster != 0 && found.Cluster != q.Cluster {
 		r.failures.foreign(gateway)
 	}
+	if found.Busy {
+		r.dispatcher.admission.noteBusyGateway()
+	}
 	if found.Slow {
 		r.leaveSlow(gateway)
 	}

@@ -30,7 +30,7 @@ func (p *process) runGateway(ctx context.Context) error {
 	served := make(chan error, 1)
 	go func() { served <- host.ServeAll(ctx, frontEnds) }() // a client is not left to hang while there is no leader
 	portal := gateway.Portal{Address: p.settings.ISCSIPortal, Holds: heldBy(frontEnds[len(frontEnds)-1].Listener)}
-	g, err := gateway.Start(ctx, gateway.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers, Portal: portal, Log: p.log})
+	g, err := gateway.Start(ctx, gateway.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers, Portal: portal, Procs: &p.procs, Log: p.log})
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ type Governor struct{}
 func (*Governor) Start(context.Context) error { return nil }
 func (*Governor) KeepAtLeast(int)             {}
 func (*Governor) Single() bool                { return false }
+func (*Governor) Short() bool                 { return false }
 func (*Governor) Mixed() bool                 { return false }
 func (*Governor) Yield()                      {}
 func (*Governor) Rest(int)                    {}

@@ -33,6 +33,7 @@ type Governor struct {
 	gate              atomic.Pointer[gate]
 	// rests is set while the process is busy on one processor.
 	rests atomic.Pointer[alarm]
+	short atomic.Bool
 }
 
 // Start adjusts the number of processors, up to the present GOMAXPROCS, and gives unused
@@ -64,6 +65,7 @@ func (g *Governor) run(look, rest *alarm) {
 	s.processors = s.most
 	g.processors.Store(int32(s.most))
 	at, used, wait := time.Now(), rawio.CPUTime(), idleLook
+	var waits shortage
 	for look.sleep(wait) == nil {
 		over, total, before := time.Since(at), rawio.CPUTime(), s.processors
 		cores := float64(total-used) / float64(over)
@@ -73,10 +75,12 @@ func (g *Governor) run(look, rest *alarm) {
 			runtime.GOMAXPROCS(s.processors)
 			g.processors.Store(int32(s.processors))
 		}
+		waits.observe(cores, over-wait)
+		g.short.Store(waits.lasts())
 		if g.rests.Store(nil); s.processors == 1 && cores > restAt {
 			g.rests.Store(rest)
 		}
-		if at, used, wait = time.Now(), total, idleLook; cores > 0.1 {
+		if at, used, wait = time.Now(), total, idleLook; cores > busyAt {
 			wait = busyLook
 		}
 	}

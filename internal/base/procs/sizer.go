@@ -7,6 +7,8 @@ import "time"
 const (
 	busyLook = 20 * time.Millisecond
 	idleLook = 200 * time.Millisecond
+	// busyAt is the cores from which the looks are busyLook apart.
+	busyAt = 0.1
 	// The processors double when they are busier than growAt and work waits longer
 	// than lateAfter for them. Being busy is not enough: one processor that
 	// batches small requests is always busy, and has room for several times as many.

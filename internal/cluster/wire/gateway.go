@@ -128,6 +128,8 @@ type Attached struct {
 	ListsProcesses bool `cbor:",omitempty"`
 	// Slow is set while the gateway has that verdict, and some other is in good standing.
 	Slow bool `cbor:",omitempty"`
+	// Busy is set while the gateway is short of processors. It is set from level 9.
+	Busy bool `cbor:",omitempty"`
 	// Lossy is set while most of its links to the servers lose packets. Sound is set while few do, and it is in good standing.
 	Lossy bool `cbor:",omitempty"`
 	Sound bool `cbor:",omitempty"`

@@ -9,7 +9,7 @@ import (
 	"causeway/internal/transport/fair"
 )
 
-// Dozens of senders share a gateway's processor, so every piece waits as long, whatever its size.
+// Dozens of senders share a server's processor, so every piece waits as long, whatever its size. Unlike a gateway, a server does not say so.
 func TestASenderCutsNothingForADelayThatCuttingDoesNotShorten(t *testing.T) {
 	const delay = 40 * ms
 	r, c := newRig(), new(fair.Client[int])

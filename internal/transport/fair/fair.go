@@ -175,7 +175,11 @@ func (s *Scheduler[T]) take(now time.Duration, l *line[T]) Piece[T] {
 	if trial {
 		most = largePiece
 	}
-	piece := l.take(now, most)
+	take := l.take
+	if l.path.busy() && l.stalls == 0 {
+		take = l.takeBusy
+	}
+	piece := take(now, most)
 	piece.trial = trial
 	l.path.rotate(l)
 	return piece

@@ -47,8 +47,11 @@ func (r *rig) answer(i int, a fair.Answer) {
 
 // Answers are nonsense here, as from a server that is broken.
 func TestEveryByteLeavesOnceAndWritesInOrder(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(300) {
 		r, dice := newRig(), rand.New(rand.NewPCG(seed, 0))
+		if seed >= 200 {
+			r.NoteBusy(r.now)
+		}
 		span := func() time.Duration { return time.Duration(dice.Int64N(1 << dice.IntN(34))) }
 		clients := []*fair.Client[int]{{Writes: true}, {Writes: true}, {}}
 		type added struct {

@@ -55,7 +55,7 @@ func (l *line[T]) mayGo(now time.Duration) bool {
 		return l.trickle() > 0
 	}
 	c := l.class()
-	return c.isLight() && l.pieces == 0 || l.path.open(now, c, &l.client.usage)
+	return c.isLight() && l.pieces == 0 || !l.rests(now, c) && l.path.open(now, c, &l.client.usage)
 }
 
 // isBurst reports whether its next piece is a large one of many.

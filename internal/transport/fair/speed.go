@@ -43,6 +43,8 @@ type speed struct {
 	doubted bool
 	// narrowUntil is a while after the last such sign.
 	narrowUntil time.Duration
+	// busyUntil is a while after a gateway last said that it was short of processors. See busy.go.
+	busyUntil time.Duration
 	// cut is the bytes that have been cut since the last trial, and trialAt the soonest time for the next.
 	cut     int64
 	trialAt time.Duration

@@ -25,6 +25,8 @@ type window struct {
 	underWay int64
 	filledAt time.Duration
 	spell    spell
+	// restsUntil follows a piece that was longer than the window. See busy.go.
+	restsUntil time.Duration
 }
 
 // spell is the bytes that have been answered since a window was last empty. A short piece can overtake long ones.

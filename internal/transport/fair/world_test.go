@@ -26,6 +26,9 @@ type world struct {
 	sync     time.Duration // the longest that one takes
 	flush    time.Duration // what each takes instead, if a disk makes one at a time for all the writes that wait
 	starved  time.Duration // the mean wait for a processor, of each message that arrives
+	// passes, if set, is a gateway's processor that all the senders share. Each message costs it perMessage bytes more.
+	passes     *queue
+	perMessage int64
 }
 
 type event struct {
@@ -124,7 +127,14 @@ func (w *world) send(from, to *queue, bytes int64, arrive func()) {
 		if w.starved > 0 {
 			takes += time.Duration(w.rand.ExpFloat64() * float64(w.starved))
 		}
-		w.after(takes, arrive)
+		if w.passes == nil || from != nil && to != nil {
+			w.after(takes, arrive)
+			return
+		}
+		w.after(takes, func() {
+			wait, takes := w.join(w.passes, bytes+w.perMessage)
+			w.after(wait+takes, arrive)
+		})
 	})
 }
 
