@@ -1,6 +1,6 @@
 # A body's key comes from the processor
 
-**This was withdrawn:** see [the last section](#why-it-was-withdrawn).
+**This was [withdrawn](#why-it-was-withdrawn),** and the pass was [made cheaper](#a-cheaper-pass) instead.
 
 ## The problem
 
@@ -55,3 +55,36 @@ These are CPU µs for both ends of a call in the link's `BenchmarkRead`, in thre
 | 1 MiB | 503, 546, 456 | 633, 596, 463 |
 
 By the medians a link costs 1.25 and 1.19 times as much. A link is only part of a request, so the first table on this page is the better guide to the whole.
+
+## A cheaper pass
+
+**One pass cannot be sound.** What a cipher sends first cannot depend on what it reads later, so two bodies with one start would show that, and AEGIS gives its state away at their first difference.
+
+| option | what it showed |
+| --- | --- |
+| A nonce for each segment, from that segment, hashed while the last is sealed | Not built. It is still two passes, saves only the second's cache misses, and needs a new format. |
+| A primary keys its copy of a write by the tags that the write came with | Not built. The first sender knows the key of those tags, and with GCM can make two bodies share them. |
+| **AEGIS's own tag, with the body as additional data** | Chosen, where the processor has AEGIS. Only the sender computes it, so the wire is as it was. |
+| Two such states side by side in 512 bits | Not built. The whole pass is now 4% of a reading server, so it could save 1% of a read. |
+
+The argument is GMAC's: the key is secret and no tag is shown, so two chosen bodies collide only by a forgery's chance. The tag still goes through the HMAC, since a tag is not a key. Other processors keep GMAC.
+
+These are µs from `BenchmarkBodyKey` on one busy Zen 5 core.
+
+| | 20 KiB | 64 KiB | 1 MiB |
+| --- | --- | --- | --- |
+| GMAC in 256 bits | 3.3 | 6.1 | 79 |
+| GMAC in 512 bits | 2.3 | 4.5 | 37 |
+| AEGIS | 1.4 | 2.8 | 30 |
+| And with the text as a round's key, which shortens the state's longest chain | Within the noise | 2.8 | 26 |
+
+The last step took sealing in the cache from 36 to 31 µs a MiB too. Both took three turns with their parent in the link's `BenchmarkRead`, on three cores of a separate EPYC, beside other labs. The host stole 0.5 to 19 s in a turn.
+
+| CPU µs for a call | before | after | ratio of the medians; the worst turn's |
+| --- | --- | --- | --- |
+| 32 KiB, 256 bits | 48.4, 44.1, 42.1 | 38.2, 35.4, 31.4 | 0.80; 0.80 |
+| 1 MiB, 256 bits | 881, 976, 806 | 817, 740, 599 | 0.84; 0.93 |
+| 32 KiB, 512 bits | 44.1, 39.7, 36.2 | 35.5, 31.9, 30.6 | 0.80; 0.85 |
+| 1 MiB, 512 bits | 862, 843, 684 | 759, 711, 664 | 0.84; 0.97 |
+
+That is about what the fix had cost, 1.25 and 1.19. But it is more than the pass's own times explain, so some of it is the host's noise. By those times alone, two thirds of the cost are back in 256 bits, and a third in 512.

@@ -72,7 +72,7 @@ A client whose requests are all under 512 KiB has no trials. On a starved machin
 
 ## Dozens of senders
 
-**This is open.** A tester (a model) found it. With 36 `attach`es on two cores no large piece is ever quick, so each sender takes the others' queue for a narrow port.
+**This is fixed for a gateway's processors, and open for a server's.** A tester (a model) found it. With 36 `attach`es on two cores no large piece is ever quick, so each sender takes the others' queue for a narrow port.
 
 The load was fio with 70% reads, for 20 s, on a lab with 4 servers and 2 gateways in memory. These are single runs on a busy AMD EPYC, whose stolen time was not recorded.
 
@@ -85,7 +85,7 @@ The load was fio with 70% reads, for 20 s, on a lab with 4 servers and 2 gateway
 | 3 beside a plain client, 8 to 32 MiB, one core | 130 | 70 | 9.3 |
 | The same, never under 256 KiB | 187 | 247 | 4.3 |
 
-So a floor of 256 KiB helps, but on a narrow port it would bring back queues of seconds. It needs a sign that the processor is the cause, and we found none.
+So a floor of 256 KiB helps, but on a narrow port it would bring back queues of seconds. It needs a sign that the processor is the cause, and at first we found none.
 
 | sign | what became of it |
 | --- | --- |
@@ -95,3 +95,54 @@ So a floor of 256 KiB helps, but on a narrow port it would bring back queues of 
 | The kernel's round trip is short, on the sender's link and on all of its gateway's | Not built, and the likeliest. Links read it only for pings of over 70 ms. |
 
 The same tester saw requests of 8 to 32 MiB take 27 to 98 s. These runs did not show that. [Slow flushes](a-small-writer-starved-a-large-one.md), which are fixed, may have been its cause.
+
+### The gateway says so, and pieces come with rests
+
+We had looked for a sign that could not be wrong, because a floor is a disaster on a narrow port. The way out was a rule that a wrong sign harms little.
+
+A gateway is short of processors if 10 of its governor's last 16 looks were over 1 ms late while it was at work (`procs/shortage.go`). It says so with each heartbeat, from level 9.
+For 10 s an `attach` then keeps each path's window and rate, but sends what the path may carry in 200 ms as one piece, of at least 32 KiB, and rests after it (`fair/busy.go`).
+
+The first prototypes ran on real processes, with two gateways on one core beside three busy loops. A 37th client read a film of 24 frames a second. These are single runs on a machine whose load was over 200.
+
+| option | MiB/s | the film's frames a second |
+| --- | --- | --- |
+| Before | 219, 249 | 24, 24 |
+| A floor of 512 KiB always, as a bound | 792 | Not played |
+| Heavy clients' target is 200 ms while no light one is delayed | 359 | Not played. Among dozens, some client always passes for light and delayed. |
+| That target always | 618, 784 | **5, 11** |
+| **The old targets, with long pieces and rests** | 597, 686 | 24, 24 |
+| That, and windows stay at 32 KiB for delays under 200 ms | 619 | 24 |
+| Rests, and a target of 60 ms at servers with no delayed client | 526 | **9**. The film tells only the server that it reads, and the others' floods fill the gateway. |
+
+That was too noisy for the rest, so the scheduler's outline got a gateway's processor: 600 MiB/s, less 32 KiB for each message. It shows the collapse. Cells are three seeds of 36 senders.
+
+| in outline | MiB/s; the film's longest wait, ms | with a wait of 10 ms for each message |
+| --- | --- | --- |
+| Before | 48–58; 8,300 | 50–59; 8,300 |
+| Every piece rests | 448–464; 552–4,972 | 419–428; 381–565 |
+| **A light client's first piece does not** | 446–453; 267–308 | 419–425; 157–189 |
+| That, and the gateway passes every client's need on to all | 388–414; 94–331 | 173–209; 130–192 |
+| Pieces of at least 64 KiB | 453–456; 199–241 | 423–431; 225–265 |
+| Of at least 128 KiB | 483–485; 142–348 | 445–448; 259–318. With narrow ports the film waited 7 s. |
+
+The final code took three turns with its parent on a separate AMD EPYC. fio sent 256 KiB to 4 MiB at depth 12 for 12 s, 70% reads, to 4 servers and 2 gateways in memory. Other labs ran on other cores, and the host stole 0.5 to 19 s in a turn.
+
+| | MiB/s: before | after | mean piece, KiB | the film's frames a second: before; after |
+| --- | --- | --- | --- | --- |
+| 36, with starved gateways | 156, 200, 155 | 273, 401, 572 | 14–23; 104–168 | 24, 24, 24; 24, **10**, 24 |
+| 36, with everything on two cores | 41, 45, 35 | 74, 85, 124 | 7–9; 52–74 | 3, 2, 1; 3, 24, 7 |
+| 5, likewise | 125, 221, 282 | 335, 406, 503 | 59–138; 439–575 | 24 in all, and a third to two thirds as late |
+
+`TestDozensOfSendersGetMostOfWhatFourDoFromABusyGateway` shows the fix.
+
+**What it costs.** If the gateway is busy and the servers' ports are narrow too, longer pieces make heavy clients yield more. In outline, four senders then got 40 MiB/s in place of 83 from ports of 25 MiB/s.
+Behind ports of 4 MiB/s a film waited up to 0.7 s in place of 0.3. And a film now shares its gateway with a flood that works, so it fell behind in one real run of three.
+
+**What is left.** The longest request still took 12 to 21 s, where it took 15 to 31. Our guess is a path whose delay never falls under its target, and which stays at 32 KiB for each rest.
+With everything on two cores, the `attach`es take half of the processors themselves, and their own waits pass for a queue. A server that is short of processors says nothing: that needs a bit in `wire.Timed`, and would change plain gateways too.
+
+| not built | why |
+| --- | --- |
+| The time from a body's first byte to its last, which no queue lengthens | Each hop would have to report it, and only large pieces show it, which a collapsed sender does not send. |
+| The kernel's round trips | Delayed acknowledgements lengthen them on the way that carries only calls. |
