@@ -181,15 +181,6 @@ func (l *local) claimToDrop(id cluster.NodeID, cause wire.Cause) wire.Claim {
 	return claim
 }
 
-// claimToDrop also names a deputy for a copy that is merely lower. That copy cannot take the log, but it can salvage it.
-func (v *failover) claimToDrop(id cluster.NodeID, cause wire.Cause) wire.Claim {
-	claim := v.local.claimToDrop(id, cause)
-	if cause == wire.Differs && !v.Host.Node(id).Failed && v.Host.Level() >= returnLevel {
-		claim.Deputy = v.deputyFor(id)
-	}
-	return claim
-}
-
 // deputyFor returns the server that could be named if a copy were dropped now, or zero.
 func (e *env) deputyFor(id cluster.NodeID) cluster.NodeID {
 	if e.rec.hasSpare() || e.Host.Settings().DeputyLogSize() == 0 {
