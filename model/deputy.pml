@@ -15,7 +15,8 @@
  *             or a gateway's receipt, which has every acknowledged change.
  *   GATE      A primary of two stores a change only once its heirs have it, and a copy that the log can serve takes that and no
  *             refill. A primary that restarts as its dropped copy leaves or returns first meets that copy. In internal/storage/replica,
- *             gate.go, return.go and meeting.go have those rules. The other scenes have the last release's.
+ *             gate.go, given.go, return.go and meeting.go have those rules. An heir has a change as soon as its process
+ *             has it, and a restart may then lose that. The other scenes have the last release's.
  *
  * Checked:
  *   - Every copy that the log counts has every acknowledged change, and is a history that some primary made. After a gap
@@ -57,7 +58,8 @@ typedef Record { byte epoch, primary, current, named, absent }
 Record log;
 hidden Record news;
 Record rec[COPIES];
-byte has[COPIES];          /* on disk */
+byte has[COPIES];          /* given to the disk */
+byte unsynced[COPIES];     /* the last of those, which a follower would lose in a restart */
 byte follows[COPIES];
 byte open[COPIES];         /* a primary's sessions, the deputy's among them */
 byte required[COPIES];     /* the stale copies that it waits for */
@@ -92,7 +94,7 @@ byte s, t, i, x, y;        /* scratch, zero between steps */
 #define ALL(p) (has[p] | gated[p])
 #define LEADS(p) (rec[p].primary == p)
 #define NEEDED(p) ((rec[p].current | required[p]) & ~BIT(p) | (rec[p].named -> BIT(DEPUTY) : 0))
-#define IN_STEP(p) (LEADS(p) && !IN(p, mustMeet) && WITHIN(NEEDED(p), open[p]))
+#define IN_STEP(p) (LEADS(p) && !unsynced[p] && !IN(p, mustMeet) && WITHIN(NEEDED(p), open[p]))
 #define LOST(e) (lostFrom < (e) && (e) <= lostTo)
 #define MAY_ASK(p) (rec[p].epoch == log.epoch && NEXT <= EPOCHS)
 #define NEXT ((log.epoch < lostTo -> lostTo : log.epoch) + 1)
@@ -137,13 +139,13 @@ inline takeNews(p) {
 	fi
 }
 
-inline begin(p, f) { follows[f] = p; open[p] = open[p] | BIT(f); got[4 * p + f] = has[f] & ALL(p) }
+inline begin(p, f) { unsynced[f] = 0; follows[f] = p; open[p] = open[p] | BIT(f); got[4 * p + f] = has[f] & ALL(p) }
 
 inline check() {
 	for (i : 0 .. COPIES - 1) {
 		if
 		:: IN(i, log.current) && !lostTo ->
-			assert(WITHIN(acked, has[i]));
+			assert(WITHIN(acked, has[i] & ~unsynced[i]));
 			y = (has[i] == 0);
 			for (x : 0 .. CHANGES - 1) { y = y || has[i] == made[x] }
 			assert(y)
@@ -181,7 +183,7 @@ inline pair() {
 			if
 			:: IN(t, rec[s].current) && WITHIN(has[t], ALL(s)) -> has[t] = ALL(s); takenBack[t] = 0; uncompared = 0; begin(s, t)
 			:: IN(s, mustMeet) && t == rec[s].absent ->
-				follows[t] = NONE; mustMeet = mustMeet & ~BIT(s);
+				follows[t] = NONE; unsynced[t] = 0; mustMeet = mustMeet & ~BIT(s);
 #ifndef TAKES_NO_TAIL
 				has[s] = (has[t] != MIXTURE && WITHIN(has[s], has[t]) -> has[t] : has[s])
 #endif
@@ -203,7 +205,7 @@ inline pair() {
 					required[s] = required[s] | BIT(t)
 #endif
 				:: !IN(t, required[s]) && MAY_REFILL(t) ->       /* a refill begins, or sends more */
-					has[t] = MIXTURE; follows[t] = s
+					has[t] = MIXTURE; unsynced[t] = 0; follows[t] = s
 				:: has[t] == MIXTURE && follows[t] == s ->       /* and is sealed */
 					has[t] = ALL(s); begin(s, t); required[s] = required[s] | BIT(t)
 				:: skip
@@ -212,7 +214,16 @@ inline pair() {
 			fi
 		fi
 	:: IN(t, open[s]) && follows[t] == s && !WITHIN(ALL(s), has[t]) && has[t] != MIXTURE ->
-		has[t] = has[t] | LOWEST(ALL(s) & ~has[t]); got[4 * s + t] = has[t] & ALL(s)
+		unsynced[t] = 0; has[t] = has[t] | LOWEST(ALL(s) & ~has[t]); got[4 * s + t] = has[t] & ALL(s)
+#ifdef GATE
+	/* A secondary is given a change. It answers once it has synced that. */
+	:: IN(t, open[s]) && follows[t] == s && !WITHIN(ALL(s), has[t]) && IN(t, rec[s].current) ->
+		x = LOWEST(ALL(s) & ~has[t]); has[t] = has[t] | x; unsynced[t] = unsynced[t] | x;
+#ifdef ANSWERS_UNSYNCED
+		got[4 * s + t] = has[t] & ALL(s)
+#endif
+	:: IN(t, open[s]) && follows[t] == s && has[t] != MIXTURE -> unsynced[t] = 0; got[4 * s + t] = has[t] & ALL(s)
+#endif
 #ifdef EARLY_REJOIN
 	:: IN(t, open[s]) && !IN(t, rec[s].current) -> asked[s] = asked[s] | BIT(t)
 #else
@@ -235,6 +246,9 @@ inline pair() {
 #endif
 		log.epoch = NEXT; log.primary = s; log.current = log.current & ~BIT(t); log.named = 0; log.absent = NONE;
 		if
+#ifdef RESTARTED_TAKES_OVER
+		:: SIZE(log.current) == 1 -> log.named = log.epoch; log.absent = t
+#endif
 		:: SIZE(log.current) == 1 && !IN(s, uncompared) -> log.named = log.epoch; log.absent = t
 		:: skip  /* two are left, or probers have approved one */
 		fi
@@ -262,6 +276,10 @@ inline acknowledge() {
 	acked = acked | x
 }
 
+/* What an heir of s would confirm. A yes that comes late only has the primary store a change later than it could have. */
+#define GIVEN(h) (!IN(h, open[s]) -> 0 : (h == DEPUTY -> (dSession == rec[s].epoch -> dLog : 0) : \
+	(IN(h, rec[s].current) && follows[h % COPIES] == s -> has[h % COPIES] : 0)))
+
 /* The oldest change at the gate passes if every heir has it. The returning copy takes the deputy's place in that. */
 inline pass() {
 	x = LOWEST(gated[s]); y = NEEDED(s);
@@ -271,9 +289,9 @@ inline pass() {
 	y = (rec[s].named && IN(rec[s].absent, required[s]) -> y & ~BIT(DEPUTY) : y);
 #endif
 #ifndef STORES_AT_ONCE
-	for (i : 0 .. 3) { x = x & (IN(i, y) && SIZE(rec[s].current) < 3 -> got[4 * s + i] : 255) }
+	for (i : 0 .. 3) { x = x & (IN(i, y) && SIZE(rec[s].current) < 3 -> got[4 * s + i] | GIVEN(i) : 255) }
 #endif
-	has[s] = has[s] | x; gated[s] = gated[s] & ~x
+	has[s] = has[s] | x; gated[s] = gated[s] & ~x; unsynced[s] = (x -> 0 : unsynced[s])
 }
 
 inline read() {
@@ -349,12 +367,16 @@ inline alone() {
 #ifdef GATE
 	:: IN_STEP(s) && changes < CHANGES -> gated[s] = gated[s] | BIT(changes); made[changes] = ALL(s); changes++
 	:: gated[s] -> pass()
+	:: unsynced[s] -> unsynced[s] = 0
+	/* The deputy is given a change, and answers later. Its restart ends the promise, whatever that loses. */
+	:: IN(DEPUTY, open[s]) && dSession == rec[s].epoch && !WITHIN(ALL(s), dLog) -> dLog = dLog | LOWEST(ALL(s) & ~dLog)
+	:: IN(DEPUTY, open[s]) && dSession == rec[s].epoch -> got[4 * s + DEPUTY] = dLog & ALL(s)
 	/* Two changes with no data: one enters the deputy's epoch, and one withdraws the name. Each follows all earlier ones into the log. */
 	:: IN_STEP(s) && rec[s].named && dNamed == rec[s].named && WITHIN(ALL(s), dLog) -> dEntered = 1
 #ifdef NOTES_ANY_DROP
 	:: LEADS(s) && rec[s].named && !IN(s, uncompared) -> noted = noted | BIT(s)
 #else
-	:: LEADS(s) && rec[s].named && !IN(s, uncompared) && !gated[s] && has[s] == has[rec[s].absent] -> noted = noted | BIT(s)
+	:: LEADS(s) && rec[s].named && !IN(s, uncompared) && !gated[s] && !unsynced[s] && has[s] == has[rec[s].absent] -> noted = noted | BIT(s)
 #endif
 #ifdef WITHDRAWS_EARLY
 	:: IN(s, listing) && open[s] == BIT(DEPUTY) ->
@@ -364,13 +386,13 @@ inline alone() {
 		listing = listing & ~BIT(s)
 	/* The dropped copy takes some of the log, with the primary left alone. */
 	:: rec[s].named && rec[s].absent == s && dNamed == rec[s].named && WITHIN(has[s], dLog) && has[s] != dLog ->
-		follows[s] = NONE; has[s] = has[s] | LOWEST(dLog & ~has[s])
+		follows[s] = NONE; unsynced[s] = 0; has[s] = has[s] | LOWEST(dLog & ~has[s])
 #else
 	:: IN_STEP(s) && changes < CHANGES -> has[s] = has[s] | BIT(changes); made[changes] = has[s]; changes++
 #endif
 	:: IN_STEP(s) -> acknowledge()
 	:: IN_STEP(s) -> read()
-	:: LEADS(s) && !IN(s, mustMeet) && rec[s].named && !IN(DEPUTY, open[s]) && rec[s].epoch >= dLeast && TAKES(rec[s]) && OPENS(rec[s]) ->
+	:: LEADS(s) && !unsynced[s] && !IN(s, mustMeet) && rec[s].named && !IN(DEPUTY, open[s]) && rec[s].epoch >= dLeast && TAKES(rec[s]) && OPENS(rec[s]) ->
 		if
 		:: dNamed != rec[s].named -> dNamed = rec[s].named; dLog = 0; dEntered = 0;
 #ifdef NO_TAIL
@@ -414,7 +436,7 @@ inline alone() {
 #else
 		:: true ->
 #endif
-			has[s] = has[s] | x; relieves[s] = 1; checks[s] = MUST_CHECK(rec[s])
+			has[s] = has[s] | x; unsynced[s] = 0; relieves[s] = 1; checks[s] = MUST_CHECK(rec[s])
 		fi
 	:: MAY_ASK(s) && relieves[s] && MAY_RELIEVE && (!checks[s] || WITHIN(acked, has[s])) ->
 		silent = (givenUp -> BIT(log.primary) : 0) | silent; givenUp = 0;
@@ -428,7 +450,7 @@ inline alone() {
 		fi
 	/* The log takes no request from an earlier process, and the new one begins with the log's record. */
 	:: restarts < RESTARTS && !saved.epoch ->
-		restarts++; gated[s] = 0; takenBack[s] = 0;
+		restarts++; gated[s] = 0; takenBack[s] = 0; has[s] = has[s] & ~unsynced[s]; unsynced[s] = 0;
 		adopt(s, log); keepSessions(s, 0); follows[s] = NONE; required[s] = 0; asked[s] = 0; relieves[s] = 0;
 #ifdef GATE
 		uncompared = uncompared | BIT(s);

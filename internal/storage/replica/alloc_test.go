@@ -27,7 +27,7 @@ func TestRequestsAllocateNothing(t *testing.T) {
 				run(follower)
 				r.Acked(out.Msg.Session, out.Msg.Index)
 			case *replica.Confirm:
-				r.Confirmed(out.Session, out.UpTo)
+				r.Confirmed(out.Session, out.UpTo, wire.SessionOpen)
 			case replica.Read:
 				r.ReadDone(out.Request, wire.OK)
 			case replica.Answer:

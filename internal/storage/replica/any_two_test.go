@@ -42,7 +42,7 @@ func TestAnyTwoOfTheCopiesAndTheDeputyServe(t *testing.T) {
 // B has a write that A has neither stored nor logged as it crashes. A must not give that write's head to another.
 func TestADroppedCopyRelievesAPrimaryThatRestartedBeforeItsLogBegan(t *testing.T) {
 	s := &script{t: t}
-	s.play("create 2", "deputies 100", "write A 0 1", "hang B unnoticed", "write A 0 2", "cut A B", "cut B log", "resume B")
+	s.play("create 2", "busy", "deputies 100", "write A 0 1", "hang B unnoticed", "write A 0 2", "cut A B", "cut B log", "resume B")
 	for s.tick(); !s.log.record.HasDeputy() && s.deliver(0); {
 	}
 	s.do([]string{"crash", "A"}, false)

@@ -239,7 +239,17 @@ func (p *process) takeLog(out replica.TakeLog) {
 
 // follows reports whether a server follows a session, as a copy or as the deputy.
 func (p *process) follows(from cluster.NodeID, session wire.Session) bool {
-	return p.replica != nil && p.replica.Follows(names[from], session) || p.deputy != nil && p.deputy.Follows(names[from], session)
+	return p.sessionState(from, session).Open()
+}
+
+func (p *process) sessionState(from cluster.NodeID, session wire.Session) wire.SessionState {
+	switch {
+	case p.deputy != nil && p.deputy.Follows(names[from], session):
+		return wire.SessionOpen
+	case p.replica == nil:
+		return wire.SessionClosed
+	}
+	return p.replica.SessionState(names[from], session)
 }
 
 // nameDeputy runs in the commit of a drop.

@@ -37,6 +37,8 @@ type Host interface {
 	HearsLeader() bool
 	// QuorumTook is how long answers to an AskQuorum have lately taken.
 	QuorumTook() time.Duration
+	// QuestionsPay reports whether it is worth a message each way to have both disks sync a small change at once. See given.go.
+	QuestionsPay() bool
 	// HoldBack adds to the bytes that this server's copies keep for want of space, and reports whether they are too many.
 	HoldBack(bytes int) (tooMany bool)
 	// HoldTail is the same for the bytes in their tails.

@@ -51,6 +51,7 @@ type follower struct {
 	unacked   fifo.Queue[unacked] // in order
 	backlog   int                 // bytes in unacked
 	acked     opNumber            // the follower has the primary's ops up to here on disk
+	given     opNumber            // and has given those up to here to its disk: see given.go
 	confirmed ReadNumber
 
 	stall stallTimer
@@ -108,6 +109,7 @@ func (f *follower) confirm(upTo ReadNumber) {
 func (f *follower) close() {
 	if f.state != closed {
 		f.state, f.unacked, f.backlog = closed, fifo.Queue[unacked]{}, 0
+		f.given = 0
 		f.stall.inLine, f.stall.wasInLine = false, false
 		f.out.push(Closed{f.session})
 	}
@@ -198,11 +200,17 @@ func (r *Replica) Acked(session wire.Session, index uint64) {
 }
 
 // Confirmed takes a follower's yes to a Confirm.
-func (r *Replica) Confirmed(session wire.Session, upTo ReadNumber) {
-	if f := r.primary.in(session); f != nil {
-		f.confirmed = max(f.confirmed, upTo)
-		r.advance()
+func (r *Replica) Confirmed(session wire.Session, upTo ReadNumber, state wire.SessionState) {
+	p := &r.primary
+	f := p.in(session)
+	if f == nil {
+		return
 	}
+	f.confirmed, f.stall.overtaken = max(f.confirmed, upTo), state == wire.SessionOvertaken
+	if upTo >= p.gateQuestion.read {
+		f.noteGiven(p.gateQuestion, state)
+	}
+	r.advance()
 }
 
 // Refused ends a session whose follower has refused a change or a confirmation, or could not be filled.

@@ -18,14 +18,13 @@ import (
 // primary may get its history. Until then the change waits at a gate, in memory, with its space reserved. To every other rule that
 // is a slow disk. So the primary's disk is always a prefix of its successor's history, whether it crashes or is only paused.
 //
+// An heir need not have synced the change, so both disks work at once: see given.go.
+//
 // A deposed primary forgets what is at the gate, as a crash would. Nobody was told of those changes, since that needs its own disk.
 // A primary that the record still names forgets nothing, or its next term could have the same name, and give out a head twice.
 //
 // With three current copies there is no gate: a primary that is dropped then gets no deputy.
 // model/deputy.pml checks this, and journal/design/never-fork.md has the choices and the cost.
-
-// overlapFrom is the size from which a change's question costs little beside its data, and saves a long sync.
-const overlapFrom = 64 << 10
 
 // gate has the ops that have a number, and that the store has yet to be given.
 type gate struct {
@@ -163,9 +162,9 @@ func (p *primary) heirsHave() (op opNumber, hasHeirs bool) {
 	for _, f := range p.followers {
 		switch {
 		case f.deputy != nil:
-			logged, hasHeirs = f.holds(p.gateQuestion), true
+			logged, hasHeirs = f.holds(), true
 		case f.required:
-			op, hasHeirs = min(op, f.holds(p.gateQuestion)), true
+			op, hasHeirs = min(op, f.holds()), true
 			needsNoLog = needsNoLog || f.learner != nil && f.learner.caughtUp && p.rec.MayRelieve(f.id)
 		}
 	}
@@ -187,35 +186,9 @@ func (p *primary) passGate() {
 		return
 	}
 	op, _ := p.heirsHave()
-	if p.local.pass(op); p.lastLarge > p.gateQuestion.upTo && p.local.gate.holds(p.lastLarge) {
+	if p.local.pass(op); p.worthAsking > p.gateQuestion.upTo && p.local.gate.holds(p.worthAsking) {
 		p.askHeirs()
 	}
-}
-
-// askHeirs asks them whether they have been given what still waits at the gate. See follower.holds.
-// That costs a message each way, so it is done only at each tick, and behind a change of overlapFrom bytes.
-func (p *primary) askHeirs() {
-	awaitsAnswer := func(f *follower) bool { return f.required && f.learner == nil && f.confirmed < p.gateQuestion.read }
-	if p.local.gate.ops.Len() > 0 && p.gateQuestion.upTo < p.lastOrdered && !slices.ContainsFunc(p.followers, awaitsAnswer) {
-		p.gateQuestion = gateQuestion{p.confirmRead(), p.lastOrdered}
-	}
-}
-
-// gateQuestion is a confirmation that was sent behind the changes up to an op.
-type gateQuestion struct {
-	read ReadNumber
-	upTo opNumber
-}
-
-// holds returns the last op that a follower will have if it takes over.
-//
-// A secondary or a deputy counts for that only while its process runs. So one with a slow disk need only have been given a change,
-// unless it may refuse that for want of space. Both disks then work together, and a late one can be held against this one (stall.go).
-func (f *follower) holds(asked gateQuestion) opNumber {
-	if f.learner == nil && f.confirmed >= asked.read && f.acked < asked.upTo && !f.peer.Space().Full {
-		return asked.upTo
-	}
-	return f.acked
 }
 
 // emptyGate runs as a term ends.

@@ -36,7 +36,7 @@ type (
 		Msg  wire.Apply
 		Data buf.Buf
 	}
-	// Confirm asks whether the follower Follows the session. A yes goes to Confirmed.
+	// Confirm asks for the follower's SessionState. Any but wire.SessionClosed goes to Confirmed.
 	Confirm struct {
 		To      cluster.NodeID
 		Session wire.Session

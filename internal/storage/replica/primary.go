@@ -66,9 +66,9 @@ type primary struct {
 	ready       opNumber // nothing is served until this op is durable
 	lastOrdered opNumber // the newest write or fence
 	lastRead    ReadNumber
-	// lastLarge is the newest change of at least overlapFrom bytes.
-	lastLarge    opNumber
+	// gateQuestion is the last that the heirs were asked, and worthAsking the newest change that need not wait for a tick. See given.go.
 	gateQuestion gateQuestion
+	worthAsking  opNumber
 	// lastShown is the head after the last op that may change a read.
 	lastShown cluster.Head
 	// fenced is the writer table's horizon as every required copy has it on disk.
@@ -267,10 +267,7 @@ func (p *primary) order(op *store.Op) wire.Code {
 			f.send(&data, op.Data, p.lastOrdered, nil)
 		}
 	}
-	if len(op.Data.B) >= overlapFrom {
-		p.lastLarge = p.lastOrdered
-		p.askHeirs()
-	}
+	p.askBehind(len(op.Data.B))
 	return wire.OK
 }
 

@@ -163,6 +163,7 @@ type write struct {
 
 func newRun(t *testing.T, copies int, seed uint64) *run {
 	r := &run{world: newWorld(copies), t: t, rand: rand.New(rand.NewPCG(seed, uint64(copies))), copies: copies}
+	r.busy = seed%3 == 0
 	r.settings.SuspectAfter, r.settings.StallAfter = 60*time.Millisecond, 200*time.Millisecond
 	return r
 }

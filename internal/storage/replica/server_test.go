@@ -113,6 +113,7 @@ func (p *process) Peer(id cluster.NodeID) replica.Peer   { return peer{p, p.w.se
 func (p *process) ProbeHangs() bool                      { return p.hung && p.probing }
 func (p *process) DiskStalled() bool                     { return p.hung && !p.unnoticed && len(p.disk.pending) > 0 }
 func (p *process) QuorumTook() time.Duration             { return p.w.quorumTook }
+func (p *process) QuestionsPay() bool                    { return !p.w.busy }
 func (p *process) HearsLeader() bool                     { return !p.w.leaderless }
 func (p *process) Slow() bool                            { return p.slow }
 func (p *process) Patience(bool) time.Duration           { return p.w.settings.StallAfter }
@@ -220,15 +221,17 @@ func (p *process) later(task func(*replica.Replica)) {
 }
 
 // call makes a call in a session. The other server answers NoSession if it has no copy.
-func (p *process) call(to cluster.NodeID, session wire.Session, text string, handle func(*process, *call) bool, done func(*replica.Replica, wire.Code, *wire.Opened)) {
-	p.w.call(p.id, to, text, func(callee *process, c *call) {
+func (p *process) call(to cluster.NodeID, session wire.Session, text string, handle func(*process, *call) bool, done func(*replica.Replica, wire.Code, *wire.Opened)) *call {
+	c := p.w.call(p.id, to, text, func(callee *process, c *call) {
 		if !handle(callee, c) {
 			p.w.reply(c, wire.NoSession, &wire.Opened{})
 		}
 	}, func(code wire.Code, opened *wire.Opened) {
 		p.space[to] = spaceNews{p.w.servers[to].disk.usage, p.w.now}
 		p.do(func(r *replica.Replica) { done(r, code, opened) })
-	}).session = session
+	})
+	c.session = session
+	return c
 }
 
 func (p *process) open(out replica.Open, done func(*replica.Replica, wire.Code, *wire.Opened)) {
@@ -257,6 +260,16 @@ func (p *process) ifFollows(to cluster.NodeID, session wire.Session, text string
 	})
 }
 
+// confirm takes the state that the call first found. Only that answer is sure to have been sent.
+func (p *process) confirm(out replica.Confirm) {
+	var state wire.SessionState
+	p.ifFollows(out.To, out.Session, "confirm", func(callee *process) {
+		if state == wire.SessionClosed {
+			state = callee.sessionState(p.id, out.Session)
+		}
+	}, func(r *replica.Replica) { r.Confirmed(out.Session, out.UpTo, state) })
+}
+
 func (p *process) send(out replica.Send) {
 	out.Data.Retain() // as a link does
 	op := []string{wire.ApplyWrite: "write", wire.ApplyZero: "zero", wire.ApplyChunk: "chunk", wire.ApplyCatchUpPoint: "seal", wire.ApplyFence: "fence", wire.ApplyTerm: "term", wire.ApplyPendingReplicas: "nominees", wire.ApplyAgreed: "agreed"}[out.Msg.Op]
@@ -272,7 +285,7 @@ func (p *process) send(out replica.Send) {
 		} else {
 			r.Refused(p.w.now, out.Msg.Session)
 		}
-	})
+	}).bulk = out.Bulk
 }
 
 func (p *process) perform(r *replica.Replica, out replica.Output) {
@@ -311,8 +324,7 @@ func (p *process) perform(r *replica.Replica, out replica.Output) {
 			p.send(*out)
 		}
 	case *replica.Confirm:
-		c := *out
-		p.ifFollows(c.To, c.Session, "confirm", func(*process) {}, func(r *replica.Replica) { r.Confirmed(c.Session, c.UpTo) })
+		p.confirm(*out)
 	case replica.Stuck:
 		if out.Msg.For == 0 { // scripts have a stuck primary dropped by hints
 			w.send(p.id, out.To, "", func() {

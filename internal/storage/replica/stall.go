@@ -61,17 +61,10 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 	}
 }
 
-// Overtaken reports whether this copy waits for a write that its disk has left behind. Its primary is told so.
-func (r *Replica) Overtaken() bool {
+// overtaken reports whether this copy waits for a write that its disk has left behind. Its primary is told so.
+func (r *Replica) overtaken() bool {
 	e := &r.env
 	return e.Store.Overtaken(e.rec.ID) >= e.Host.Settings().StallAfter/overtakenShare
-}
-
-// SaysOvertaken takes that word from a follower. Safety does not rest on it: it can only lead to an ordinary Degrade.
-func (r *Replica) SaysOvertaken(session wire.Session, overtaken bool) {
-	if f := r.primary.in(session); f != nil {
-		f.stall.overtaken = overtaken
-	}
 }
 
 // InLine says whether a session's Open still waits its turn at this server. Its follower is not late meanwhile, and needs no ticks.
@@ -94,6 +87,7 @@ type stallTimer struct {
 	// stuck is the part of that which had passed when this server's own disk last finished something.
 	waited, stuck time.Duration
 	// overtaken is its word that it waits for a write which its disk has left behind. An answer to a change ends that.
+	// Safety does not rest on it: it can only lead to an ordinary Degrade.
 	overtaken bool
 	// inLine is explained at Replica.InLine. wasInLine lasts as long as the session.
 	inLine, wasInLine bool

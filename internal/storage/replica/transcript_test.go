@@ -29,6 +29,7 @@ import (
 //	wait DURATION                lets time pass
 //	cut X Y..., heal [X Y]       X and Y are servers, gateway or log
 //	leaderless, leader           whether servers know that no leader answers
+//	busy                         a small change waits at the gate for its heirs' sync, or for a tick
 //	quorums DURATION             has only copies wait for one, whose last answer took that long; the log stands for it
 //	deputies N                   has deputies named, each of which takes so many changes
 //	crash S, start S             a crash loses what is not durable
@@ -123,6 +124,8 @@ func (s *script) do(words []string, verbose bool) {
 		}
 	case "leaderless", "leader":
 		s.leaderless = words[0] == "leaderless"
+	case "busy":
+		s.busy = true
 	case "quorums":
 		s.quorums = true
 		s.quorumTook, _ = time.ParseDuration(words[1])

@@ -34,8 +34,10 @@ type world struct {
 	// limits, unless nil, keeps each server's last limit for the test to answer.
 	limits     map[cluster.NodeID]replica.NameLimit
 	quorumTook time.Duration
-	// confirmsInOrder has no confirmation overtake its session's changes, as on a link. Only service rests on that, and no answer.
+	// confirmsInOrder has no confirmation overtake its session's changes on the main connection, as on a link. Only service rests on that, and no answer.
 	confirmsInOrder bool
+	// busy has primaries ask their heirs about a small change only at the next tick.
+	busy bool
 	// logLimit is how many changes a deputy takes. With none, no deputy is named.
 	logLimit int
 
@@ -69,6 +71,7 @@ type message struct {
 type call struct {
 	message
 	session wire.Session
+	bulk    bool // it is on the other connection
 	over    bool
 	done    func(wire.Code, *wire.Opened)
 }
@@ -172,7 +175,7 @@ func (w *world) overtakes(m *message) bool {
 	}
 	i := slices.IndexFunc(w.calls, func(c *call) bool { return &c.message == m })
 	return i >= 0 && slices.ContainsFunc(w.calls[:i], func(c *call) bool {
-		return c.session == w.calls[i].session && slices.Contains(w.messages, &c.message)
+		return c.session == w.calls[i].session && !c.bulk && slices.Contains(w.messages, &c.message)
 	})
 }
 

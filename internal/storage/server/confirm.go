@@ -52,7 +52,7 @@ func (p *partner) ask() {
 		}
 		for i, c := range batch {
 			if answered {
-				c.settle(reply[1+i])
+				c.settle(wire.SessionState(reply[1+i]))
 			} else {
 				c.settle(wire.SessionClosed)
 			}
@@ -85,13 +85,12 @@ func (p *partner) dropConfirms() {
 	}
 }
 
-func (c confirmation) settle(state byte) {
+func (c confirmation) settle(state wire.SessionState) {
 	u := c.stream.u
 	u.mu.Lock()
 	defer u.unlock()
-	if state == wire.SessionOpen || state == wire.SessionOvertaken {
-		u.replica.SaysOvertaken(c.stream.session, state == wire.SessionOvertaken)
-		u.replica.Confirmed(c.stream.session, c.upTo)
+	if state.Open() {
+		u.replica.Confirmed(c.stream.session, c.upTo, state)
 	} else {
 		u.replica.Refused(time.Now(), c.stream.session)
 	}
@@ -106,7 +105,7 @@ func (s *Server) handleConfirm(call *link.Request) {
 		if state == wire.SessionClosed && s.deputyFollows(call.From.Name, session) {
 			state = wire.SessionOpen
 		}
-		reply = append(reply, state)
+		reply = append(reply, byte(state))
 	}
 	call.Reply(wire.OK, reply, buf.Buf{})
 }
@@ -126,7 +125,7 @@ func (s *Server) handleVouch(call *link.Request) {
 }
 
 // sessionState says whether the caller's session is open at this moment.
-func (s *Server) sessionState(from cluster.Identity, session wire.Session) byte {
+func (s *Server) sessionState(from cluster.Identity, session wire.Session) wire.SessionState {
 	u := s.unit(session.Unit)
 	if u == nil {
 		return wire.SessionClosed
@@ -134,11 +133,5 @@ func (s *Server) sessionState(from cluster.Identity, session wire.Session) byte 
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.usedAt = s.adviser.now()
-	switch {
-	case !u.replica.Follows(from.Name, session):
-		return wire.SessionClosed
-	case u.replica.Overtaken():
-		return wire.SessionOvertaken
-	}
-	return wire.SessionOpen
+	return u.replica.SessionState(from.Name, session)
 }

@@ -129,9 +129,13 @@ func (s *Server) askManagers() {
 
 // confirmPatience is how long a partner has to confirm reads. Where all are slow, none is late.
 func (qs *questions) confirmPatience() time.Duration {
+	return max(timing.LateConfirm, timing.LateTimes*qs.usualConfirm())
+}
+
+func (qs *questions) usualConfirm() time.Duration {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
-	return max(timing.LateConfirm, timing.LateTimes*qs.confirming.Value())
+	return qs.confirming.Value()
 }
 
 func (qs *questions) noteConfirm(took time.Duration) {

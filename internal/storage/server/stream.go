@@ -168,6 +168,9 @@ func (st *stream) send(change *replica.Send) {
 		}
 	})
 	st.calls.Push(call{index, peer, id, forwarded})
+	if !change.Bulk {
+		st.u.s.unansweredChanges.Add(1)
+	}
 }
 
 // answered notes that the follower's disk has finished the calls up to an index.
@@ -181,6 +184,9 @@ func (st *stream) answered(index uint64) {
 func (st *stream) end(c call) {
 	if c.forwarded > 0 {
 		st.peer.window.Forward(-c.forwarded)
+	}
+	if c.index != 0 && c.peer == st.peer.main {
+		st.u.s.unansweredChanges.Add(-1)
 	}
 }
 
