@@ -180,7 +180,8 @@ func (r *Replica) Acked(session wire.Session, index uint64) {
 	}
 	for f.unacked.Len() > 0 && f.unacked.Peek().index <= index {
 		c := f.unacked.Pop()
-		f.backlog, f.acked, f.stall.overtaken = f.backlog-c.size, max(f.acked, c.op), false
+		f.backlog, f.acked = f.backlog-c.size, max(f.acked, c.op)
+		f.stall.overtaken, f.stall.answered = false, true
 		if c.waiter != nil {
 			f.out.push(Wake{c.waiter})
 		}

@@ -89,6 +89,8 @@ type stallTimer struct {
 	// overtaken is its word that it waits for a write which its disk has left behind. An answer to a change ends that.
 	// Safety does not rest on it: it can only lead to an ordinary Degrade.
 	overtaken bool
+	// answered is set from such an answer until the next tick. By then the follower may have said that its next write is overtaken.
+	answered bool
 	// inLine is explained at Replica.InLine. wasInLine lasts as long as the session.
 	inLine, wasInLine bool
 	// What the last tick saw.
@@ -117,9 +119,9 @@ func (f *follower) tick(lastRead ReadNumber, ownWait, limit time.Duration) bool 
 	writing := f.required && f.state == streaming && f.unacked.Len() > 0
 	f.timeChange(writing)
 	t.overtaken = t.overtaken && writing
-	worked := !t.overtaken && (acks != t.acks || writing && work != t.work)
+	worked := t.answered || !t.overtaken && (acks != t.acks || writing && work != t.work)
 	confirmed := f.state != opening && f.unacked.Len() == 0 && f.confirmed != t.confirmed
-	t.acks, t.work, t.confirmed = acks, work, f.confirmed
+	t.acks, t.work, t.confirmed, t.answered = acks, work, f.confirmed, false
 	if (worked || confirmed) && f.required && t.stuck > 0 {
 		f.Host.NotePause(t.stuck)
 	}
