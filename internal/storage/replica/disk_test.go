@@ -67,6 +67,8 @@ func (d *disk) Reserve(op store.Op) (store.Reservation, wire.Code) {
 	return store.Reservation{}, wire.OK
 }
 
+func (d *disk) SyncTime() time.Duration { return 0 }
+
 func (d *disk) Release(store.Reservation) {}
 
 func (d *disk) Submit(op store.Op) wire.Code {

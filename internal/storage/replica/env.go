@@ -148,6 +148,7 @@ type Store interface {
 	Backed(id cluster.UnitID, chunk int64) store.Mask
 	Growth(store.Op) int64
 	Overtaken(cluster.UnitID) time.Duration
+	SyncTime() time.Duration
 	State(cluster.UnitID) (cluster.Head, writers.Table)
 	Terms(cluster.UnitID) cluster.Terms
 	LastVersions(cluster.UnitID) []store.Version

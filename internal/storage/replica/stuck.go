@@ -65,11 +65,19 @@ func (p *primary) sayStuck(waited time.Duration) {
 // stuckTimes StallAfter is the least that a primary waits. That is longer than for a secondary, so two late copies do not race.
 const stuckTimes = cluster.StallsAtMost + 2
 
-// stuckAfter is how long a primary's disk may keep it waiting. Where disks are so slow that the patience
-// has reached its bound, it leaves time for the syncs of the takeover.
+const (
+	// takeoverSyncs may add to that wait: one that was under way as the primary's disk stopped, the new primary's two, and one if its journal must grow.
+	takeoverSyncs = 4
+	// stuckSyncs tell a stuck disk from one that is as slow as this.
+	stuckSyncs = 6
+)
+
+// stuckAfter is how long a primary's disk may keep it waiting. Where disks are so slow that the patience has reached its bound,
+// it leaves time for the takeover, by this disk's syncs.
 func (e *env) stuckAfter() time.Duration {
-	stallAfter := e.Host.Settings().StallAfter
-	return max(e.Host.Patience(true)-stallAfter, stuckTimes*stallAfter)
+	stallAfter, patience, sync := e.Host.Settings().StallAfter, e.Host.Patience(true), e.Store.SyncTime()
+	takeover := min(takeoverSyncs*sync, patience-stuckSyncs*sync)
+	return max(patience-max(takeover, stallAfter), stuckTimes*stallAfter)
 }
 
 // PrimaryIsStuck takes that word from the named server. This copy's disk may have been nearly as slow, so it judges by its own patience.

@@ -284,6 +284,13 @@ func (q *queue) take(batch []*task) (_ []*task, drained bool) {
 	return batch, q.closed && len(left) == 0 && len(batch) == 0
 }
 
+// SyncTime returns how long the journal's writes have lately taken.
+func (s *Store) SyncTime() time.Duration {
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	return s.queue.streams.syncTime
+}
+
 // committed ends the batch that take returned. Its tasks have done all that they do to the block files.
 func (q *queue) committed(syncTime time.Duration) {
 	q.mu.Lock()
