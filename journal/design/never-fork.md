@@ -39,7 +39,7 @@ The rules that drop a slow copy compare it with the primary's own disk. Behind t
 A change of 64 KiB or more is followed by that question at once. At first it was not, and a lone writer of whole chunks then took over 5 ms for each. Its gateway called it delayed, and cut its seventh MiB into pieces of 64 KiB.
 Those went through the store's journal, which a restart replays. That was the prototype's unexplained story with seven rotten blocks for eight.
 
-Asking after every change would overlap all syncs again, for a message each way. That is left for the work on speed.
+Asking after every change would overlap all syncs again, for a message each way. That [came later](both-disks-sync-at-once.md), and the costs below are from before it.
 
 ## What it costs
 

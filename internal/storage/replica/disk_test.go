@@ -54,8 +54,9 @@ func (c content) clone() content {
 // disk is a replica.Store whose ops become durable when the test says so.
 type disk struct {
 	content
-	pending []store.Op
-	usage   store.Usage
+	syncTime, overtaken time.Duration
+	pending             []store.Op
+	usage               store.Usage
 	// unmerged has the upper layers show every chunk, and not none.
 	unmerged bool
 }
@@ -67,7 +68,7 @@ func (d *disk) Reserve(op store.Op) (store.Reservation, wire.Code) {
 	return store.Reservation{}, wire.OK
 }
 
-func (d *disk) SyncTime() time.Duration { return 0 }
+func (d *disk) SyncTime() time.Duration { return d.syncTime }
 
 func (d *disk) Release(store.Reservation) {}
 
@@ -159,7 +160,7 @@ func (d *disk) PendingReplicas(cluster.UnitID) cluster.PendingReplicas { return 
 func (d *disk) Layers(cluster.UnitID) cluster.LayerTable               { return d.layers }
 func (d *disk) Reached(cluster.UnitID) cluster.Head                    { return d.reached }
 func (d *disk) Shortfall(cluster.UnitID) store.Shortfall               { return store.Shortfall{} }
-func (d *disk) Overtaken(cluster.UnitID) time.Duration                 { return 0 }
+func (d *disk) Overtaken(cluster.UnitID) time.Duration                 { return d.overtaken }
 func (d *disk) LogsChanges(cluster.UnitID) bool                        { return d.changes.Chunks != nil }
 
 // LayerBytes lists only the lowest layer.

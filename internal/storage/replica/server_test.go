@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -116,7 +117,7 @@ func (p *process) QuorumTook() time.Duration             { return p.w.quorumTook
 func (p *process) QuestionsPay() bool                    { return !p.w.busy }
 func (p *process) HearsLeader() bool                     { return !p.w.leaderless }
 func (p *process) Slow() bool                            { return p.slow }
-func (p *process) Patience(bool) time.Duration           { return p.w.settings.StallAfter }
+func (p *process) Patience(bool) time.Duration           { return cmp.Or(p.w.patience, p.w.settings.StallAfter) }
 func (p *process) NotePause(time.Duration)               {}
 func (p *process) NoteLate()                             {}
 func (p *process) LagPatience() time.Duration            { return 2 * replica.TickEvery }

@@ -36,6 +36,8 @@ type world struct {
 	quorumTook time.Duration
 	// confirmsInOrder has no confirmation overtake its session's changes on the main connection, as on a link. Only service rests on that, and no answer.
 	confirmsInOrder bool
+	// patience, unless zero, replaces StallAfter as every server's.
+	patience time.Duration
 	// busy has primaries ask their heirs about a small change only at the next tick.
 	busy bool
 	// logLimit is how many changes a deputy takes. With none, no deputy is named.

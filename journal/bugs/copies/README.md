@@ -43,6 +43,7 @@
 - [A page of a deputy's log did not fit into one answer](a-page-of-a-deputys-log-did-not-fit.md)
 - [A page outlasts its wait](a-page-outlasts-its-wait.md)
 - [A pair that was put back with its memory confirmed its own reads](a-pair-confirmed-its-own-old-reads.md)
+- [A primary stored a write that its secondary held back](a-primary-stored-what-its-secondary-held-back.md)
 - [A quorum's outage passed for one slow answer](a-quorums-outage-passed-for-a-slow-answer.md)
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
 - [A rebuild waited for a cooldown after its target died](a-rebuild-waited-after-its-target-died.md)
@@ -229,6 +230,7 @@
 - [`use-aside` destroyed one of the two copies that served, and released their sources](use-aside-kept-one-of-two-copies.md)
 - [`use-aside` carried out an old rollback on a disk that had turned up](use-aside-rolled-back-a-returned-disk.md)
 - [One read of a bad block made its unit count as unavailable](waiting-read-counted-its-unit-unavailable.md)
+- [The waits for several late writes added up](waits-for-late-writes-added-up.md)
 - [A whole copy was marked incomplete for a loss that another history had accepted](whole-copy-was-called-incomplete.md)
 - [Writers outran a drain or a resync for ever](writers-outran-a-copy.md)
 - [After `disk-lost`, the wrong copies were weighed](wrong-copies-weighed-after-disk-lost.md)

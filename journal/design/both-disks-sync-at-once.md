@@ -1,0 +1,61 @@
+# Both disks sync a write at once
+
+**The problem.** [A primary stores a change only once its heir has it](never-fork.md). For a small write, "has" meant "has synced", so it took two syncs in a row.
+The limit is one round trip and one sync: the secondary's path alone needs that much.
+
+## Options
+
+| option | result |
+| --- | --- |
+| The primary syncs the write at once, as a record that is not yet history, and a later record commits it | Rejected on paper. Before the commit is synced, an acknowledged write is provisional on this disk. After a crash it must count, or one disk would lack it, and must not count, or the primary may have forked. Only the other copy can say which, so an only copy could not start. It also needs a new format, and reads of records that the index lacks. |
+| The primary syncs the data at once, and only the journal's record waits | Rejected on paper. For a small write the record's sync is the whole cost. |
+| Keep what each write replaces, and undo | Rejected before, for [the same reasons](never-fork.md#options). |
+| The answer to one change says which later ones have arrived | Rejected on paper. It costs no message, but helps only a unit with several writes in flight, and by half a sync. |
+| Ask behind every change whether the heir's process has it | Built first. It reaches the limit, and costs a busy server 5 to 13% more CPU time for each write. |
+| **Ask where that pays** | Chosen. |
+
+The question is the confirmation that reads use. Large and late changes had it already, so it needs no format, and a server of the last release answers it.
+It leaves in the same packet as the change. The primary's path is then a round trip and its sync, which is no longer than the secondary's.
+
+## Why it is safe
+
+`replica/given.go` has the argument. In short: only the process that said yes can take over or give a relief, and it first syncs what it was given. One that crashes is a prefix of the primary, and must meet it before it does anything.
+
+The first version of the gate had this argument, and little to check it. The model knew only syncs, and the seeded runs asked only at ticks. Making the rare path the usual one called for a second look.
+
+| case | finding |
+| --- | --- |
+| The secondary has no space for the change, and keeps it in memory | **A hole.** The primary went by the flag for a full disk, as last heard, and that can have cleared. [Fixed](../bugs/copies/a-primary-stored-what-its-secondary-held-back.md). |
+| The question overtakes a change on the bulk connection | We wrote a guard, and took it out. A learner is counted only after it has answered a later change. The seeded runs now let questions overtake such changes. |
+| The secondary's write fails | Its store has then failed, and it cannot take over. |
+| The secondary takes over, and crashes before its sync | It meets the old primary, whose tail has the change. A transcript shows that. |
+| A deputy's write fails | It may still give a relief, if its disk takes the record of that, from a log that lacks the change. So a small change gets no question beside a deputy, as before. See below. |
+
+| check | result |
+| --- | --- |
+| `model/deputy.pml` with `GATE`, where a restart now loses what was not synced | No error. An answer before the sync gives one, and so does a takeover by a restarted copy. |
+| `TestAnyTwoOfTheCopiesAndTheDeputyServe`, with a question behind each change in two seeds of three | 36,000 seeds pass. |
+
+## When it pays
+
+A question saves one sync, and costs a reply and a wake-up on each side. These are three runs each, in turn, on an AMD EPYC that ran nothing else. Its processors waited 0.2 s at most in a run of 48 s.
+
+| `bench io`, 4 KiB | no question | always |
+| --- | --- | --- |
+| Median lone write, 4 cores | 1.49, 1.46 and 1.42 ms | 1.06, 1.18 and 1.18 ms |
+| The same, 32 cores | 1.42, 1.44 and 1.38 ms | 1.27, 1.38 and 1.51 ms |
+| The same, 4 cores and a tmpfs | 0.80, 0.81 and 0.85 ms | 0.81, 0.80 and 0.92 ms |
+| Writes a second with 96 in flight, 4 cores | 12,550, 12,460 and 12,090 | 12,820, 11,800 and 11,170 |
+| The same, 32 cores | 17,660, 17,050 and 17,190 | 18,320, 18,450 and 17,950 |
+| The same, 4 cores and a tmpfs | 18,150, 17,440 and 17,680 | 15,810, 17,090 and 13,800 |
+
+We had guessed that questions would cost little under load, since a pair of servers has only one in flight. There were still six for every ten writes.
+
+We then tried to tell a shortage of processors by the ratio of a change's time to a question's. It was 1.9 for a lone write in a tmpfs, 1.7 for many, and 2.3 for many on a disk, which separates nothing.
+So a server asks while it has under four changes in flight, or while a change takes three round trips or more. Both times count as at least 1 ms. `server/overlap.go` has that rule, and safety does not rest on it.
+
+## What remains
+
+- **A small write beside a deputy takes two syncs,** or one and about 20 ms. A deputy that kept the changes which it failed to write, and gave them from memory, would end that.
+  It would also close a fork that large and late changes still allow: the deputy's write fails once, the primary is relieved in the few ms before it dismisses that deputy, and its successor's disk is lost before the refill.
+- **After a power cut either copy may be ahead,** as in the last release. So a primary that returns after `recover` can [stop its unit](three-waits-that-stay.md), where mostly secondaries did.
