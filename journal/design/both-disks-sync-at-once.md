@@ -54,8 +54,21 @@ We had guessed that questions would cost little under load, since a pair of serv
 We then tried to tell a shortage of processors by the ratio of a change's time to a question's. It was 1.9 for a lone write in a tmpfs, 1.7 for many, and 2.3 for many on a disk, which separates nothing.
 So a server asks while it has under four changes in flight, or while a change takes three round trips or more. Both times count as at least 1 ms. `server/overlap.go` has that rule, and safety does not rest on it.
 
+## What it gains
+
+A lab of three servers ran on four cores of a busy AMD EPYC, with under 1% of the time stolen. Each had an ext4 on a loop device whose flush was delayed. The three builds ran in turn, three times.
+
+| median lone write of 4 KiB, in ms | dae66154 | with the gate | with the question |
+| --- | --- | --- | --- |
+| No delay | 2.2, 1.5 and 1.3 | 2.6, 3.6 and 2.2 | 2.3, 2.2 and 2.3 |
+| A flush of 5 ms | 10.0, 9.5 and 8.9 | 15.1, 16.1 and 16.0 | 9.3, 11.2 and 9.8 |
+| 20 ms | 26.4, 24.8 and 28.7 | 43.2, 41.3 and 41.6 | 27.8, 27.3 and 27.7 |
+| 60 ms | 66.9, 66.0 and 68.5 | 82.6, 82.9 and 84.1 | 65.3, 69.0 and 70.3 |
+
+`TestBothDisksSyncALoneWriteAtOnce` holds that in virtual time. Without the question, syncs that are 5 ms slower add 9.3 ms to a write.
+
 ## What remains
 
 - **A small write beside a deputy takes two syncs,** or one and about 20 ms. A deputy that kept the changes which it failed to write, and gave them from memory, would end that.
-  It would also close a fork that large and late changes still allow: the deputy's write fails once, the primary is relieved in the few ms before it dismisses that deputy, and its successor's disk is lost before the refill.
+  It would also close a fork that large and late changes still allow: the deputy's write fails once, the primary is relieved in the few ms before it dismisses that deputy, and its successor dies before the refill. The unit then waits for an operator.
 - **After a power cut either copy may be ahead,** as in the last release. So a primary that returns after `recover` can [stop its unit](three-waits-that-stay.md), where mostly secondaries did.

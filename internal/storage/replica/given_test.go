@@ -3,6 +3,8 @@ package replica_test
 import (
 	"strings"
 	"testing"
+
+	"causeway/internal/testbed/known"
 )
 
 // B's disk is full only for the moment in which a write arrives. So its answer to A's question does not say that it is.
@@ -22,5 +24,22 @@ func TestAPrimaryDoesNotStoreAWriteThatItsSecondaryHoldsBack(t *testing.T) {
 	}
 	if s.play("wait 20ms"); !strings.Contains(s.out.String(), "write A 1 2: ok") {
 		t.Errorf("the write is not acknowledged\n%s", &s.out)
+	}
+}
+
+// D confirms a late write, A stores it, and D's disk then fails to. B relieves A before A has heard of that.
+func TestAPrimaryWhoseDeputyFailedToWriteAChangeRelievesItsSuccessor(t *testing.T) {
+	s := &script{t: t}
+	s.play("create 2", "deputies 100", "write A 0 1", "cut A B", "write A 0 2", "wait 40ms", "hang D unnoticed", "write A 1 9", "wait 20ms")
+	s.play("cut A D log")
+	s.servers[4].deputyLog.crash() // as a failed write leaves it, with the process running
+	s.play("resume D", "hint B", "wait 200ms", "write B 2 3")
+	if !strings.Contains(s.out.String(), "write B 2 3: ok") || !s.log.record.MayRelieve(1) {
+		t.Fatalf("B has not gone on with a deputy for A\n%s", &s.out)
+	}
+	s.play("crash B", "heal", "log down B", "hint A", "wait 2s")
+	known.Bug(t, known.Always, s.log.record.Primary != 1, "A has forked, and waits for an operator")
+	if s.play("log accept A", "wait 100ms", "read A 2"); !strings.Contains(s.out.String(), "read A 2: 3") {
+		t.Errorf("A was accepted without the logged write\n%s", &s.out)
 	}
 }
