@@ -42,8 +42,8 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Backups of volumes](backup.md)
 - [The baseline](baseline.md)
 - [A node behind a queue is left alone](behind-a-queue.md)
-- [Calls, packets and wake-ups of a small request](calls-packets-and-wake-ups.md)
 - [Both disks sync a write at once](both-disks-sync-at-once.md)
+- [Calls, packets and wake-ups of a small request](calls-packets-and-wake-ups.md)
 - [A fault must not start other work](calm-faults.md)
 - [Would a rack's loss fit?](capacity.md)
 - [Cascading moves](cascading-moves.md)
