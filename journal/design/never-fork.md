@@ -70,4 +70,4 @@ So a small write costs one more flush, or about 20 ms if that is less.
 - **Three copies have no gate.** A second drop within one write's time of the first can leave a forked copy with a deputy.
   Mending had hidden one common way: a secondary woke with its primary, and took that one's last writes. We first had it refuse changes just after a pause, which did nothing, since the simulator's timers run through one. It had in fact already heard of the drop, so a copy now leaves a primary that its record calls stale.
 - **A secondary that stays away through `recover`** still stops its unit on its return, if it has a write that its primary never stored. Its disk cannot tell that from an acknowledged write that the primary lost to a revert. A primary that stays away has no such write, unless that was large or the disks were slow.
-- **Copies that differ after a restart** get no deputy, as before. The log approves one disk until the lower has been refilled.
+- **Copies that differ after a restart** get no deputy, as before. The log approves one disk until the lower has been refilled. One was [tried later](salvaging-a-log.md#a-deputy-for-copies-that-differ-after-a-restart).

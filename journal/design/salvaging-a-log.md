@@ -51,10 +51,24 @@ Nothing while a unit is served, but for that list during a refill after a dismis
 
 No model has the salvage. It never makes a copy current, so the models' rules are as they were.
 
+## A deputy for copies that differ after a restart
+
+The lower of two restarted copies is dropped with no deputy, since it could never take the log. It could now salvage one, so we built that. Commit fb2575e1 has it, and the next reverts it.
+In a story, all servers lost power with a write in flight in each of 64 units, and a client then wrote to each unit once. These are six schedules of each.
+
+| | no deputy | with a deputy |
+| --- | --- | --- |
+| Writes that counted as on one disk | 11 to 19 | 1 to 10, which the log had too |
+| Time until all 64 were answered | 365 to 458 ms | 357 to 450 ms |
+| Decisions to drop a copy or approve one disk | 7 or 8 | 18 to 24 |
+
+The replica's tests and the stories of power cuts passed with it. We left it out all the same. It covers well under a second and a half after a restart, and until the refill's approval it shows a deputy that can give no relief.
+A second power cut would also meet a restarted deputy, where today it meets none, and we had not played that on real processes. To name the deputy with its approval in one entry would save the extra decisions, and show it for what it is.
+
 ## What remains
 
 - A salvaged copy needs `accept-loss`, even where it has every write. A forked one may show a write that was never acknowledged.
 - It lacks the snapshots since its drop. If the volume was rolled back to one of those, it lacks the writes before that rollback too.
-- A copy that began empty salvages nothing. The log's blocks give `EIO` there, like the rest of what it lacks.
+- A copy that began empty salvages nothing. The log's blocks give `EIO` there, like the rest of what it lacks. It could make each chunk present with its other blocks bad, but a later refill would then send that chunk ahead of the layers that hide it, so the order of `columns.go` would have to change too.
 - A prefix of the log stops before a damaged entry, and salvages nothing behind it. It keeps its head, since the deputy may yet return on a sound disk.
 - Two kinds of later write can still give way to the log's: a trim that the refill had brought, and a write above a newer snapshot, in a MiB whose refill had not ended.
