@@ -10,19 +10,6 @@ import (
 
 // This file finds out when the managers are too late for a round to be awaited, and when they are prompt again.
 
-const (
-	// A request can meet a gateway's patience and a server's in turn, and must still be answered within a frame of film, two syncs included.
-	leastPatience = 2 * timing.Tick
-	// A server has serverPatience once its managers have taken half as long as that. It goes on without them only if they are steadily slower still.
-	serverPatience = timing.Stall
-	// Either grows to jitterTimes the longest that rounds have lately taken.
-	jitterTimes = 2
-	// Once gateways give up, every node has calls in the managers' ports, and that queue alone would keep them late.
-	// So each waits at least this long for every node in the fleet, which changes nothing for up to 50.
-	// See journal/design/a-fleet-that-kept-its-managers-late.md.
-	patiencePerNode = 200 * time.Microsecond
-)
-
 // Late reports whether the managers are, as far as this node knows.
 func (r *Rounds) Late() bool {
 	r.mu.Lock()
@@ -52,16 +39,13 @@ func (r *Rounds) planRecheck() {
 	}
 }
 
-// patience covers the rounds' jitter. Giving up moves a gateway's rounds to all its servers, and a server's quorums to all the
-// gateways. Where delays are common that only adds calls, which keep the managers late. See journal/design/rounds-among-jitter.md.
+// patience is at least briskAnswer for a server whose managers are late, so that it goes on without them only if they are steadily slower still.
 func (r *Rounds) patience() time.Duration {
-	least := leastPatience
-	if r.member.cfg.Self.Role != cluster.Gateway && (r.late || r.lastTook >= leastPatience/2) {
-		least = serverPatience
+	patience := r.trips.patience(len(r.member.View().nodes))
+	if r.late && r.member.cfg.Self.Role != cluster.Gateway {
+		return max(patience, briskAnswer)
 	}
-	forFleet := time.Duration(len(r.member.View().Nodes())) * patiencePerNode
-	forJitter := jitterTimes * r.jitter.Delay(time.Since(r.origin))
-	return min(max(least, forFleet, forJitter), timing.QuorumRead)
+	return patience
 }
 
 // patienceNow is for callers that lack r.mu.
@@ -73,8 +57,8 @@ func (r *Rounds) patienceNow() time.Duration {
 
 // noteTime takes how long most managers took over a round.
 func (r *Rounds) noteTime(took time.Duration) {
-	r.jitter.Note(time.Since(r.origin), min(took, timing.QuorumRead), briskAnswer)
-	if r.lastTook = took; r.late && took < r.patience() {
+	r.trips.noteRound(took, len(r.member.View().nodes))
+	if r.late && took < r.patience() {
 		r.late, r.outage, r.recheckAfter = false, nil, 0
 	} else if r.outage != nil && took < briefOutage {
 		r.renewOutage()
@@ -128,7 +112,7 @@ func (r *Rounds) review(now time.Time) (over endings) {
 		over = append(over, p.letGo(nil)...)
 		r.begin(now)
 	} else {
-		r.askAgain()
+		r.askAgain(now)
 		r.planTick(now)
 	}
 	return over
@@ -150,7 +134,7 @@ func (r *Rounds) isDeaf(waited time.Duration) bool {
 // giveUp finds the managers late.
 func (r *Rounds) giveUp() endings {
 	if !r.late {
-		waited := min(r.patience(), serverPatience)
+		waited := min(r.patience(), briskAnswer)
 		r.late = true
 		r.FoundLate.Add(1)
 		go r.redialManagers()

@@ -29,7 +29,7 @@ type outage struct {
 }
 
 func newOutage(waited time.Duration) *outage {
-	return &outage{waited: waited, canvass: canvass{called: map[string]bool{}, silent: map[string]bool{}}}
+	return &outage{waited: waited, canvass: canvass{pace: pace{perNode: roundsPace}, called: map[string]bool{}, silent: map[string]bool{}}}
 }
 
 // holds reports whether a wait goes on although the managers are late. A gateway has no outage: it has its requests repeated.

@@ -10,9 +10,13 @@ import (
 // roundsBurst is how far a node may get ahead of its pace, so that a lone request waits for no timer.
 const roundsBurst = 5 * time.Millisecond
 
-// pace spaces a node's rounds, so that all the nodes of its role together call each manager under 50,000 times a second.
+// All the nodes of a role together make under 50,000 rounds a second, and call a spared manager for 2,500 unless more need one.
+const roundsPace, sparedPace = timing.QuorumGapPerNode, 20 * timing.QuorumGapPerNode
+
+// pace spaces a node's calls by a time for each node of its role, so that their sum does not grow with the fleet.
 type pace struct {
-	due time.Time
+	perNode time.Duration
+	due     time.Time
 	// gap was worked out for view.
 	gap  time.Duration
 	view *View
@@ -25,7 +29,7 @@ func (p *pace) note(now time.Time, view *View, role cluster.Role) {
 		p.view, p.gap = view, 0
 		for _, n := range view.nodes {
 			if n.Role == role {
-				p.gap += timing.QuorumGapPerNode
+				p.gap += p.perNode
 			}
 		}
 	}

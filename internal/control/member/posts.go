@@ -22,6 +22,8 @@ import (
 const (
 	// postEvery is the least time between posts while any is under way.
 	postEvery = time.Millisecond
+	// They are also no more than postsPerTrip, or they would fill the ports of managers that are late because those are full.
+	postsPerTrip = 2
 	// The kernel signals no acknowledgement, so a post is looked after each lookAtNewPost at first, and then each postEvery.
 	// A backlog of writes is worked off a window at a time, and each window waits for its post.
 	lookAtNewPost = postEvery / 4
@@ -79,11 +81,11 @@ func (r *Rounds) tendPosts() {
 	if r.noteArrivals(now) {
 		over = r.letGo()
 	}
-	if p.next != nil && len(p.underWay) < maxPosts && r.pace.early(now) <= 0 && !p.hasNew(now) {
+	if p.next != nil && len(p.underWay) < maxPosts && r.pace.early(now) <= 0 && !p.sentWithin(max(postEvery, r.trips.usual/postsPerTrip), now) {
 		r.sendPost(p.next, now)
 		p.next, p.underWay = nil, append(p.underWay, p.next)
 	}
-	if p.hasNew(now) {
+	if p.sentWithin(postEvery, now) {
 		p.timer.Reset(lookAtNewPost)
 	} else if p.next != nil || len(p.underWay) > 0 {
 		p.timer.Reset(postEvery)
@@ -92,9 +94,9 @@ func (r *Rounds) tendPosts() {
 	over.deliver()
 }
 
-// hasNew reports whether a post that is under way was sent within postEvery.
-func (p *posts) hasNew(now time.Time) bool {
-	return len(p.underWay) > 0 && now.Sub(p.underWay[len(p.underWay)-1].sentAt) < postEvery
+// sentWithin reports whether a post that is under way was sent so lately.
+func (p *posts) sentWithin(span time.Duration, now time.Time) bool {
+	return len(p.underWay) > 0 && now.Sub(p.underWay[len(p.underWay)-1].sentAt) < span
 }
 
 // noteArrivals also forgets the posts that no tell can still wait for.
@@ -119,12 +121,11 @@ func (r *Rounds) hasArrived(p *parcel) bool {
 func (r *Rounds) sendPost(p *post, now time.Time) {
 	m, view := r.member, r.member.View()
 	r.pace.note(now, view, m.cfg.Self.Role)
-	question := wire.Round{Joined: m.joined.Epoch, Receipts: p.receipts.entries}
-	header := question.Append(nil)
-	p.sentAt, p.lacking = now, len(view.Managers)/2+1
+	p.receipts.encode(m.joined.Epoch)
+	p.sentAt, p.lacking = now, view.majority()
 	for _, manager := range view.Managers {
 		peer, sent := m.peer(manager.Name), &parcel{manager: manager.Name}
-		call := peer.Call(wire.KindRound, header, buf.Buf{}, func(code wire.Code, _ []byte, _ buf.Buf) {
+		call := peer.Call(wire.KindRound, p.receipts.question, buf.Buf{}, func(code wire.Code, _ []byte, _ buf.Buf) {
 			sent.taken.Store(code == wire.OK)
 		})
 		sent.delivery, p.parcels = peer.Follow(call), append(p.parcels, sent)

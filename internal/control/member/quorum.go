@@ -107,6 +107,8 @@ func (m *Member) seekGrant(ctx context.Context, name string, question wire.Lates
 	}
 }
 
+func (v *View) majority() int { return len(v.Managers)/2 + 1 }
+
 func (v *View) hasVotersOf(other *View) bool {
 	return slices.Equal(v.managerNames(), other.managerNames()) && slices.Equal(v.gatewayNames(), other.gatewayNames())
 }

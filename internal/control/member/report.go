@@ -181,6 +181,7 @@ func (m *Member) deliver(ctx context.Context, name string, outbox <-chan *wire.R
 			}
 			if err == nil {
 				m.admission.noteTaken()
+				m.rounds.noteReport(r.Seq, time.Since(sentAt))
 				m.lease.note(name, &a, sentAt, len(m.View().Managers))
 			}
 			if err == nil && a.Leader == name {

@@ -95,9 +95,14 @@ func (r *round) mayGather(now time.Time) time.Duration {
 	return gatherWithin - now.Sub(r.opened)
 }
 
-func (r *round) begin(now time.Time, joined cluster.Epoch, majority int) {
+func (r *round) encode(joined cluster.Epoch) {
 	q := wire.Round{Joined: joined, Receipts: r.entries}
-	r.question, r.outcomes = q.Append(make([]byte, 0, 128)), make([]outcome, len(r.entries))
+	r.question = q.Append(make([]byte, 0, 128))
+}
+
+func (r *round) begin(now time.Time, joined cluster.Epoch, majority int) {
+	r.encode(joined)
+	r.outcomes = make([]outcome, len(r.entries))
 	r.began, r.majority, r.logLag = now, majority, maxLogLag+longestHold
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/transport/health"
 )
 
 // Why copies that were reverted, by however little, serve no old data.
@@ -90,34 +89,28 @@ type Rounds struct {
 	mu sync.Mutex
 	// present is nil unless a round is in flight.
 	present, next *round
-	// latest is the last that has begun.
-	latest *round
-	// calls has the one call that each manager may have in flight, so that a lost manager costs nothing more.
-	calls map[string]func() // each cancels a call
-	// refusing has the managers whose last answer was an error, as when they have just started.
-	refusing map[string]bool
+	// spared is one of the callees.
+	spared  *callee
+	callees map[string]*callee
 	// late is set from a round that outlasts the node's patience until one that does not.
-	late bool
-	// lastTook is how long most managers took over the last round that they answered.
-	lastTook time.Duration
-	// jitter's clock counts from origin.
-	jitter health.Jitter
-	origin time.Time
+	late  bool
+	trips trips
 	// outage is nil unless they are late at a server.
 	outage *outage
 	// recheckAfter is the pause before a round that only finds out whether the managers are still late.
-	recheckAfter time.Duration
-	hold         logHold
-	posts        posts
-	pace         pace
+	recheckAfter     time.Duration
+	hold             logHold
+	posts            posts
+	pace, sparedPace pace
 	// watch ticks while a round is in flight, and starter begins one that could not begin at once.
-	watch, starter *time.Timer
+	watch, starter, sparedTurn *time.Timer
 }
 
 func newRounds(m *Member) *Rounds {
-	r := &Rounds{member: m, origin: time.Now(), next: new(round), calls: map[string]func(){}, refusing: map[string]bool{}}
+	r := &Rounds{member: m, trips: trips{origin: time.Now()}, next: new(round), callees: map[string]*callee{}}
+	r.pace.perNode, r.sparedPace.perNode = roundsPace, sparedPace
 	r.posts.ready = map[string]string{}
-	r.watch, r.starter = stoppedTimer(r.tick), stoppedTimer(r.start)
+	r.watch, r.starter, r.sparedTurn = stoppedTimer(r.tick), stoppedTimer(r.start), stoppedTimer(r.takeSparedTurn)
 	r.posts.timer = stoppedTimer(r.tendPosts)
 	if m.cfg.Self.Role == cluster.Gateway {
 		context.AfterFunc(m.ctx, r.endHold)
@@ -194,53 +187,12 @@ func (r *Rounds) begin(now time.Time) {
 	view := r.member.View()
 	r.pace.note(now, view, r.member.cfg.Self.Role)
 	r.Made.Add(1)
-	r.present, r.latest, r.next = r.next, r.next, new(round)
-	r.present.begin(now, r.member.joined.Epoch, len(view.Managers)/2+1)
-	for name, cancel := range r.calls {
-		if !view.hasManager(name) {
-			cancel()
-			delete(r.calls, name)
-		}
-	}
-	for _, manager := range view.Managers {
-		if r.calls[manager.Name] == nil {
-			r.call(manager.Name)
-		}
-	}
+	r.present, r.next = r.next, new(round)
+	r.present.begin(now, r.member.joined.Epoch, view.majority())
+	r.followView(view)
+	r.chooseSpared(view, now)
+	r.callManagers(now)
 	r.planTick(now)
-}
-
-func (r *Rounds) call(manager string) {
-	of := r.latest
-	r.calls[manager] = of.send(r.member.peer(manager), func(a *wire.RoundReply) {
-		r.mu.Lock()
-		over := r.answered(manager, of, a)
-		r.mu.Unlock()
-		over.deliver()
-	})
-}
-
-// answered takes nil for a call that has failed. A manager that answers an earlier round is then told the latest, even if that has ended.
-func (r *Rounds) answered(manager string, of *round, a *wire.RoundReply) endings {
-	delete(r.calls, manager)
-	r.refusing[manager] = a == nil
-	switch {
-	case !r.member.View().hasManager(manager):
-	case of != r.latest:
-		r.call(manager)
-	case of == r.present && a != nil && of.count(a):
-		return r.end()
-	}
-	return nil
-}
-
-// askAgain repeats the present round to the managers that have refused it. They may be ready by now.
-func (r *Rounds) askAgain() {
-	for _, manager := range r.member.View().Managers {
-		if r.refusing[manager.Name] && r.calls[manager.Name] == nil {
-			r.call(manager.Name)
-		}
-	}
 }
 
 // end takes a round that most managers have answered.
@@ -249,6 +201,7 @@ func (r *Rounds) end() (over endings) {
 	r.present = nil
 	r.watch.Stop()
 	r.noteTime(time.Since(done.began))
+	r.noteMissed(done)
 	over = r.hold.learn(done.logLag)
 	if weigh := r.member.cfg.Weigh; weigh != nil && done.unawaited {
 		over = append(over, ended{waiter: WaiterFunc(func(Outcome) { done.eachKept(weigh) })})

@@ -44,8 +44,10 @@ func expectAWriteToBeTold(s *sim.Story) {
 }
 
 // keptReceipts has g2 ask each manager for the unit's.
-func keptReceipts(s *sim.Story) map[string]wire.Receipt {
-	question := wire.Round{Receipts: []wire.UnitReceipt{{Unit: s.Record().ID}}}
+func keptReceipts(s *sim.Story) map[string]wire.Receipt { return keptReceiptsOf(s, s.Record().ID) }
+
+func keptReceiptsOf(s *sim.Story, unit cluster.UnitID) map[string]wire.Receipt {
+	question := wire.Round{Receipts: []wire.UnitReceipt{{Unit: unit}}}
 	kept := map[string]wire.Receipt{}
 	for _, manager := range s.Named("m") {
 		answered := make(chan []byte)

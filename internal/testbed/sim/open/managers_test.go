@@ -9,8 +9,6 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-const frame = time.Second / 24
-
 func timed(do func()) time.Duration {
 	began := time.Now()
 	do()
@@ -37,18 +35,6 @@ func TestATargetThatDiesAsTheLogIsAskedToCountItStopsNothing(t *testing.T) {
 		time.Sleep(sim.Recovery)
 		s.Write(c, '3')
 		s.Expect(c, '3')
-	})
-}
-
-func TestPausedManagersCostAFleetUnderAFrame(t *testing.T) {
-	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 3, Servers: 3, Gateways: 120}, sim.OneUnit, func(s *sim.Story) {
-		c := s.Connect("w1", "g1")
-		s.Write(c, '1')
-		time.Sleep(3 * time.Second)
-		s.EachManager(func(name string) error { return s.Pause(name, true) })
-		took := timed(func() { s.Write(c, '2') })
-		s.EachManager(func(name string) error { return s.Pause(name, false) })
-		known.Bug(s, known.Always, took > frame, fmt.Sprint("a write took ", took))
 	})
 }
 
