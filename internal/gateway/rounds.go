@@ -9,7 +9,7 @@ import (
 	"causeway/internal/control/member"
 )
 
-// A gateway asks the managers before it sends a piece, and tells them before it answers. member/rounds.go says why.
+// A gateway asks the managers before it sends a piece, or beside it (ask_beside.go), and tells them before it answers. member/rounds.go says why.
 // A piece that waits for a round is in no flow and no list. That wait is short, and ends by itself.
 
 // rounds holds pieces back for that. The dispatcher's lock guards it. An attachment's is nil, and does nothing.
@@ -28,6 +28,7 @@ type unitRounds struct {
 	told       wire.Receipt
 	coverage   coverage
 	contention contention
+	lastAsked  lastAsked
 	// neverReverted is from the primary's last wire.Note.
 	neverReverted bool
 }
@@ -48,6 +49,8 @@ type roundWait struct {
 	asked     wire.Receipt
 	unanimous bool
 	askTook   time.Duration
+	// beside is nil unless the piece was sent without waiting for its ask.
+	beside *askBeside
 	// endedTerm is set once the unit has gone on without the write of a reply. No answer from that term counts from then on,
 	// not even one whose server has done without the managers.
 	endedTerm cluster.Epoch
@@ -72,7 +75,7 @@ func (r *rounds) asksFirst(p *piece) (waits bool) {
 		p.io.Rounds = wire.ByGateway
 	case r.d.admission.now() < unit.rounds().contention.until:
 	case mustAsk || unit.rounds().told == wire.Receipt{}: // the managers take no receipt that follows none of theirs
-		return r.ask(p)
+		return !r.asksBeside(p, unit.rounds()) && r.ask(p)
 	case !managers.Late():
 		p.io.Rounds = wire.ByGateway
 	}
@@ -108,13 +111,25 @@ func (r *rounds) await(p *piece, s stage) *roundWait {
 	return &p.round
 }
 
-// takeAsked takes the managers' receipt. One of a later term says nothing of an earlier term's writes, and a request
-// has room for only one receipt. So if its sender's must be weighed too, the server is left to ask for itself.
+// hold keeps a piece's reply back.
+func (r *rounds) hold(p *piece, receipt wire.Receipt, body buf.Buf, unused bool) *roundWait {
+	w := r.await(p, telling)
+	w.receipt, w.body, w.unused = receipt, body.Retain(), unused
+	return w
+}
+
+// takeAsked takes the outcome of an ask. Unless the piece can show the managers' receipt, the server is left to ask for itself.
 func (w *roundWait) takeAsked(o member.Outcome) {
-	own, asked := w.rounds.d.receipts.of(w.p), o.Highest()
-	if own == (wire.Receipt{}) || own.Since == asked.Since || own.Head.Compare(asked.Head) >= 0 {
+	if asked := o.Highest(); o.Verdict == member.Heard && w.rounds.mayShow(w.p, asked) {
 		w.p.io.Rounds, w.asked, w.unanimous = wire.ByGateway, asked, len(o.Kept) == 1
 	}
+}
+
+// mayShow is false if the sender's receipt must be weighed as well as the managers'. One of a later term says nothing of an
+// earlier term's writes, and a request has room for only one receipt.
+func (r *rounds) mayShow(p *piece, asked wire.Receipt) bool {
+	own := r.d.receipts.of(p)
+	return own == wire.Receipt{} || own.Since == asked.Since || own.Head.Compare(asked.Head) >= 0
 }
 
 // note takes what a server has said with a good reply.
@@ -136,6 +151,9 @@ func (r *rounds) note(p *piece, note wire.Note) {
 
 // tellsFirst takes a piece that has succeeded and been removed. If it returns true, it finishes the piece itself, or sends it again.
 func (r *rounds) tellsFirst(p *piece, receipt wire.Receipt, body buf.Buf, unused bool) (waits bool) {
+	if r.awaitsAsk(p, receipt, body, unused) {
+		return true
+	}
 	defer r.inform(p, receipt)
 	if p.round.endedTerm != 0 && receipt.Since <= p.round.endedTerm {
 		p.retryAt = time.Now().Add(maxBackoff)
@@ -157,8 +175,7 @@ func (r *rounds) tellsFirst(p *piece, receipt wire.Receipt, body buf.Buf, unused
 		}
 		told.Follows = cluster.MaxHead(told.Follows, w.asked.Head)
 	}
-	w := r.await(p, telling)
-	w.receipt, w.body, w.unused = receipt, body.Retain(), unused
+	w := r.hold(p, receipt, body, unused)
 	if !r.routes.member.Rounds().Tell(told, member.Terms{Write: p.io.Op.Writes(), Company: r.company()}, w) {
 		go w.RoundEnded(member.Outcome{Verdict: member.Late})
 	}
@@ -184,9 +201,10 @@ func (w *roundWait) RoundEnded(o member.Outcome) {
 			d.mu.Unlock()
 			return
 		}
-		if o.Verdict == member.Heard {
-			w.takeAsked(o)
+		if unit := w.rounds.routes.units[p.io.Unit]; unit != nil {
+			unit.rounds().lastAsked.note(o, now)
 		}
+		w.takeAsked(o)
 		d.startAndUnlock(p)
 		return
 	}
