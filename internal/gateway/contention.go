@@ -15,6 +15,9 @@ import (
 // itself, so its time begins at leastContended, and doubles for as long as refusals go on.
 const leastContended, mostContended = timing.Stall, 5 * timing.Retry
 
+// tripsToHandBack covers the primary's two rounds and the gateway's next two, each of which first waits for the one in flight.
+const tripsToHandBack = 6
+
 // contention is one unit's. Its times are on the admission's clock.
 type contention struct {
 	// The rounds are left to the primary until a time, which ends a span of lasts.
@@ -44,14 +47,14 @@ func (c *contention) noteRefused(now time.Duration, ofOwner bool) {
 }
 
 // isOutdated reports whether an owner's piece should ask again, since its primary is still telling of earlier ones.
-// A unit that always has a write under way would otherwise never get its rounds back. The wait is about a write's time.
+// A unit that always has a write under way would otherwise never get its rounds back. The wait is about a write's time, with its rounds.
 func (w *roundWait) isOutdated(now time.Duration) bool {
 	r, unit := w.rounds, w.rounds.routes.units[w.p.io.Unit]
 	if unit == nil || !r.isOwners(w.p) {
 		return false
 	}
 	toldAt := unit.rounds().contention.serverToldAt
-	patience := max(2*timing.Tick, timing.LateTimes*r.routes.lateWrites.usual.Value())
+	patience := max(2*timing.Tick, timing.LateTimes*r.routes.lateWrites.usual.Value()) + tripsToHandBack*r.routes.member.Rounds().UsualTrip()
 	switch {
 	case toldAt == 0, now-toldAt > patience, w.askTook > patience:
 		return false

@@ -79,3 +79,10 @@ func (r *Rounds) noteReport(seq uint64, took time.Duration) {
 	defer r.mu.Unlock()
 	r.trips.noteReport(seq, took, r.member.View().majority())
 }
+
+// UsualTrip returns how long most managers usually take to answer this node.
+func (r *Rounds) UsualTrip() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.trips.usual
+}
