@@ -13,12 +13,9 @@ const roundsBurst = 5 * time.Millisecond
 // All the nodes of a role together make under 50,000 rounds a second, and call a spared manager for 2,500 unless more need one.
 const roundsPace, sparedPace = timing.QuorumGapPerNode, 20 * timing.QuorumGapPerNode
 
-// leastSparedGap spares a manager in a small cluster too, where each call costs its processor a wake-up and a write.
-const leastSparedGap = timing.Tick
-
 // pace spaces a node's calls by a time for each node of its role, so that their sum does not grow with the fleet.
 type pace struct {
-	perNode, least time.Duration
+	perNode time.Duration
 	due     time.Time
 	// gap was worked out for view.
 	gap  time.Duration
@@ -35,7 +32,6 @@ func (p *pace) note(now time.Time, view *View, role cluster.Role) {
 				p.gap += p.perNode
 			}
 		}
-		p.gap = max(p.gap, p.least)
 	}
 	if p.due.Before(now) {
 		p.due = now

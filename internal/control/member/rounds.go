@@ -108,7 +108,7 @@ type Rounds struct {
 
 func newRounds(m *Member) *Rounds {
 	r := &Rounds{member: m, trips: trips{origin: time.Now()}, next: new(round), callees: map[string]*callee{}}
-	r.pace, r.sparedPace = pace{perNode: roundsPace}, pace{perNode: sparedPace, least: leastSparedGap}
+	r.pace.perNode, r.sparedPace.perNode = roundsPace, sparedPace
 	r.posts.ready = map[string]string{}
 	r.watch, r.starter, r.sparedTurn = stoppedTimer(r.tick), stoppedTimer(r.start), stoppedTimer(r.takeSparedTurn)
 	r.posts.timer = stoppedTimer(r.tendPosts)
