@@ -38,6 +38,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Deadlines allow for the longest queue](allowing-for-queues.md)
 - [How fast to approve degraded writes](approval-speed.md)
 - [Archives: shards that are named by their content](archives.md)
+- [A read of a quiet unit is sent beside its ask](asking-beside-a-read.md)
 - [`attach` on Windows and macOS](attach-on-windows-and-macos.md)
 - [Backups of volumes](backup.md)
 - [The baseline](baseline.md)
@@ -137,6 +138,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A greedy client or a narrow port should hurt nobody else](overload.md)
 - [Writing a large overwrite once](overwrites-once.md)
 - [Who may write to a volume](owners.md)
+- [The patience with the managers follows their round trips](patience-follows-round-trips.md)
 - [Placing by bytes, and evening out unasked](placing-by-bytes.md)
 - [The leader places copies, and the log checks them](placing-on-the-leader.md)
 - [Can the tests fail? Seventeen planted bugs](planted-bugs.md)
@@ -171,6 +173,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Room for the index](room-for-the-index.md)
 - [Pruning backups that may have rotted](rot-and-pruning.md)
 - [Rounds among jitter](rounds-among-jitter.md)
+- [A busy fleet's rounds spare the slowest manager](rounds-spare-a-manager.md)
 - [The salts of writes that no manager has heard of](salts-of-unheard-writes.md)
 - [A copy that cannot take a log salvages it](salvaging-a-log.md)
 - [Rebuilding a shard round a lost block](salvaging-a-shard.md)

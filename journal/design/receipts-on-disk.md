@@ -44,3 +44,25 @@ Writes must go on when most managers are dead, and those then have no receipt to
 | Sync it at a third server | No restarted copy waits for a server that its record does not name, and two servers have no third. |
 
 So the guard against old disks is still the one place where a time-out can cost a right answer.
+
+## Where the cost is
+
+Each part was taken out in turn. The figures are the managers' CPU time over the servers', which is steady where the rates are not. They are from `bench io` in a tmpfs, twice each, on 4 AMD EPYC cores of a very busy machine.
+
+| | saturated writes | one at a time |
+| --- | --- | --- |
+| dae66154 | 0.19, 0.20 | 0.45, 0.42 |
+| Nothing is saved | 0.17, 0.20 | 0.41, 0.41 |
+| Only the hop to the writer's goroutine | 0.24, 0.23 | 0.58, 0.56 |
+| That, and the timer for its patience | 0.27, 0.25 | 0.61, 0.60 |
+| That hop, and the write | 0.34, 0.34 | 0.93, 0.87 |
+| All but the sync | 0.38, 0.37 | 1.09, 1.04 |
+| All | 0.37, 0.37 | 1.12, 1.10 |
+
+So over half is the write itself, a quarter is the hop, and the rest the timer. Each is there so that a hung disk cannot stop the manager's memory from taking receipts.
+
+| way out | why not |
+| --- | --- |
+| Write on the link's reader, or with a raw call that wakes no monitor | A hung disk would stop that reader, or the whole process. |
+| Memory in `/dev/shm` before the answer, and the file later | A restarted container would forget what a restarted process now keeps. |
+| No timer: the next round finds the write overdue | It saves a fifth of the cost, and a hiccup of the disk would then make a lone gateway's managers late. |
