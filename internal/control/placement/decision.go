@@ -146,6 +146,8 @@ func (s *State) record(d *Decision) {
 		copy(s.p.Decisions[1:], s.p.Decisions[:at])
 		s.p.Decisions[0] = nil
 		s.p.Decisions = s.p.Decisions[1:]
+		s.hiccups.forget(at)
+		s.mounts.forget(at)
 	}
 }
 
@@ -154,7 +156,7 @@ func (s *State) firstToForget() int {
 	all := s.p.Decisions
 	if s.Level() >= 8 {
 		hiccup := func(d *Decision) bool { return d.dropsLateCopy() || d.countsThirdCopy() }
-		if at := slices.IndexFunc(all[:len(all)/2], hiccup); at >= 0 {
+		if at := s.hiccups.first(all[:len(all)/2], hiccup); at >= 0 {
 			return at
 		}
 	}
@@ -162,5 +164,28 @@ func (s *State) firstToForget() int {
 		return 0
 	}
 	mount := func(d *Decision) bool { return d.Action == ActionOwn || d.Action == ActionFree }
-	return max(0, slices.IndexFunc(all[:keptDecisions/2], mount))
+	return max(0, s.mounts.first(all[:keptDecisions/2], mount))
+}
+
+// decisionSearch finds the oldest decision of one kind. Once the list is full each new decision needs that, so it looks at none twice.
+type decisionSearch struct {
+	// passed counts the oldest decisions that are known to be of other kinds.
+	passed int
+}
+
+// first is slices.IndexFunc, for the first part of the list.
+func (s *decisionSearch) first(oldest []*Decision, isOfKind func(*Decision) bool) int {
+	for ; s.passed < len(oldest); s.passed++ {
+		if isOfKind(oldest[s.passed]) {
+			return s.passed
+		}
+	}
+	return -1
+}
+
+// forget is told the index of each decision that leaves the list.
+func (s *decisionSearch) forget(at int) {
+	if at < s.passed {
+		s.passed--
+	}
 }

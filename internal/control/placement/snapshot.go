@@ -82,6 +82,7 @@ func (s *State) derive() {
 		}
 	}
 	s.deriveShards()
+	s.hiccups, s.mounts = decisionSearch{}, decisionSearch{}
 	for _, d := range s.p.Decisions {
 		s.decisionUnits += len(d.Units)
 	}

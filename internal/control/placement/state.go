@@ -12,7 +12,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"causeway/internal/base/words"
@@ -78,14 +77,15 @@ type State struct {
 	// View answers who may write.
 	owners.View
 
-	named         map[string]*Node
-	volumes       map[cluster.VolumeID]*volume
-	volumeNames   map[string]*volume // those that are not in the trash
-	trash         []*volume          // in the order of their deletion
-	index         index
-	shards        shardIndex
-	history       history
-	decisionUnits int
+	named           map[string]*Node
+	volumes         map[cluster.VolumeID]*volume
+	volumeNames     map[string]*volume // those that are not in the trash
+	trash           []*volume          // in the order of their deletion
+	index           index
+	shards          shardIndex
+	history         history
+	decisionUnits   int
+	hiccups, mounts decisionSearch
 }
 
 // New returns the state of an empty log.
@@ -153,10 +153,9 @@ func (s *State) List(ids []cluster.NodeID) string { return words.And(s.Names(ids
 // Volumes returns every volume that is not in the trash, sorted by name.
 func (s *State) Volumes() []cluster.Volume {
 	vs := make([]cluster.Volume, 0, len(s.volumeNames))
-	for _, v := range s.volumeNames {
-		vs = append(vs, v.Volume)
+	for _, name := range slices.Sorted(maps.Keys(s.volumeNames)) { // a record is too large to sort
+		vs = append(vs, s.volumeNames[name].Volume)
 	}
-	slices.SortFunc(vs, func(a, b cluster.Volume) int { return strings.Compare(a.Name, b.Name) })
 	return vs
 }
 
