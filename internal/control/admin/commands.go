@@ -118,7 +118,7 @@ func (s *Service) commitVolume(ctx context.Context, c Call, cmd placement.Comman
 
 func (s *Service) describe(result placement.Result) (v Volume) {
 	s.manager.Inspect(func(e manager.Evidence) {
-		v = describeVolume(e.State, result.Volume, evidence{Evidence: e}.serviceByUnit())
+		v = describeVolume(e.State, result.Volume, evidence{Evidence: e}.serviceOf(result.Volume.ID))
 	})
 	if result.ListsUnknown {
 		v.Readers, v.Writers, v.Copies = nil, nil, 0

@@ -105,7 +105,7 @@ func showVolume(e evidence, n named) (Volume, error) {
 	if err != nil {
 		return Volume{}, err
 	}
-	return describeVolume(e.State, v, e.serviceByUnit()), nil
+	return describeVolume(e.State, v, e.serviceOf(v.ID)), nil
 }
 
 func describeVolume(state *placement.State, v cluster.Volume, service policy.Service) Volume {
@@ -134,15 +134,17 @@ func listUnits(e evidence, n named) ([]Unit, error)        { return describeUnit
 func listNotableUnits(e evidence, n named) ([]Unit, error) { return describeUnits(e, n, false) }
 
 func describeUnits(e evidence, n named, all bool) ([]Unit, error) {
-	state, service := e.State, e.serviceByUnit()
-	volumes := state.Volumes()
-	if n.Name != "" {
-		v, err := findVolume(state, n.Name)
-		if err != nil {
-			return nil, err
-		}
-		volumes = []cluster.Volume{v}
+	if n.Name == "" {
+		return describeUnitsOf(e.State, e.State.Volumes(), e.serviceByUnit(), all), nil
 	}
+	v, err := findVolume(e.State, n.Name)
+	if err != nil {
+		return nil, err
+	}
+	return describeUnitsOf(e.State, []cluster.Volume{v}, e.serviceOf(v.ID), all), nil
+}
+
+func describeUnitsOf(state *placement.State, volumes []cluster.Volume, service policy.Service, all bool) []Unit {
 	units := []Unit{}
 	for _, v := range volumes {
 		for _, u := range state.UnitsOf(v.ID) {
@@ -161,7 +163,7 @@ func describeUnits(e evidence, n named, all bool) ([]Unit, error) {
 			units = append(units, unit)
 		}
 	}
-	return units, nil
+	return units
 }
 
 func describeUnit(state *placement.State, u *cluster.Unit) Unit {

@@ -52,7 +52,7 @@ func (s *Service) serialUsers(_ context.Context, _ Call, q Serials) (SerialUsers
 		return users, err
 	}
 	asked, managers := cluster.Revocations{Serials: slices.Sorted(slices.Values(q.Serials))}, s.manager.Status().Members
-	s.manager.View(func(state *placement.State) {
+	s.manager.Survey(func(state *placement.State) {
 		uses := func(c cluster.Credential) bool { return asked.Covers(c) && !state.Revoked().Covers(c) }
 		for _, m := range managers {
 			if uses(s.link.LastShown(m.Name)) {

@@ -124,6 +124,13 @@ func (e evidence) serviceByUnit() policy.Service {
 	return policy.ServiceWithoutLeader(e.State)
 }
 
+func (e evidence) serviceOf(id cluster.VolumeID) policy.Service {
+	if e.Planner != nil && !e.stale {
+		return e.Planner.ServiceOf(id)
+	}
+	return policy.ServiceWithoutLeader(e.State)
+}
+
 func (e evidence) rebuilding(judged policy.Status) bool { return !e.stale && !judged.Ready }
 
 func (s *Status) countNodes(e evidence) {

@@ -173,11 +173,16 @@ func (e *serviceEvidence) hasOneInReach(u *placement.Unit) bool {
 func (b *Planner) Service() Service { return b.service(b.waits()) }
 
 // ServiceByUnit is Status's Service without the counts and outages, for which every unit must be looked at.
-func (b *Planner) ServiceByUnit() Service {
+func (b *Planner) ServiceByUnit() Service { return b.serviceIn(scope{}) }
+
+// ServiceOf is ServiceByUnit for a caller that asks only about one volume's units.
+func (b *Planner) ServiceOf(id cluster.VolumeID) Service { return b.serviceIn(b.scopeOf(id)) }
+
+func (b *Planner) serviceIn(in scope) Service {
 	if b.state.Restoring() {
 		return Service{all: restoring, absences: b.absences}
 	}
-	return Service{evidence: b.gatherEvidence(b.waits()), absences: b.absences}
+	return Service{evidence: b.gatherEvidence(b.waitsIn(in)), absences: b.absences}
 }
 
 func (b *Planner) service(waits []Wait) Service {

@@ -86,6 +86,11 @@ func BenchmarkService(b *testing.B) {
 			w.planner.Status()
 		}
 	})
+	b.Run("a rack is down, one volume", func(b *testing.B) {
+		for b.Loop() {
+			w.planner.ServiceOf(1)
+		}
+	})
 	b.Run("a rack is down, one step", func(b *testing.B) {
 		for b.Loop() {
 			w.planner.Step(w.now)
@@ -129,6 +134,9 @@ func TestTheCountOfUnitsIsThatOfALookAtEach(t *testing.T) {
 			byUnit := w.planner.ServiceByUnit()
 			for u := range w.state.Units() {
 				unavailable, unknown := byUnit.Of(u)
+				if own := w.planner.ServiceOf(u.ID.Volume()); own.evidence.cause(u) != byUnit.evidence.cause(u) {
+					t.Fatalf("seed %d at %v: a look at its volume alone judges unit %s differently", seed, w.now, u.ID)
+				}
 				for i, counts := range []bool{unavailable, unknown, byUnit.evidence.hasOneInReach(u)} {
 					if counts {
 						want[i]++

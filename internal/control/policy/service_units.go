@@ -7,7 +7,7 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// No failover commits while the leader counts units, and it is asked to just when a rack is lost. So it looks only at those
+// The planner waits while the leader counts units, and it is asked to just when a rack is lost. So it looks only at those
 // that the trouble may concern, which are a tenth of them then.
 
 // concerned yields, once each, all the units that have a troubled current copy, or whose cause may not be everywhere.

@@ -48,7 +48,7 @@ func BenchmarkSize(b *testing.B) {
 		}{
 			{"placing 2 TB", func() { creation(2e12) }},
 			{"status with no reports", func() { planner.Status() }},
-			{"judging one volume", func() { planner.ServiceByUnit() }},
+			{"judging one volume", func() { planner.ServiceOf(1) }},
 			{"freezing the state", func() { s.Freeze() }},
 			{"encoding the state", func() { s.Snapshot() }},
 			{"compressing it", func() { wire.Compress(snapshot) }},

@@ -113,8 +113,8 @@ func (b *Planner) heardSinceDown(id cluster.NodeID) bool {
 }
 
 // ledAndMayWait returns, in order, the units that a server leads. It leaves out the lost ones, and those that plainly can go on without it.
-func (b *Planner) ledAndMayWait(server cluster.NodeID, out func(cluster.NodeID) bool) (units []*placement.Unit) {
-	for u := range b.state.EachHeld(server) {
+func (b *Planner) ledAndMayWait(in scope, server cluster.NodeID, out func(cluster.NodeID) bool) (units []*placement.Unit) {
+	for u := range in.mayBeLedBy(b.state, server) {
 		if u.Primary == server && !u.Lost && (u.Degraded || out(u.Secondary) || len(u.Quarantined) > 0) {
 			units = append(units, u)
 		}
@@ -124,7 +124,10 @@ func (b *Planner) ledAndMayWait(server cluster.NodeID, out func(cluster.NodeID) 
 }
 
 // waits groups the units that cannot be served by what they wait for.
-func (b *Planner) waits() []Wait {
+func (b *Planner) waits() []Wait { return b.waitsIn(scope{}) }
+
+// waitsIn may leave out the units that are not in a scope.
+func (b *Planner) waitsIn(in scope) []Wait {
 	groups, name := waitGroups{}, b.state.Name
 	open := len(b.openGateways())
 	out := func(id cluster.NodeID) bool { return b.state.Node(id).Down || open > 0 && len(b.cutOff[id]) >= open }
@@ -156,10 +159,13 @@ func (b *Planner) waits() []Wait {
 	}
 
 	for _, n := range b.nodes(cluster.Server) {
-		// A restarted rack has 30,000 units that compare their copies, and no failover commits while they are counted.
+		// A restarted rack has 30,000 units that compare their copies, and the planner waits while they are counted.
 		// So what is found for one unit of a pair is used for the rest.
 		comparing := map[cluster.NodeID]*Wait{}
 		for _, w := range b.said(n).Waits {
+			if !in.has(w.Unit) {
+				continue
+			}
 			switch u := b.state.Unit(w.Unit); {
 			case u == nil || !u.Current(n.ID) || u.Contested():
 			case w.PendingReplica:
@@ -216,7 +222,7 @@ func (b *Planner) waits() []Wait {
 		if !out(n.ID) {
 			continue
 		}
-		for _, u := range b.ledAndMayWait(n.ID, out) {
+		for _, u := range b.ledAndMayWait(in, n.ID, out) {
 			switch w := (Wait{Server: stale(u), For: n.ID}); {
 			case u.Degraded && n.Down && b.heardSinceDown(n.ID):
 				// The verdict outlasts the fault by some seconds, in which no loss is worth accepting.
