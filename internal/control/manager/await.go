@@ -63,6 +63,12 @@ func (a *acknowledgements) record(id cluster.NodeID, e cluster.Epoch) {
 	}
 }
 
+func (a *acknowledgements) of(id cluster.NodeID) cluster.Epoch {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.epochs[id]
+}
+
 // lacks returns nil if a node has an epoch, or else a channel that closes when it may have.
 func (a *acknowledgements) lacks(id cluster.NodeID, e cluster.Epoch) <-chan struct{} {
 	a.mu.Lock()

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/control/placement"
 )
@@ -42,12 +43,37 @@ func (m *Manager) awaitOwnersSaved(ctx context.Context, volumes []cluster.Volume
 	defer cancel()
 	outcomes := make(chan saveOutcome, len(servers))
 	for _, n := range servers {
-		asking.Go(func() { outcomes <- saveOutcome{n, m.save(ctx, n, &placement.Saving{Epoch: e})} })
+		asking.Go(func() { outcomes <- saveOutcome{n, m.saveOwners(ctx, n, e)} })
 	}
 	for left := len(servers); left > 0 && len(unsaved) > 0; left-- {
 		o := <-outcomes
 		unsaved = slices.DeleteFunc(unsaved, func(copies []cluster.NodeID) bool { return o.saved && slices.Contains(copies, o.ID) })
 	}
+}
+
+// ownerSaves lets the claims of all gateways share their calls to a server. A burst would otherwise make two for each volume.
+type ownerSaves struct {
+	turns wait.Lines[cluster.NodeID]
+	saved acknowledgements
+}
+
+// saveOwners reports whether a server has an epoch on disk, or has saved it now.
+func (m *Manager) saveOwners(ctx context.Context, server cluster.Node, e cluster.Epoch) bool {
+	m.awaitNode(ctx, server.ID, e, m.now())
+	leave, err := m.ownerSaves.turns.Enter(ctx, server.ID, 1)
+	if err != nil {
+		return false
+	}
+	defer leave()
+	if m.ownerSaves.saved.of(server.ID) >= e {
+		return true
+	}
+	applied := m.applied.of(server.ID) // a save has all that its server had applied before
+	if applied < e || !m.save(ctx, server, &placement.Saving{Epoch: e}) {
+		return false
+	}
+	m.ownerSaves.saved.record(server.ID, applied)
+	return true
 }
 
 func (m *Manager) hasOwner(id cluster.VolumeID) (has bool) {
