@@ -63,3 +63,14 @@ func (q *queue[Q, A]) take() []*ticket[Q, A] {
 	q.waiting = nil
 	return slices.DeleteFunc(taken, func(t *ticket[Q, A]) bool { return t.ctx.Err() != nil })
 }
+
+// putBack returns requests that have been taken to the front of the queue.
+func (q *queue[Q, A]) putBack(tickets []*ticket[Q, A]) {
+	if len(tickets) == 0 {
+		return
+	}
+	q.mu.Lock()
+	q.waiting = append(tickets, q.waiting...)
+	q.mu.Unlock()
+	wait.Signal(q.wake)
+}

@@ -11,8 +11,9 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// entryClaims bounds the units in one entry, which every manager applies without a break.
-const entryClaims = 8192
+// entryClaims bounds the units in one entry, which every manager applies without a break. That takes about 5 ms.
+// One request may have more.
+const entryClaims = 1024
 
 // admitted is a change that the leader lets through.
 type admitted struct {
@@ -25,6 +26,8 @@ type committed struct {
 	wire.Changed
 	err error
 }
+
+type commitTicket = ticket[admitted, committed]
 
 // commit has a change committed, together with all the others that wait.
 func (l *leader) commit(ctx context.Context, a admitted) (wire.Changed, error) {
@@ -43,7 +46,7 @@ func (l *leader) gatherRejoins(ctx context.Context) {
 	wait.Sleep(ctx, interval-l.now()%interval)
 }
 
-// commitWaiting commits the changes whose askers still wait. However many servers ask when a rack dies,
+// commitWaiting commits one entry of the changes whose askers still wait. However many servers ask when a rack dies,
 // the log has one confirmation and one entry in hand at a time, so they do not hold up its heartbeats.
 func (l *leader) commitWaiting() {
 	// Without a quorum an entry would lie uncommitted, and might take effect under a later cut that it does not suit.
@@ -55,35 +58,59 @@ func (l *leader) commitWaiting() {
 	if err == nil {
 		err = l.awaitCommit(l.ctx)
 	}
-	for waiting := l.commits.take(); len(waiting) > 0; {
-		c := nextEntry(waiting)
-		var result placement.Result
-		if err == nil {
-			result, err = l.propose(l.ctx, c)
+	next, later := l.commits.take(), []*commitTicket(nil)
+	if len(next) == 0 {
+		return
+	}
+	var result placement.Result
+	if err == nil {
+		next, later = fillEntry(next)
+		l.commits.putBack(later)
+		result, err = l.propose(l.ctx, entryOf(next))
+	}
+	for i, t := range next {
+		switch {
+		case err != nil:
+			t.answer <- committed{err: err}
+		case result.Err != nil:
+			t.answer <- committed{err: wire.Busy}
+		default:
+			t.answer <- committed{Changed: result.Changed[i]}
 		}
-		for i, t := range waiting[:len(c.Changes)] {
-			switch {
-			case err != nil:
-				t.answer <- committed{err: err}
-			case result.Err != nil:
-				t.answer <- committed{err: wire.Busy}
-			default:
-				t.answer <- committed{Changed: result.Changed[i]}
-			}
-		}
-		waiting = waiting[len(c.Changes):]
 	}
 }
 
-// nextEntry returns a command with the first of the changes, and as many more as fit.
-func nextEntry(waiting []*ticket[admitted, committed]) *placement.Command {
+// fillEntry chooses the changes for the next entry. A lost or returning rack brings 40,000 claims that no client
+// waits for, so those get only the room that others leave. Both lists keep their order.
+func fillEntry(waiting []*commitTicket) (next, later []*commitTicket) {
+	chosen, claims := make([]bool, len(waiting)), 0
+	for _, canWait := range []bool{false, true} {
+		for i, t := range waiting {
+			if claims < entryClaims && t.request.canWait() == canWait {
+				chosen[i], claims = true, claims+len(t.request.Claims)
+			}
+		}
+	}
+	for i, t := range waiting {
+		if chosen[i] {
+			next = append(next, t)
+		} else {
+			later = append(later, t)
+		}
+	}
+	return next, later
+}
+
+func (a *admitted) canWait() bool {
+	return a.Kind == wire.Rejoin || a.Kind.EndsDeferral() || len(a.Claims) > 0 && a.Claims[0].Defer
+}
+
+func entryOf(changes []*commitTicket) *placement.Command {
 	c := &placement.Command{}
 	var added []*placement.Reaction
-	for i, claims := 0, 0; i < len(waiting) && claims < entryClaims; i++ {
-		a := waiting[i].request
-		claims += len(a.Claims)
-		c.Changes = append(c.Changes, a.Change)
-		for _, r := range a.reactions {
+	for _, t := range changes {
+		c.Changes = append(c.Changes, t.request.Change)
+		for _, r := range t.request.reactions {
 			if !slices.Contains(added, r) {
 				added, c.Reactions = append(added, r), append(c.Reactions, *r)
 			}

@@ -24,7 +24,7 @@ import (
 // for all the server's partners (silences.go). Nothing here bears on safety: see change.go.
 
 // quickDropRate is the budget of copies to drop in a second. The burst covers the units with work in a lost rack.
-const quickDropRate, quickDropBurst = 1000, entryClaims
+const quickDropRate, quickDropBurst = 1000, 8192
 
 func newQuickDropBudget() *rate.Limiter { return rate.NewLimiter(quickDropRate, quickDropBurst) }
 
