@@ -85,7 +85,7 @@ func (l *leader) runRound(r *round, asker cluster.NodeID) {
 		close(r.done)
 		return
 	}
-	l.watchQueue(asker, promptTrip)
+	l.watchAsker(asker)
 	l.watchQueue(r.suspect, promptTrip)
 	l.counts.probeRounds.Add(1)
 	panel := l.chooseProbers(r.suspect, asker)

@@ -114,6 +114,16 @@ func (w *queueWatch) hear(at, now time.Duration) {
 
 // watchQueue returns the watch on a node. It begins one unless the last still runs, or is younger than maxAge.
 func (l *leader) watchQueue(id cluster.NodeID, maxAge time.Duration) *queueWatch {
+	return l.watchAndDial(id, maxAge, timing.Stall)
+}
+
+// watchAsker watches a server that has just sent a request, and so is not paused. It is dialled only in time to spare listen its
+// question. A lost rack has most of the fleet ask, which makes the leader's own port slow, and so every echo.
+func (l *leader) watchAsker(id cluster.NodeID) {
+	l.watchAndDial(id, promptTrip, listenEvery/2-timing.Stall)
+}
+
+func (l *leader) watchAndDial(id cluster.NodeID, maxAge, dialAfter time.Duration) *queueWatch {
 	l.queues.mu.Lock()
 	defer l.queues.mu.Unlock()
 	w, now := l.queues.watches[id], l.now()
@@ -124,14 +134,14 @@ func (l *leader) watchQueue(id cluster.NodeID, maxAge time.Duration) *queueWatch
 	w = &queueWatch{began: now, heardAt: now, follows: follows}
 	w.ctx, w.end = context.WithCancel(l.ctx)
 	l.queues.watches[id] = w
-	go l.awaitPrompt(id, w)
+	go l.awaitPrompt(id, w, dialAfter)
 	return w
 }
 
 // awaitPrompt ends a watch at the first prompt echo, or quick connection.
-func (l *leader) awaitPrompt(id cluster.NodeID, w *queueWatch) {
+func (l *leader) awaitPrompt(id cluster.NodeID, w *queueWatch, dialAfter time.Duration) {
 	go func() {
-		if wait.Sleep(w.ctx, timing.Stall) && l.hasQuickPort(w.ctx, id, 0) { // an echo is cheaper, and mostly enough
+		if wait.Sleep(w.ctx, dialAfter) && l.hasQuickPort(w.ctx, id, 0) { // an echo is cheaper, and mostly enough
 			w.end()
 		}
 	}()
