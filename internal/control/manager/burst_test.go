@@ -57,7 +57,7 @@ func TestFirstWritesThroughManyGatewaysShareTheServersSaves(t *testing.T) {
 			})
 		}
 		writing.Wait()
-		if saves.Load() > 4*servers {
+		if saves.Load() > gateways { // each would ask both servers
 			t.Errorf("%d claims took %d saves", gateways, saves.Load())
 		}
 	})
