@@ -92,5 +92,10 @@ func (l *leader) withPlanner(f func(Evidence)) {
 func (m *Manager) Survey(f func(*placement.State)) {
 	m.inspectMu.Lock()
 	defer m.inspectMu.Unlock()
+	m.viewShadow(f)
+}
+
+// viewShadow is Survey ahead of the operators' questions.
+func (m *Manager) viewShadow(f func(*placement.State)) {
 	m.withShadow(func(e Evidence) { f(e.State) })
 }

@@ -77,3 +77,20 @@ func TestASnapshotIsOfTheEntryAtWhichItWasAskedFor(t *testing.T) {
 		t.Error("the snapshot is not that of the first entry alone")
 	}
 }
+
+func TestOnlyALargeDeltaIsMadeFromTheShadow(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		m, g := f.leader(), f.nodes["g1"].View().Node(f.id("g1"))
+		before := f.create("large", largeDelta).Epoch - 1
+		between := f.create("small", 1).Epoch - 1
+		if large, small := m.news(g, before), m.news(g, between); large.state != m.shadow.state || small.state != m.state {
+			f.t.Errorf("the shadow made the large delta: %v, and the small one: %v", large.state != m.state, small.state != m.state)
+		}
+		n := f.nodes["g1"]
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if len(n.units) != largeDelta+1 {
+			f.t.Errorf("the gateway has heard of %d units", len(n.units))
+		}
+	})
+}

@@ -62,6 +62,12 @@ func BenchmarkRackEntries(b *testing.B) {
 		}
 		timed("verdicts", func() { apply(&down) })
 		changeAll("drops", wire.Degrade)
+		for _, id := range rack {
+			n := s.Node(id)
+			join := wire.Join{Rack: n.Rack, Capacity: n.Capacity, Boot: n.Boot + 1, Earlier: []cluster.Nonce{n.Boot}, Stopped: n.Boot}
+			timed("joins", func() { apply(&Command{Join: &Join{From: n.Identity, Join: join}}) })
+			timed("servers'-first-deltas", func() { s.Delta(id, 0) })
+		}
 		for _, v := range slices.Clone(s.Verdicts()) {
 			lift.Reactions = append(lift.Reactions, Reaction{Action: ActionLift, Lift: []cluster.Epoch{v.Epoch}})
 		}

@@ -150,3 +150,14 @@ func (s *State) UnitsChanged(n *cluster.Node, since cluster.Epoch) (count int) {
 func (s *State) KnowsItsUnits(server *cluster.Node, applied cluster.Epoch) bool {
 	return !s.needsFull(applied) && applied >= s.GapEnd() && s.UnitsChanged(server, applied) == 0
 }
+
+// DeltaUnits returns about how many units a node's Delta has, without making that.
+func (s *State) DeltaUnits(n *cluster.Node, since cluster.Epoch) int {
+	switch {
+	case !s.needsFull(since):
+		return s.UnitsChanged(n, since)
+	case n.Role == cluster.Server:
+		return s.Load(n.ID).Copies
+	}
+	return s.index.units
+}
