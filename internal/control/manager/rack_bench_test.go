@@ -39,17 +39,25 @@ func newFullFleet(b *testing.B) *fullFleet {
 	}
 	all.Wait()
 	var made atomic.Int64
-	began := time.Now()
 	for range 64 {
 		all.Go(func() {
 			for i := made.Add(1); i <= volumes; i = made.Add(1) {
-				f.create(fmt.Sprint("v", i), 44)
+				f.createOnAnyLeader(fmt.Sprint("v", i), 44)
 			}
 		})
 	}
 	all.Wait()
-	b.ReportMetric(volumes/time.Since(began).Seconds(), "volumes/s")
+	time.Sleep(5 * time.Second) // for the nodes to hear of them
 	return f
+}
+
+// createOnAnyLeader is create for real time, in which a busy machine may change the leader.
+func (f *fleet) createOnAnyLeader(name string, units int64) {
+	for created := false; !created; {
+		m := f.leader()
+		_, _ = m.Propose(context.Background(), &placement.Command{CreateVolume: &placement.CreateVolume{Name: name, Size: units << 30, UnitSize: 1 << 30}})
+		m.View(func(s *placement.State) { created = s.VolumeNamed(name) != nil })
+	}
 }
 
 // askAll has every server outside the rack ask for a change of each unit that it shares with one inside, until none is left.

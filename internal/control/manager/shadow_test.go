@@ -15,10 +15,7 @@ func TestADeadServerIsGivenUpWhileAQuestionIsBeingAnswered(t *testing.T) {
 	f := newFleet(struct{ testing.TB }{t}, 6, 3) // which logs nothing, since its nodes end after the test
 	defer f.crashAll()
 	limit := time.Now().Add(2 * time.Minute)
-	for created := false; !created && time.Now().Before(limit); { // a busy machine may change the leader
-		_, _ = f.leader().Propose(t.Context(), &placement.Command{CreateVolume: &placement.CreateVolume{Name: "v", Size: 12 << 30, UnitSize: 1 << 30}})
-		f.leader().View(func(s *placement.State) { created = s.VolumeNamed("v") != nil })
-	}
+	f.createOnAnyLeader("v", 12)
 	survivor := f.partnerOf("s1")
 	f.crash("s1")
 	for granted := 0; granted == 0; time.Sleep(10 * time.Millisecond) {
