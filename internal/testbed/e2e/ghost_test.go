@@ -36,6 +36,18 @@ func TestWriteHeldInTheNetworkNeverLandsOnANewerOne(t *testing.T) {
 	}
 }
 
+// writeOnNewConnection repeats a write that was hung up on, as the manual asks, but only if some node may have been late.
+func (r *rig) writeOnNewConnection(gateway string, block []byte) (*nbdclient.Client, error) {
+	const doubtAfter = 120 * time.Millisecond // a handshake waits so long for the servers to have a fence
+	for first := time.Now(); ; {
+		began, c := time.Now(), r.connect(slices.Index([]string{"g1", "g2", "g3"}, gateway), "v/desk")
+		err := c.Write(block, 0)
+		if !errors.Is(err, nbdclient.ErrClosed) || time.Since(began) < doubtAfter || time.Since(first) > patience {
+			return c, err
+		}
+	}
+}
+
 // giveUpAWrite leaves a write and a close waiting at g1, and writes the block again through a gateway.
 func (r *rig) giveUpAWrite(round int, gateway string) {
 	r.calm()
@@ -63,8 +75,7 @@ func (r *rig) giveUpAWrite(round int, gateway string) {
 	defer c.Close()
 	err = c.Write(stamp("newer", round), 0)
 	if errors.Is(err, nbdclient.ErrClosed) && r.shared("v") { // it opened beside a connection whose gateway was silent
-		c = r.connect(slices.Index([]string{"g1", "g2", "g3"}, gateway), "v/desk")
-		err = c.Write(stamp("newer", round), 0)
+		c, err = r.writeOnNewConnection(gateway, stamp("newer", round))
 	}
 	r.must(err)
 	r.must(r.Lab.Resume("g1"))
