@@ -146,6 +146,9 @@ func (t *relief) takeToRelieve(primaryIsGone bool) bool {
 	case t.mustSalvage() && primaryIsGone:
 		t.takeToSalvage()
 	case t.mayBeHalfFilled():
+	case t.receiver.following != nil && t.receiver.lastEpoch >= t.rec.Epoch && !t.Host.HearsLeader():
+		// Asking for the log ends the session. A primary that has asked to have this copy counted could then not go on without a leader.
+		t.wantTick()
 	case t.state == behindLog, t.state == apartFromLog && t.awaitsEntry:
 		t.ask(toLead)
 	case t.state == levelWithLog && t.restarted && (!t.rec.Deputy.PrimaryGivenUp || t.rec.Deputy.MayBeShort):

@@ -51,6 +51,7 @@
 - [A refill made the deputy's log useless](a-refill-made-the-deputys-log-useless.md)
 - [A copy that relieved just after its refill began its log too late](a-refilled-copy-had-no-tail.md)
 - [A relief waited for unreadable entries that its copy had](a-relief-waited-for-entries-that-it-had.md)
+- [A relief without a leader stopped a unit](a-relief-without-a-leader-stopped-a-unit.md)
 - [A replay landed on an older disk than the one that had shown its head](a-replay-landed-on-an-older-disk.md)
 - [A restart before a relief lost the next log's beginning](a-restart-before-a-relief-lost-the-next-logs-beginning.md)
 - [A restarted primary forked its dropped copy](a-restarted-primary-forked-its-dropped-copy.md)
