@@ -92,6 +92,8 @@ type Peer interface {
 	Overdue() bool
 	// MayBeLost comes no later than Overdue, and is enough to ask for that drop. The leader waits for the rest.
 	MayBeLost() bool
+	// Refuses reports whether its port has just refused a connection.
+	Refuses() bool
 	// Wavers reports whether it has lately been far later than this more than once, and full ports may be the cause.
 	Wavers() bool
 	// Gone comes later: it has been silent for about as long as a verdict takes.

@@ -165,6 +165,7 @@ func (p peer) Suspect() bool {
 
 func (p peer) Tolerate(time.Duration)     {}
 func (p peer) Wavers() bool               { return false }
+func (p peer) Refuses() bool              { return false }
 func (p peer) MayBeLost() bool            { return p.Overdue() }
 func (p peer) Overdue() bool              { return p.Silent() >= replica.TickEvery }
 func (p peer) Gone() bool                 { return p.Silent() >= p.to.w.settings.SuspectAfter }

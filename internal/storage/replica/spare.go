@@ -68,7 +68,8 @@ func (v *failover) dropOverdue(watched []cluster.NodeID) {
 // While that request is open, the leader times the silence.
 func (v *failover) mayBeHiccup(id cluster.NodeID, peer Peer) bool {
 	refused := v.now.Sub(v.log.quickNotBefore) < wire.Hiccup
-	if refused || peer.Silent() >= wire.Hiccup && !v.log.awaitsQuickDrop() || peer.Gone() {
+	hasLasted := peer.Silent() >= wire.Hiccup || peer.Gone()
+	if refused || peer.Refuses() || hasLasted && !v.log.awaitsQuickDrop() {
 		return false
 	}
 	return v.rec.hasSpare() || !v.rec.Alone() && v.deputyFor(id) != 0

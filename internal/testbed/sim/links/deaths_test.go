@@ -182,21 +182,30 @@ func TestNoiseIsNoDeath(t *testing.T) {
 }
 
 // The first long dropout cannot be told from a death. It teaches the leader to wait for the next ones.
+// With deputies, quick drops serve the clients, and even the first may need no verdict.
 func TestDropoutsAsAMatterOfCourseEarnPatience(t *testing.T) {
-	sim.Tell(t, busyVolume, func(s *sim.Story) {
-		s.Net.SetConditions(simnet.Conditions{Latency: time.Millisecond / 2, Jitter: 2 * time.Millisecond, Retransmit: time.Millisecond, Buffer: 2 << 20})
-		underLoad(s, func() {
-			for _, server := range s.Named("s") {
-				s.Isolate(true, server)
-				time.Sleep(140 * time.Millisecond)
-				s.Isolate(false, server)
-				time.Sleep(3 * time.Second)
-			}
+	t.Parallel()
+	for name, least := range map[string]int{"without deputies": 1, "with deputies": 0} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, busyVolume, func(s *sim.Story) {
+				if least > 0 {
+					s.WithoutDeputies()
+				}
+				s.Net.SetConditions(simnet.Conditions{Latency: time.Millisecond / 2, Jitter: 2 * time.Millisecond, Retransmit: time.Millisecond, Buffer: 2 << 20})
+				underLoad(s, func() {
+					for _, server := range s.Named("s") {
+						s.Isolate(true, server)
+						time.Sleep(140 * time.Millisecond)
+						s.Isolate(false, server)
+						time.Sleep(3 * time.Second)
+					}
+				})
+				if down := s.Decided("mark-down"); down < least || down > 1 {
+					s.Errorf("%d of six servers were marked down, want only the first", down)
+				}
+			})
 		})
-		if down := s.Decided("mark-down"); down != 1 {
-			s.Errorf("%d of six servers were marked down, want only the first", down)
-		}
-	})
+	}
 }
 
 // As a fleet is starved, its processes stop for longer and longer. Each silence that ends excuses the next.
