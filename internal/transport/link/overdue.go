@@ -30,7 +30,7 @@ func (s *steering) pingCarrier() time.Duration {
 	}
 	gap := p.calls.pingGap(p.clock)
 	if p.clock-c.health.HeardAt >= gap {
-		gap = max(gap, s.leastPingGap(), min(p.node.crowdExcuse()/2, timing.MaxPatience))
+		gap = max(gap, s.leastPingGap())
 	}
 	wait := c.health.HeardAt + gap - p.clock
 	if wait <= 0 {
@@ -43,14 +43,16 @@ func (s *steering) pingCarrier() time.Duration {
 }
 
 // leastPingGap is longer on a node whose pings keep finding that the peer was only busy, and more so if it is crowded.
+// Other servers' delays put a ping off for long only beyond that budget, since the search for a detour waits for it.
 func (s *steering) leastPingGap() time.Duration {
 	p, n := s.peer, s.peer.node
 	n.needlessPings.earn(float64(p.calls.lastID-s.counted) / callsPerPing)
 	s.counted = p.calls.lastID
+	crowd := n.crowdExcuse() / 2
 	if n.needlessPings.take(p.readAt, pingRate, 0, pingBurst-1) {
-		return min(n.trips().Uncrowded().Patience(1), timing.Stall)
+		return min(max(n.trips().Uncrowded().Patience(1), crowd), timing.Stall)
 	}
-	return min(n.patience(1)+tick, timing.Stall)
+	return max(min(n.patience(1)+tick, timing.Stall), min(crowd, timing.MaxPatience))
 }
 
 // silentWait is how long to leave a carrier that owes an answer. An answer is acted on as it arrives, so a long silence needs few looks.
