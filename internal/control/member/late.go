@@ -1,7 +1,6 @@
 package member
 
 import (
-	"slices"
 	"time"
 
 	"causeway/internal/cluster"
@@ -31,7 +30,7 @@ func (r *Rounds) noteLate() {
 // The pauses grow, since the managers may be late for want of CPU.
 func (r *Rounds) planRecheck() {
 	switch {
-	case len(r.underWay) > 0 || r.member.ctx.Err() != nil:
+	case r.present != nil || r.member.ctx.Err() != nil:
 	case r.hold.holds():
 		r.starter.Reset(timing.Stall)
 	case r.late:
@@ -68,29 +67,20 @@ func (r *Rounds) noteTime(took time.Duration) {
 
 // planTick has the last tick come as the patience ends, however late the others were.
 func (r *Rounds) planTick(now time.Time) {
-	switch left := r.patience() - r.underWay[0].waited; {
+	p := r.present
+	switch left := r.patience() - p.waited; {
 	case r.late && !r.outage.mayHold():
-		r.tickAfter = timing.QuorumRead
+		p.tick = timing.QuorumRead
 	case !r.late && left > 0:
-		r.tickAfter = min(left, timing.Tick)
+		p.tick = min(left, timing.Tick)
 	default:
-		r.tickAfter = timing.Tick
+		p.tick = timing.Tick
 	}
-	r.tickedAt = now
-	r.watch.Reset(r.tickAfter)
+	p.tickedAt = now
+	r.watch.Reset(p.tick)
 }
 
-// countWaits counts no more than a tick, so that a pause of this process, as for a snapshot, is not held against the managers.
-func (r *Rounds) countWaits(now time.Time) {
-	step := min(now.Sub(r.tickedAt), r.tickAfter+timing.Tick/2)
-	for _, of := range r.underWay {
-		of.waited += min(step, now.Sub(of.began))
-	}
-	if r.outage != nil {
-		r.outage.waited = max(r.outage.waited+step, r.underWay[0].waited)
-	}
-}
-
+// tick counts the present round's wait, so that a pause of this process, as for a snapshot, is not held against the managers.
 func (r *Rounds) tick() {
 	r.mu.Lock()
 	over := r.review(time.Now())
@@ -99,14 +89,16 @@ func (r *Rounds) tick() {
 }
 
 func (r *Rounds) review(now time.Time) (over endings) {
-	if len(r.underWay) == 0 || now.Sub(r.tickedAt) < r.tickAfter { // the tick was for an earlier round
+	p := r.present
+	if p == nil || now.Sub(p.tickedAt) < p.tick { // the tick was for an earlier round
 		return nil
 	}
-	r.countWaits(now)
-	p := r.underWay[0]
+	step := min(now.Sub(p.tickedAt), p.tick+timing.Tick/2)
+	p.waited += step
 	switch {
 	case r.late:
 		if r.outage != nil {
+			r.outage.waited = max(r.outage.waited+step, p.waited)
 			r.findSilentGateways()
 		}
 		if p.waited >= timing.QuorumRead {
@@ -117,10 +109,7 @@ func (r *Rounds) review(now time.Time) (over endings) {
 		over = r.giveUp()
 	}
 	if r.late && p.waited >= timing.Retry { // the managers may have been replaced, or have refused it
-		for _, of := range r.underWay {
-			over = append(over, of.letGo(nil)...)
-		}
-		r.underWay = nil
+		over = append(over, p.letGo(nil)...)
 		r.begin(now)
 	} else {
 		r.askAgain(now)
@@ -174,5 +163,8 @@ func (r *Rounds) letGo() (over endings) {
 }
 
 func (r *Rounds) unanswered() []*round {
-	return append(slices.Clip(r.underWay), r.next)
+	if r.present == nil {
+		return []*round{r.next}
+	}
+	return []*round{r.present, r.next}
 }

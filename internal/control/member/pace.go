@@ -10,13 +10,8 @@ import (
 // roundsBurst is how far a node may get ahead of its pace, so that a lone request waits for no timer.
 const roundsBurst = 5 * time.Millisecond
 
-// All the nodes of a role together make under 50,000 rounds a second. Rounds overlap only while they make under about 6,000, and
-// the leader is called for 2,500 unless it is needed.
-const (
-	roundsPace   = timing.QuorumGapPerNode
-	overlapsPace = 8 * roundsPace
-	leadersPace  = 20 * roundsPace
-)
+// All the nodes of a role together make under 50,000 rounds a second, and call a spared manager for 2,500 unless more need one.
+const roundsPace, sparedPace = timing.QuorumGapPerNode, 20 * timing.QuorumGapPerNode
 
 // pace spaces a node's calls by a time for each node of its role, so that their sum does not grow with the fleet.
 type pace struct {

@@ -121,12 +121,11 @@ func (r *Rounds) hasArrived(p *parcel) bool {
 func (r *Rounds) sendPost(p *post, now time.Time) {
 	m, view := r.member, r.member.View()
 	r.pace.note(now, view, m.cfg.Self.Role)
-	question := wire.Round{Joined: m.joined.Epoch, Receipts: p.receipts.entries}
-	header := question.Append(nil)
+	p.receipts.encode(m.joined.Epoch)
 	p.sentAt, p.lacking = now, view.majority()
 	for _, manager := range view.Managers {
 		peer, sent := m.peer(manager.Name), &parcel{manager: manager.Name}
-		call := peer.Call(wire.KindRound, header, buf.Buf{}, func(code wire.Code, _ []byte, _ buf.Buf) {
+		call := peer.Call(wire.KindRound, p.receipts.question, buf.Buf{}, func(code wire.Code, _ []byte, _ buf.Buf) {
 			sent.taken.Store(code == wire.OK)
 		})
 		sent.delivery, p.parcels = peer.Follow(call), append(p.parcels, sent)

@@ -25,10 +25,9 @@ type round struct {
 	question []byte
 	outcomes []outcome // of the entries
 	began    time.Time
-	// waited leaves out the pauses of this process.
-	waited time.Duration
-	// called has the managers that it has been sent to, and refusedBy those of them that have answered with an error.
-	called, refusedBy []string
+	// waited leaves out the pauses of this process. It was counted at tickedAt, and will be again a tick later.
+	waited, tick time.Duration
+	tickedAt     time.Time
 	// answers is how many managers have answered, of the majority that it needs.
 	answers, majority int
 	// logLag is the least that any of them has found.
@@ -96,13 +95,16 @@ func (r *round) mayGather(now time.Time) time.Duration {
 	return gatherWithin - now.Sub(r.opened)
 }
 
-func (r *round) begin(now time.Time, joined cluster.Epoch, majority int) {
+func (r *round) encode(joined cluster.Epoch) {
 	q := wire.Round{Joined: joined, Receipts: r.entries}
-	r.question, r.outcomes = q.Append(make([]byte, 0, 128)), make([]outcome, len(r.entries))
-	r.began, r.majority, r.logLag = now, majority, maxLogLag+longestHold
+	r.question = q.Append(make([]byte, 0, 128))
 }
 
-func (r *round) hasCalled(manager string) bool { return slices.Contains(r.called, manager) }
+func (r *round) begin(now time.Time, joined cluster.Epoch, majority int) {
+	r.encode(joined)
+	r.outcomes = make([]outcome, len(r.entries))
+	r.began, r.majority, r.logLag = now, majority, maxLogLag+longestHold
+}
 
 // send calls one manager, and returns the way to cancel that. answered gets nil if the call fails.
 func (r *round) send(manager *link.Peer, answered func(*wire.RoundReply)) (cancel func()) {

@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,9 +24,6 @@ import (
 // there, the copy makes them. Clients must go on without the managers, so while they are late there too,
 // requests soon stop waiting: see late.go, outage.go and canvass.go. The managers are still told then, and servers report their floors.
 // Durations choose only between waiting and doing without. See journal/design/gateways-make-the-rounds.md.
-
-// A round that waits for the last to end costs its requests half a round trip more. So where round trips are long, it begins beside that.
-const leastOverlapGap, maxUnderWay = 2 * time.Millisecond, 4
 
 // gatherWithin is the longest that a request waits for company. See Terms.
 const gatherWithin = 2 * time.Millisecond
@@ -84,40 +80,37 @@ type Terms struct {
 	Company int
 }
 
-// Rounds makes a node's rounds. A few may be under way while the next gathers.
+// Rounds makes a node's rounds. One is in flight while the next gathers.
 type Rounds struct {
 	member *Member
 	// Made counts the rounds, and FoundLate the times that prompt managers have become late.
 	Made, FoundLate atomic.Uint64
 
 	mu sync.Mutex
-	// underWay has the oldest first.
-	underWay []*round
-	next     *round
-	callees  map[string]*callee
+	// present is nil unless a round is in flight.
+	present, next *round
+	// spared is one of the callees.
+	spared  *callee
+	callees map[string]*callee
 	// late is set from a round that outlasts the node's patience until one that does not.
 	late  bool
 	trips trips
 	// outage is nil unless they are late at a server.
 	outage *outage
 	// recheckAfter is the pause before a round that only finds out whether the managers are still late.
-	recheckAfter time.Duration
-	hold         logHold
-	posts        posts
-	// pace is that of all rounds, and overlapsPace that of those which begin beside another.
-	pace, overlapsPace, leadersPace pace
-	// The rounds' waits were counted at tickedAt, and will be again tickAfter that.
-	tickedAt  time.Time
-	tickAfter time.Duration
-	// watch ticks while a round is under way, and starter begins one that could not begin at once.
-	watch, starter, leadersTurn *time.Timer
+	recheckAfter     time.Duration
+	hold             logHold
+	posts            posts
+	pace, sparedPace pace
+	// watch ticks while a round is in flight, and starter begins one that could not begin at once.
+	watch, starter, sparedTurn *time.Timer
 }
 
 func newRounds(m *Member) *Rounds {
 	r := &Rounds{member: m, trips: trips{origin: time.Now()}, next: new(round), callees: map[string]*callee{}}
-	r.pace.perNode, r.overlapsPace.perNode, r.leadersPace.perNode = roundsPace, overlapsPace, leadersPace
+	r.pace.perNode, r.sparedPace.perNode = roundsPace, sparedPace
 	r.posts.ready = map[string]string{}
-	r.watch, r.starter, r.leadersTurn = stoppedTimer(r.tick), stoppedTimer(r.start), stoppedTimer(r.callLeader)
+	r.watch, r.starter, r.sparedTurn = stoppedTimer(r.tick), stoppedTimer(r.start), stoppedTimer(r.takeSparedTurn)
 	r.posts.timer = stoppedTimer(r.tendPosts)
 	if m.cfg.Self.Role == cluster.Gateway {
 		context.AfterFunc(m.ctx, r.endHold)
@@ -165,16 +158,11 @@ func (r *Rounds) Tell(told wire.UnitReceipt, terms Terms, w Waiter) (waits bool)
 
 // beginWhenDue needs r.mu, like every method of Rounds that takes no lock.
 func (r *Rounds) beginWhenDue() {
-	now := time.Now()
-	early := max(r.pace.early(now), r.next.mayGather(now))
-	if n := len(r.underWay); n > 0 {
-		if r.late || n == maxUnderWay || len(r.next.waiting) == 0 {
-			return
-		}
-		gap := max(leastOverlapGap, r.trips.usual/3)
-		early = max(early, r.overlapsPace.early(now), gap-now.Sub(r.underWay[n-1].began))
+	if r.present != nil {
+		return
 	}
-	if early > 0 {
+	now := time.Now()
+	if early := max(r.pace.early(now), r.next.mayGather(now)); early > 0 {
 		r.starter.Reset(early)
 		return
 	}
@@ -189,37 +177,31 @@ func (r *Rounds) start() {
 	}
 }
 
+// begin ends the present round, for which nobody waits any longer.
 func (r *Rounds) begin(now time.Time) {
 	if r.member.ctx.Err() != nil {
-		r.outage = nil
+		r.present, r.outage = nil, nil
 		go r.noteLate()
 		return
 	}
-	view, role := r.member.View(), r.member.cfg.Self.Role
-	r.pace.note(now, view, role)
-	if r.overlapsPace.early(now) <= 0 {
-		r.overlapsPace.note(now, view, role)
-	}
+	view := r.member.View()
+	r.pace.note(now, view, r.member.cfg.Self.Role)
 	r.Made.Add(1)
-	r.next.begin(now, r.member.joined.Epoch, view.majority())
-	r.underWay, r.next = append(r.underWay, r.next), new(round)
+	r.present, r.next = r.next, new(round)
+	r.present.begin(now, r.member.joined.Epoch, view.majority())
+	r.followView(view)
+	r.chooseSpared(view, now)
 	r.callManagers(now)
-	if len(r.underWay) == 1 {
-		r.planTick(now)
-	}
+	r.planTick(now)
 }
 
 // end takes a round that most managers have answered.
-func (r *Rounds) end(done *round) (over endings) {
-	r.underWay = slices.DeleteFunc(r.underWay, func(of *round) bool { return of == done })
+func (r *Rounds) end() (over endings) {
+	done := r.present
+	r.present = nil
+	r.watch.Stop()
 	r.noteTime(time.Since(done.began))
 	r.noteMissed(done)
-	if now := time.Now(); len(r.underWay) > 0 {
-		r.countWaits(now)
-		r.planTick(now)
-	} else {
-		r.watch.Stop()
-	}
 	over = r.hold.learn(done.logLag)
 	if weigh := r.member.cfg.Weigh; weigh != nil && done.unawaited {
 		over = append(over, ended{waiter: WaiterFunc(func(Outcome) { done.eachKept(weigh) })})
