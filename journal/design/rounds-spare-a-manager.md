@@ -44,7 +44,7 @@ Ten gateways on real machines make about 2,500 rounds a second, so they spare fe
 
 ## Rounds that overlap
 
-A round began beside the last, a third of a round trip later, while the fleet made under 6,000 a second. That should save a third of a round trip, and we had expected it to be the main gain. It is the commit "Begin a round beside the last", which was reverted.
+A round began beside the last, a third of a round trip later, while the fleet made under 6,000 a second. That should save a third of a round trip, and we had expected it to be the main gain. It is the commit "Begin a round beside the last, in a form that builds", which was reverted.
 
 | | one at a time | overlapping |
 | --- | --- | --- |
@@ -59,7 +59,7 @@ One round in flight is also what bounds the queue in a narrow port, and a node c
 
 ## Sparing one in small clusters too
 
-The commit "Spare a manager in small clusters too" called the slowest at most every 5 ms in any cluster. In a lab on busy cores, the managers then used 0.37 and 0.35 of the servers' CPU under saturated writes, in place of 0.39. That is about 1% of the whole, and it gave up the hedge, so it was reverted.
+4fd8f3d7 called the slowest at most every 5 ms in any cluster. In a lab on busy cores, the managers then used 0.37 and 0.35 of the servers' CPU under saturated writes, in place of 0.39. That is about 1% of the whole, and it gave up the hedge, so it was reverted.
 
 ## What stands in the way
 

@@ -22,4 +22,4 @@ One copy's word is enough, since a primary that finds a contradiction has its pa
 - A server can still die between replacing the managers' receipt and weighing it. To close that, its receipt would have to follow the managers' as a gateway's does, which costs a third round whenever two gateways share a unit.
 - Two copies still compare heads, and not salts, as they meet. That is easy to add, but it does not say which is right, and each is already held against the managers' receipt.
 
-The last two were only thought through.
+The last was only thought through. Stories have since shown the two before it, each in 100 schedules of 100. The running copies took 600 writes. The server's two writes were posted through a cut of one direction.

@@ -203,3 +203,38 @@ func TestARevertedPrimaryDoesNotOutbidItsSecondary(t *testing.T) {
 		})
 	}
 }
+
+// The managers hear the reverted primary, whose receipts replace the one that would have found it out. It never hears their answers.
+func TestARevertedPrimaryReplacesTheManagersReceiptAndIsKilledBeforeItWeighsThat(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		other, side := forgetAWriteOnBoth(s), []string{s.A, s.B, "g2"}
+		for _, from := range s.Besides("", side...) {
+			for _, to := range side {
+				s.Net.Cut(from, to)
+			}
+		}
+		for i := range int64(2) {
+			s.BeginWrite(other, 1<<20+i<<12, 4096, 'y')
+		}
+		time.Sleep(100 * time.Millisecond)
+		s.Restart(s.A, s.B)
+		s.Net.HealAll()
+		s.Must(s.Start("g1"))
+		time.Sleep(10 * time.Second)
+		known.Bug(s, known.Always, s.ByteAt(other, 0) == '1', "the primary's own receipts hide that both copies were reverted")
+	})
+}
+
+// No node has counted the forgotten history's messages, so only the salt of its write could show the revert.
+func TestRevertedCopiesTakeMoreWritesThanTheyKeepSaltsOf(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		other := forgetAWriteOnBoth(s)
+		s.Isolate(true, s.A, s.B, "g2")
+		for range 600 {
+			s.Must(other.Write(sim.BlockOf('y'), 1<<20))
+		}
+		s.Isolate(false, s.A, s.B, "g2")
+		time.Sleep(10 * time.Second)
+		known.Bug(s, known.Always, s.ByteAt(other, 0) == '1', "the writes hide that both copies were reverted")
+	})
+}
