@@ -51,6 +51,12 @@ func (a *admission) now() time.Duration              { return time.Since(a.born)
 // time is time.Now for measuring waits. It reads one clock, where that reads two.
 func (a *admission) time() time.Time { return a.born.Add(a.now()) }
 
+func (a *admission) distance() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.scheduler.Distance()
+}
+
 // noteBusyGateway takes a gateway's word that it is short of processors.
 func (a *admission) noteBusyGateway() {
 	a.mu.Lock()

@@ -56,6 +56,7 @@ type twin struct {
 	call link.CallID
 	// These are its good reply, which waits for hedge.RaceMargin.
 	at     time.Time
+	held   time.Duration // by the server
 	header []byte
 	body   buf.Buf
 }
@@ -78,6 +79,7 @@ func (r *rivalry) review(now time.Time) {
 	if r == nil || len(r.gateways.near) == 0 {
 		return
 	}
+	r.policy.SetDistance(r.d.admission.distance())
 	if r.slow != nil && (r.twins == 0 || r.policy.TimeIsUp(now)) {
 		r.end(now)
 	}
@@ -130,7 +132,7 @@ func (r *rivalry) mayRace(p *piece) bool {
 // firstLate counts the wait for a turn too. The scheduler keeps most of a narrow port's queue here.
 func (r *rivalry) firstLate(now time.Time) *piece {
 	for p := range r.d.pieces.all() {
-		if r.mayRace(p) && now.Sub(p.turn.Of.job.began) >= timing.Stall && !r.prompt.overtook(p) {
+		if r.mayRace(p) && r.policy.Late(now.Sub(p.turn.Of.job.began)) && !r.prompt.overtook(p) {
 			return p
 		}
 	}
@@ -174,7 +176,8 @@ func (r *rivalry) enter(p *piece) {
 				t.end(p)
 				return
 			}
-			_, header = form.cut(code, header) // the scheduler times only a piece's own call
+			front, header := form.cut(code, header) // the scheduler times only a piece's own call
+			t.held = max(front.timed.Answered-front.timed.Arrived, 0)
 			t.at, t.header, t.body = time.Now(), slices.Clone(header), body.Retain()
 			time.AfterFunc(hedge.RaceMargin, func() { r.adopt(p, t) })
 		})
@@ -189,7 +192,7 @@ func (r *rivalry) adopt(p *piece, t *twin) {
 		d.mu.Unlock()
 		return
 	}
-	r.policy.SpareWon(p.cost(), t.at)
+	r.policy.SpareWon(p.cost(), t.at, t.held)
 	d.recall(p)
 	p.to, p.lane, p.call = t.to, t.to.peer, t.call
 	attempt := p.attempt

@@ -80,3 +80,5 @@ A gateway that has lost a race is now shunned for 10 s, and one that was left fo
 
 Traces of the editing mix showed two more causes. A race took the sixteen newest pieces, which were often all of 4 KiB and showed no rate, so a port of 25 MiB/s won nine races in a row. It now takes the largest.
 And a unit that any gateway had once given back was never raced. With all three changes a narrow gateway cost [48 to 56 ms, and at worst 98](where-a-pauses-time-goes.md#measured). With the first alone, the worst had been 275 to 636.
+
+A race's time now [leaves out the distance and the server's time](../bugs/overload/a-spare-could-not-win-on-busy-machines.md), without which no spare won on busy machines.

@@ -21,6 +21,8 @@ const (
 	RaceMargin = timing.Tick
 	// longestRace keeps a piece that waits for a server from spoiling its race, and putting off the next.
 	longestRace = 2 * timing.Stall
+	// near is the round trip that the other times allow for.
+	near = timing.Tick / 2
 	// rateTimes is how many times as fast it must be.
 	rateTimes = 1.5
 	// A gateway is left at the second win in a row, which must begin within winLasts. One may be for a hiccup.
@@ -47,6 +49,9 @@ type Rivalry struct {
 	lastRate float64
 	wonAt    time.Time
 
+	// far is the part of every round trip that no gateway can shorten, and that the times here do not allow for.
+	far time.Duration
+
 	race race
 }
 
@@ -66,6 +71,12 @@ type race struct {
 func (r *Rivalry) rateSince(m mark, now time.Time) float64 {
 	return float64(r.served-m.served) / max(now.Sub(m.at), timing.Tick).Seconds()
 }
+
+// SetDistance takes the round trip to the servers with no queue.
+func (r *Rivalry) SetDistance(trip time.Duration) { r.far = max(trip-near, 0) }
+
+// Late reports whether a request that has waited so long is a reason for a race.
+func (r *Rivalry) Late(waited time.Duration) bool { return waited >= timing.Stall+r.far }
 
 // Served takes a piece that has been answered.
 func (r *Rivalry) Served(bytes int64) {
@@ -102,20 +113,23 @@ func (r *Rivalry) Begin(bytes int64, now time.Time) {
 }
 
 // SpareWon takes a piece that the spare answered at some time, and its own gateway not within RaceMargin of that.
-func (r *Rivalry) SpareWon(bytes int64, at time.Time) {
+//
+// Neither the distance nor the time for which the server held the piece says how fast a gateway moves data.
+// A race is short, so with those counted, no spare of a busy cluster would seem quicker than a narrow port.
+func (r *Rivalry) SpareWon(bytes int64, at time.Time, held time.Duration) {
 	r.race.won += bytes
-	r.race.took = max(r.race.took, at.Sub(r.race.began), time.Microsecond)
+	r.race.took = max(r.race.took, at.Sub(r.race.began)-r.far-held, time.Microsecond)
 }
 
 // TimeIsUp reports whether the race must end without its remaining pieces.
-func (r *Rivalry) TimeIsUp(now time.Time) bool { return now.Sub(r.race.began) >= longestRace }
+func (r *Rivalry) TimeIsUp(now time.Time) bool { return now.Sub(r.race.began) >= longestRace+r.far }
 
 // End reports whether to leave the gateway for the spare.
 func (r *Rivalry) End(now time.Time) (leave bool) {
 	race := r.race
 	r.lastRate = r.rateSince(race.from, now)
 	won := race.won > 0 && float64(race.won)/race.took.Seconds() >= rateTimes*r.lastRate
-	if won && race.began.Sub(r.wonAt) > winLasts {
+	if won && race.began.Sub(r.wonAt) > winLasts+r.far {
 		r.wonAt, r.restEnds = now, time.Time{}
 		return false
 	}

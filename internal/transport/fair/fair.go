@@ -1,6 +1,7 @@
 package fair
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -74,11 +75,12 @@ type Scheduler[T any] struct {
 	units  map[unitKey]*path[T] // as of each one's last answer
 	gauges map[uint32]*Gauge    // by server
 	// These are of all paths together. A new one starts from them.
-	took   time.Duration
-	speed  speed
-	port   ownPort
-	jitter jitter
-	lines  int // of all clients
+	took     time.Duration
+	distance time.Duration // the least of the gauges' bases
+	speed    speed
+	port     ownPort
+	jitter   jitter
+	lines    int // of all clients
 	// ready paths may have a piece to send, and blocked ones had work left when they last had none.
 	ready, blocked []*path[T]
 	spare          []*line[T]
@@ -279,6 +281,7 @@ func (s *Scheduler[T]) Learn(piece *Piece[T], a Answer) {
 		s.gauges[a.Route.Primary] = gauge
 	}
 	there, back := gauge.Queues(a.Trip)
+	s.distance = min(cmp.Or(s.distance, gauge.base), gauge.base)
 	onward := min(a.Onward, a.Trip.held())
 	met := sample{bytes: float64(piece.bytes()), ahead: float64(piece.ahead), took: a.Trip.took(), ports: back, disks: a.Trip.held() - onward}
 	if spell := &l.path.windows[piece.class].spell; spell.began == piece.spell {
@@ -384,6 +387,9 @@ func (c *Client[T]) WaitsItsTurn(since time.Duration) bool {
 	}
 	return false
 }
+
+// Distance returns the shortest round trip to any server that has answered, with no queue and no work. It is zero before the first answer.
+func (s *Scheduler[T]) Distance() time.Duration { return s.distance }
 
 // Waits reports whether work may be in line. The caller then calls Tick every few milliseconds.
 func (s *Scheduler[T]) Waits() bool { return len(s.blocked) > 0 }

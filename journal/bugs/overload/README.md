@@ -21,6 +21,7 @@
 - [A return through the log had its server evacuated](a-return-had-its-server-evacuated.md)
 - [A slow return through the log gets no verdict](a-slow-return-gets-no-verdict.md)
 - [A small writer starved a large one of disks with slow flushes](a-small-writer-starved-a-large-one.md)
+- [A spare gateway could not win its race on busy machines](a-spare-could-not-win-on-busy-machines.md)
 - [A starved node, and a flood's first moment](a-starved-node-and-a-floods-start.md)
 - [A sudden queue passed for loss](a-sudden-queue-passed-for-loss.md)
 - [A trial for another gateway passed for the clients' load](a-trial-for-another-gateway-passed-for-load.md)

@@ -11,6 +11,7 @@ import (
 
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
+	"causeway/internal/testbed/simnet"
 )
 
 const forwarded = "causeway_gateway_forwarded_total"
@@ -64,7 +65,12 @@ func (st stream) play(s *sim.Story, c *nbdclient.Client, firstLane, lanes int) (
 
 // tellAttached gives a script a client that has written to each unit through attach, and the gateway that it uses.
 func tellAttached(t *testing.T, script func(s *sim.Story, c *nbdclient.Client, gateway string)) {
+	tellAttachedAfter(t, func(*sim.Story) {}, script)
+}
+
+func tellAttachedAfter(t *testing.T, setUp func(s *sim.Story), script func(s *sim.Story, c *nbdclient.Client, gateway string)) {
 	sim.TellOfThree(t, sim.Shapes[0], sim.Spread, func(s *sim.Story) {
+		setUp(s)
 		c, detach := s.ConnectByAttach("w1")
 		defer detach()
 		time.Sleep(3 * time.Second)
@@ -104,6 +110,31 @@ func TestAttachLeavesAGatewayWhosePortNarrows(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// A piece takes about 10 ms through any gateway, which is as long as it takes to cross the narrow port.
+func TestAttachLeavesANarrowGatewayThoughEveryTripIsLong(t *testing.T) {
+	t.Parallel()
+	for name, network := range map[string]struct{ jitter, distance time.Duration }{
+		"busy machines":     {jitter: 2 * time.Millisecond},
+		"a far workstation": {distance: 5 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			setUp := func(s *sim.Story) {
+				conditions := simnet.DefaultConditions()
+				conditions.Jitter, conditions.Buffer = max(conditions.Jitter, network.jitter), 8*sim.MiB
+				s.Net.SetConditions(conditions)
+				s.Net.Delay("w1", network.distance)
+			}
+			tellAttachedAfter(t, setUp, func(s *sim.Story, c *nbdclient.Client, gateway string) {
+				stop := stream{size: 256 << 10, every: 8 * time.Millisecond, writes: true}.play(s, c, 0, 24)
+				time.Sleep(time.Second)
+				s.Net.Throttle(gateway, 25<<20)
+				time.Sleep(time.Second)
+				expectAtMost(s, stop(), 200*time.Millisecond)
+			})
+		})
 	}
 }
 
