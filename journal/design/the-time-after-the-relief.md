@@ -24,7 +24,7 @@ The machines are virtual, on shared AMD EPYC hosts. Their speeds differ by up to
 
 **The median request took 35 ms at 900,000 IOPS, which is 3.3 times the limit. Without rounds it took 23.** In 121 million requests of the two turns, none failed or hung, no answer was wrong, and every block was read back.
 
-**Our own script spoiled the leader in both turns.** It asked for the placement of each of the 9,000 volumes, and each such question sorted all volumes under the manager's lock, for 18 ms. That took 35% of the leader's profile until the load ended.
+**Our own script spoiled the leader in both turns.** It asked for the placement of each of the 9,000 volumes, and each such question sorted all volumes under the manager's lock, for 18 ms. That was 30 to 39% of each of the leader's six profiles.
 So the faults' figures are those of a leader that an operator's script keeps busy. The script now asks once. It had learned the servers of only 7,863 volumes, and of 4,482 in the second turn.
 
 | phase, s | limit, and how it is counted | half | 90% | last | why the last were last |
