@@ -8,6 +8,7 @@ One machine has no real round trips, and only the full size has 520 nodes at thr
 2. At full size, do the rounds with the managers explain [the median of 36 ms](where-the-time-goes.md)? One turn with `never_put_back` can say.
 3. What gives way first at full size, in a fault and past saturation?
 4. What do one request for each pair, and fewer rounds, then gain? Forty-eight machines first, and the full size once.
+5. With managers of two cores, is any fault still worse than with ca46262b? Forty-eight machines can say.
 
 ## Method
 
