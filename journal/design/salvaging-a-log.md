@@ -71,4 +71,4 @@ A second power cut would also meet a restarted deputy, where today it meets none
 - It lacks the snapshots since its drop. If the volume was rolled back to one of those, it lacks the writes before that rollback too.
 - A copy that began empty salvages nothing. The log's blocks give `EIO` there, like the rest of what it lacks. It could make each chunk present with its other blocks bad, but a later refill would then send that chunk ahead of the layers that hide it, so the order of `columns.go` would have to change too.
 - A prefix of the log stops before a damaged entry, and salvages nothing behind it. It keeps its head, since the deputy may yet return on a sound disk.
-- Two kinds of later write can still give way to the log's: a trim that the refill had brought, and a write above a newer snapshot, in a MiB whose refill had not ended.
+- A later write that the refill had brought can still give way to the log's: a trim of whole chunks, and any write in a MiB that has a missing block, or whose layers the refill had not finished.

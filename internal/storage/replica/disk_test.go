@@ -209,3 +209,4 @@ func (d *disk) Chunk(_ cluster.UnitID, chunk int64) (version store.Version, stor
 }
 
 func (d *disk) Missing(cluster.UnitID, int64) store.Missing { return store.Missing{} }
+func (d *disk) Zeroed(cluster.UnitID, int64) store.Mask     { return store.Mask{} }

@@ -164,6 +164,7 @@ type Store interface {
 	LogsChanges(cluster.UnitID) bool
 	Missing(id cluster.UnitID, chunk int64) store.Missing
 	Changes(id cluster.UnitID, chunk int64) []store.Change
+	Zeroed(id cluster.UnitID, chunk int64) store.Mask
 	Chunk(id cluster.UnitID, index int64) (store.Version, store.Mask, error)
 }
 

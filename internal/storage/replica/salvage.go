@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"causeway/internal/cluster"
@@ -20,7 +22,7 @@ import (
 // no primary has their versions. Those chunks prove no block for a repair (repair.go), since a write may belong in a layer that the copy lacks.
 //
 // A refill that began after the log was closed has brought chunks that are newer than all of the log. The store's ChangeLog lists
-// those, and the salvage leaves them alone. Without that list it is only their later writes that are lost, and none of the log's.
+// those, and the salvage leaves them alone where a read shows them. Without that list it is only their later writes that are lost, and none of the log's.
 //
 // journal/design/salvaging-a-log.md has the choices.
 
@@ -124,7 +126,8 @@ func (t *relief) salvageWrite(c *wire.LoggedChange) wire.Code {
 	from, end := c.Offset, c.Offset+max(c.Length, int64(len(c.Data)))
 	for at := from; at < end; {
 		chunk := at / cluster.ChunkSize
-		next, isRefilled := min((chunk+1)*cluster.ChunkSize, end), t.isRefilled(chunk)
+		next := min((chunk+1)*cluster.ChunkSize, end)
+		isRefilled := t.showsRefilled(chunk, blocksOf(at, next))
 		if !isRefilled {
 			t.salvage.written.Add(store.InLayer(0, uint32(chunk)))
 			at = next
@@ -158,11 +161,32 @@ func (t *relief) beginSalvage() (code wire.Code) {
 	return code
 }
 
-// isRefilled reports whether a refill has brought a chunk since the log was closed, and the salvage has left its column alone so far.
-func (t *relief) isRefilled(chunk int64) bool {
-	if !t.local.logsChanges || t.salvage.written.Contains(store.InLayer(0, uint32(chunk))) {
+// showsRefilled reports whether a read of some logged blocks would find only what a refill has brought, in their layer or above.
+// A higher layer may be one that the primary has merged away, and the primary may have been unable to read a block.
+func (t *relief) showsRefilled(logged int64, blocks store.Mask) bool {
+	id, layer := t.rec.ID, store.LayerOf(uint32(logged))
+	if !t.local.logsChanges || t.salvage.written.Contains(store.InLayer(0, uint32(logged))) || !t.isRefilled(logged) {
 		return false
 	}
+	layers := t.local.layers.Layers.WithBottom()
+	at := slices.IndexFunc(layers, func(l cluster.Layer) bool { return l.Number == layer })
+	if at < 0 {
+		return false
+	}
+	for _, l := range slices.Backward(layers[at:]) {
+		chunk := store.InLayer(l.Number, logged)
+		_, stored, _ := t.Store.Chunk(id, chunk) // as in isSalvaged
+		shown := blocks.And(stored.Or(t.Store.Zeroed(id, chunk)))
+		if !shown.Empty() && !t.isRefilled(chunk) || !shown.And(t.Store.Missing(id, chunk).Blocks).Empty() {
+			return false
+		}
+		blocks = blocks.Without(shown)
+	}
+	return blocks.Empty() || layer == 0 // any other layer's number may have been reused, and the write be in a lower one
+}
+
+// isRefilled reports whether a refill has brought a chunk since the log was closed.
+func (t *relief) isRefilled(chunk int64) bool {
 	version, _, _ := t.Store.Chunk(t.rec.ID, chunk) // as in isSalvaged
 	changes := t.Store.Changes(t.rec.ID, chunk)
 	return len(changes) > 0 && changes[0].Base != version && version != allBadVersion && !t.local.isSalvaged(chunk)

@@ -57,6 +57,7 @@
 - [A restarted primary forked its dropped copy](a-restarted-primary-forked-its-dropped-copy.md)
 - [A resync or a rebuild deleted the last good version of a merged block](a-resync-deleted-a-block-that-a-merge-had-moved.md)
 - [A returning copy gave up a sound log](a-returning-copy-gave-up-a-sound-log.md)
+- [A salvage passed over writes that a refilled chunk did not show](a-salvage-trusted-a-refilled-chunk.md)
 - [A second relief failed after a power cut](a-second-relief-failed-after-a-power-cut.md)
 - [A secondary asked to lead during a raise, and its unit stopped](a-secondary-asked-to-lead-in-a-raise.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)

@@ -56,6 +56,61 @@ func TestAClosedLogServesACopyWhoseRefillBeganWhileItsKeeperWasAway(t *testing.T
 	})
 }
 
+// The keeper was away, so the refill could not repair that block, and has listed it as missing.
+func TestASalvageGivesABlockThatThePrimaryCouldNotRead(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.WriteTo("v", map[int64]byte{0: '1'})
+		s.Must(s.Stop(s.B, true))
+		c, err := s.TryToOpen("v")
+		s.Must(err)
+		s.Fill(c, 16, '3')
+		s.Write(c, '2')
+		keeper := s.Deputy()
+		s.Must(s.Stop(keeper, true))
+		s.Must(c.Write(sim.BlockOf('4'), 15*sim.MiB))
+		c.Disconnect(s.Context())
+		time.Sleep(time.Minute) // so that the store's journal no longer has the writes
+		rotOnA(s, '2')
+		loseRefillsSource(s, keeper, 12*sim.MiB, func() {})
+		s.ExpectIn("v", map[int64]byte{0: '2', 4096: '3'})
+	})
+}
+
+// b returns on a disk that still has a deleted snapshot's layer. That layer hides each refilled chunk until the refill removes it.
+func TestASalvageWritesOverALayerThatThePrimaryHasMergedAway(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		fill := func(b byte) {
+			c, err := s.TryToOpen("v")
+			s.Must(err)
+			s.Fill(c, 16, b)
+			c.Disconnect(s.Context())
+		}
+		firstBlocks := func(b byte) map[int64]byte {
+			blocks := map[int64]byte{}
+			for chunk := range int64(16) {
+				blocks[chunk*sim.MiB] = b
+			}
+			return blocks
+		}
+		fill('0')
+		takeSnapshot(s, "a")
+		s.WriteTo("v", firstBlocks('1'))
+		putBack := s.OutdateLater(s.B, func() {
+			_, err := s.Admin().DeleteSnapshot(s.Context(), admin.SnapshotRef{Volume: "v", Name: "a"})
+			s.Must(err)
+			time.Sleep(sim.Recovery)
+		})
+		s.Must(s.Stop(s.B, true))
+		putBack()
+		fill('2')
+		keeper := s.Deputy()
+		s.Must(s.Stop(keeper, true))
+		s.WriteTo("v", map[int64]byte{4096: '3'})
+		loseRefillsSource(s, keeper, 4*sim.MiB, func() {})
+		s.ExpectIn("v", firstBlocks('2'))
+	})
+}
+
 func TestASalvageKeepsTheWritesSinceARollbackAndNoneThatItDiscarded(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		s.WriteTo("v", map[int64]byte{13 * sim.MiB: '1', 14 * sim.MiB: '1'})
