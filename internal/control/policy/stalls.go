@@ -101,20 +101,18 @@ func (b *Planner) copiesBehind(handled map[cluster.NodeID]bool) map[cluster.Node
 	for _, n := range b.nodes(cluster.Server) {
 		mute[n.ID] = !n.Down && b.idles(n)
 	}
-	for u := range b.state.EachBehind() {
-		if !u.Lost && mute[u.Primary] {
-			if u.Degraded {
+	isUnsent := func(u *placement.Unit) bool { return !u.Lost && mute[u.Primary] }
+	if slices.Contains(mute, true) {
+		for u := range b.state.EachDegraded() {
+			if isUnsent(u) {
 				unsent[u.Primary]++
-			}
-			continue
-		}
-		for _, id := range u.StaleCopies() {
-			if !handled[id] {
-				behind[id] = append(behind[id], u)
 			}
 		}
 	}
 	for _, n := range b.nodes(cluster.Server) {
+		if !handled[n.ID] { // so a lost rack's units are not looked at
+			behind[n.ID] = slices.DeleteFunc(slices.Collect(b.state.EachStale(n.ID)), isUnsent)
+		}
 		slices.SortFunc(behind[n.ID], func(x, y *placement.Unit) int { return cmp.Compare(x.ID, y.ID) })
 		why := "it does not report to the leader"
 		if b.hung(n.ID) {
