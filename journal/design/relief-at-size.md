@@ -95,6 +95,6 @@ These are single runs on an AMD EPYC whose other cores and disk were busy, with 
 The returning store now bounds that lab: each of its 260,000 writes is a first one, and takes an allocation and a write.
 
 **The fleet still misses the aim, and its awaited reads can get `EIO` at 15 s.** Its nodes get a third of a core each. The store no longer stalls there, but most requests to the leader now end at their time-out of 500 ms.
-In 30 s the leader spent 9 s planning, most of it in passes over the 60,000 units that had a stale copy, and it takes no request meanwhile. Those passes are the next thing to remove.
+In 30 s the leader spent 9 s planning, most of it in passes over the 60,000 units that had a stale copy, and it takes no request meanwhile. Those passes [no longer hold it up](the-leaders-shadow.md).
 
 Costs: while a thousand copies are in line, an awaited unit takes up to 100 ms longer. A server with 20,000 units in trouble may report a new fault of its links up to a second later.
