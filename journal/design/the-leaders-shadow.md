@@ -42,7 +42,7 @@ The floors stay with the first state. Pruning them by an older state would drop 
 | Each server's delta looked through every changed volume's units. | The index of its volumes | 11.7 of 268 s of CPU, as 9,000 volumes were made |
 | Once 20,000 decisions were kept, each new one searched 10,000 for one to forget. | The search goes on from where it was. | 26 µs a decision, with a warm cache |
 | Gateways queued for their shared delta with the state's lock held, so an entry waited for the whole queue. | They queue first. | Found by reading. The benchmark has only two gateways. |
-| A gateway that had fallen far behind got all units under the lock. | Deltas of 1,024 units or more come from the shadow. | A restarted server's first took 7 ms, and a gateway's takes over 300. |
+| A gateway that had fallen far behind got all units under the lock. | Deltas of 1,024 units or more come from the shadow. | A restarted server's first took 7 ms, and a gateway's up to 300. |
 | An entry took 8,192 claims in their order, at 5 to 6.5 µs each. | It takes 1,024, and first those that clients wait for. | By calculation, such a claim waits about 10 ms and not 100. |
 
 ## The shadow needs processors
@@ -60,7 +60,7 @@ A writer's handshake is one entry. These are the longest of about 200, in ms, am
 
 ## The leader's port
 
-**Dials.** We counted the leader's calls in a simulated fleet of 400 servers, as a rack was cut off and 790 pairs asked. The [budget for repeats](where-the-time-goes.md#what-stands-in-the-way) holds: after the first quarter of a second it made under 450 dials a second.
+**Dials.** We counted the leader's calls in a simulated fleet of 400 servers, as a rack was cut off and 790 pairs asked. The [budget for repeats](where-the-time-goes.md#what-stands-in-the-way) holds: after the first quarter of a second it made at most about 500 dials a second.
 But if its round trip was over 20 ms, it dialled every asker once: 428 dials in that quarter, against 120. An asker is not paused, so it is now dialled only after 80 ms.
 Our first count also showed 260 handshakes. Those came from a fleet that was only 8 s old: a manager takes about 35 s to link to 460 nodes that join at once.
 
@@ -95,4 +95,4 @@ One request is never split. In the lab of 12 servers a pair has 6,000 units, and
 **The planner still walks.** With 40,000 stale copies, following their progress takes about 50 ms a second, and the incidents' look about as much. That delays verdicts from reports, and operators' questions, but no failover.
 
 **Making volumes is no quicker.** In the lab of 80 servers each takes 4 ms of the leader's CPU and 13 of the others', with no hot spot: two entries, eight watches and two saves. On 383 machines 1dade88c made 530 a second.
-Thin volumes take 0.4 s each of the servers' CPU. And every unit's route goes to 120 gateways, which for 291,000 units is some 5 s of the leader's tunnel, by calculation, of the 13 s that they took.
+Thin volumes take 0.4 s each of the servers' CPU. And every unit's route goes to 120 gateways, which for 291,000 units is 735 MB, or 4 s of the leader's tunnel, by calculation, of the 13 s that they took.

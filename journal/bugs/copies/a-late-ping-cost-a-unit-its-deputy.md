@@ -13,7 +13,7 @@
 **Fix.** Each unit has 400 ms of its own. On its last try the leader waits until the deputy has been silent for 320 ms, counting earlier pings. And [no plan holds that lock](../../design/the-leaders-shadow.md).
 
 In that lab, on four cores, 7,634 of 108,000 dropped units went on with no deputy before, and none of 90,000 after. That is one run each.
-A leader that is starved can still count its own delay against a deputy: four requests ran out their 320 ms in the later run, though none of them was committed.
+A leader that is starved can still count its own delay against a deputy: four requests ran out their 320 ms in the later run, though no decision shows a unit that went on without one.
 
 **Cost.** If a deputy dies during an absence, and no other server can be one, a unit that a client then first comes to may wait 400 ms in place of 80. That ends once its server has found the deputy gone.
 
