@@ -67,8 +67,23 @@ A lab of three servers ran on four cores of a busy AMD EPYC, with under 1% of th
 
 `TestBothDisksSyncALoneWriteAtOnce` holds that in virtual time. Without the question, syncs that are 5 ms slower add 9.3 ms to a write.
 
+With quick disks the gain is small. These runs are from the quiet machine, with the final rule. The last column is a throwaway build with no gate, which is not safe.
+
+| `bench io`, 4 KiB | with the gate | with the question | no gate |
+| --- | --- | --- | --- |
+| Median lone write in ms, 4 cores | 1.61, 1.40 and 1.42 | 1.27, 1.31 and 1.23 | 1.09, 1.06 and 1.18 |
+| The same, 32 cores | 1.31, 1.46 and 1.44 | 1.46, 1.33 and 1.35 | 1.40, 1.25 and 1.20 |
+| The same, 4 cores and a tmpfs | 0.90, 0.82 and 0.76 | 0.86, 0.78 and 0.95 | |
+| Writes a second with 96 in flight, 4 cores | 12,250, 12,480 and 13,050 | 11,820, 12,060 and 13,630 | 13,240, 14,140 and 14,300 |
+| The same, 32 cores | 17,910, 17,080 and 16,770 | 16,540, 17,630 and 18,620 | 19,740, 20,790 and 21,190 |
+| The same, 4 cores and a tmpfs | 16,100, 17,440 and 18,050 | 15,410, 16,800 and 18,940 | |
+
+A lone write takes the servers about 15% more CPU time on 32 cores, and the same on four.
+
 ## What remains
 
+- **Saturated writes are still about 15% below those with no gate.** Questions do not win that back, since they cost as much CPU time as they save. The gate's own code is not the cause: in a profile, submitting took 2.3% of all time in dae66154, and 1.9% with the gate.
+  We think that a fixed number of writes is spread over one more stage, so that each batch is smaller. Counts of syncs on a busy machine were too noisy to show that.
 - **A small write beside a deputy takes two syncs,** or one and about 20 ms. A deputy that kept the changes which it failed to write, and gave them from memory, would end that.
   It would also close a fork that large and late changes still allow: the deputy's write fails once, the primary is relieved in the few ms before it dismisses that deputy, and its successor dies before the refill. The unit then waits for an operator.
 - **After a power cut either copy may be ahead,** as in the last release. So a primary that returns after `recover` can [stop its unit](three-waits-that-stay.md), where mostly secondaries did.
