@@ -43,7 +43,7 @@ func TestALoadedClusterRollsToALaterReleaseAndBack(t *testing.T) {
 	u.needCuts()
 	u.refused("upgrade finish --yes", "no node runs a release with a later level")
 
-	u.roll(later, func() { u.refused("upgrade finish --yes", "maintenance on --rack r") })
+	u.roll(later, u.expectAdviceOnNextRack)
 	u.expectLevel(cluster.NewestLevel, store.FormatVersion)
 	u.roll(binary, func() {
 		u.must(u.Lab.Cut("g2", "s3", lab.Fault{}))
@@ -124,6 +124,18 @@ func (u *rolling) roll(program string, meanwhile func()) {
 	u.must(u.roller.RollGateways(u.Context()))
 	u.faultless()
 	u.Logf("the restarts stalled attach for at most %v", max(u.Window(began, paused).LongestStall, u.Window(resumed, time.Now()).LongestStall))
+}
+
+// expectAdviceOnNextRack requires that the upgrade cannot be finished. While a hiccup has a copy dropped, the advice is rightly to wait.
+func (u *rolling) expectAdviceOnNextRack() {
+	u.until("advice on the next rack", func() bool {
+		out, err := exec.CommandContext(u.Context(), binary, "upgrade", "finish", "--yes", "--dir", u.Lab.Dir()).CombinedOutput()
+		namesRack := strings.Contains(string(out), "maintenance on --rack r")
+		if err == nil || !namesRack && !strings.Contains(string(out), "with one current copy") {
+			u.Fatalf("upgrade finish: got %v and %q, want a refusal that names the next rack", err, out)
+		}
+		return namesRack
+	})
 }
 
 func (u *rolling) rollRack(rack string) { u.must(u.roller.RollRack(u.Context(), rack)) }
