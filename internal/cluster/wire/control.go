@@ -150,7 +150,7 @@ type Status struct {
 	AwaitedManagers []string `cbor:",omitempty"`
 	// Floors lists the server's units whose acknowledged writes the log may not know of.
 	Floors []Floor `cbor:",omitempty"`
-	// Lost has the heads of its copies of lost units, and from level 9 of those whose only copy lacks writes, so that an operator can be offered the newest.
+	// Lost has the heads of its copies of lost units, and from level 9 of those whose only copy lacks writes or has left a spare, so that an operator can be offered the newest.
 	Lost []Floor `cbor:",omitempty"`
 	// LogsTaken, from level 9, lists in order the units whose copies here can take no more from their deputies' logs, and cannot take over.
 	LogsTaken []cluster.UnitID `cbor:",omitempty"`

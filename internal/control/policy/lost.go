@@ -27,6 +27,12 @@ func (b *Planner) lostHeads() lostHeads {
 // hasOldCopy reports whether the disk on which a unit's primary has come back has a copy of it, to which a log could be added.
 func (h lostHeads) hasOldCopy(u *placement.Unit) bool { return h[u.Primary][u.ID] != cluster.Head{} }
 
+// isOldSpare reports whether a spare is behind a stale copy, and so on an old disk.
+func (h lostHeads) isOldSpare(u *placement.Unit, spare, stale cluster.NodeID) bool {
+	own, other := h[spare][u.ID], h[stale][u.ID]
+	return own != cluster.Head{} && u.Counts(other) && own.Compare(other) < 0
+}
+
 // favourPrimary reports whether the other disk on which a unit's primary has come back is ahead of a stale copy.
 // A head from before an accepted loss is of a history that was passed over.
 func (h lostHeads) favourPrimary(u *placement.Unit, stale cluster.NodeID) bool {

@@ -34,6 +34,11 @@ func (r *Record) Alone() bool { return len(r.InSync) == 1 }
 // hasSpare reports whether two copies would still be current if one were dropped.
 func (r *Record) hasSpare() bool { return len(r.InSync) > cluster.MinCopies }
 
+// keepsSpare reports whether a move has set an only copy aside, so that an operator may have to choose between that and a stale one.
+func (r *Record) keepsSpare() bool {
+	return slices.ContainsFunc(r.Quarantined, func(c cluster.QuarantinedCopy) bool { return c.Spare })
+}
+
 // ofThree reports whether the unit has more than two copies, current or stale.
 func (r *Record) ofThree() bool { return len(r.InSync)+len(r.Stale) > cluster.MinCopies }
 

@@ -62,7 +62,7 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 		status.Floors = append(status.Floors, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
 		listed = true
 	}
-	if e.rec.Lost || e.rec.Lacking && e.Host.Level() >= 9 {
+	if mayBeChosen := e.rec.Lacking || e.rec.keepsSpare() && !e.isPrimary(); e.rec.Lost || mayBeChosen && e.Host.Level() >= 9 {
 		if head := r.local.wholeUpTo(); head != (cluster.Head{}) {
 			status.Lost = append(status.Lost, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
 			listed = true

@@ -36,6 +36,7 @@
 - [A second accepted loss, on a disk that was put back, took whole snapshots](a-second-loss-on-an-old-disk-took-snapshots.md)
 - [A second reboot in one maintenance was not waited for](a-second-reboot-was-not-waited-for.md)
 - [A shard moved to a server in maintenance](a-shard-moved-to-a-server-in-maintenance.md)
+- [`status` offered a spare on an old disk over a copy with more](a-spare-on-an-old-disk-was-offered.md)
 - [A stopping gateway waited for ever for writes that it held](a-stopping-gateway-waited-for-held-writes.md)
 - [A wait for a deaf deputy was said to end by itself](a-wait-for-a-deaf-deputy-was-said-to-end.md)
 - [A manager that waited to be added answered for the cluster](a-waiting-manager-answered-for-the-cluster.md)

@@ -9,21 +9,27 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// moveAloneBesideAClosedLog has an only copy move within its rack after its deputy's dismissal, and then loses the new copy.
-// The former deputy keeps its log. Its two functions run before the deputy's term, and just after the move.
-func moveAloneBesideAClosedLog(s *sim.Story, beforeLogging, moved func()) {
+// moveAloneAfterADismissal has an only copy move within its rack. The former deputy has logged '2', and is left dead.
+func moveAloneAfterADismissal(s *sim.Story, beforeLogging func()) (deputy string) {
 	c := s.Connect("w1", "g1")
 	s.Write(c, '1')
 	beforeLogging()
 	s.Must(s.Kill(s.B))
 	s.Write(c, '2')
-	deputy := s.Deputy()
+	deputy = s.Deputy()
 	s.Must(s.Kill(deputy))
 	s.Write(c, '3')
 	c.Disconnect(s.Context())
 	_, err := s.Admin().Drain(s.Context(), s.A, true)
 	s.Must(err)
 	s.Await("the move", func() bool { return !slices.Contains(s.Unit().Copies, s.A) })
+	return deputy
+}
+
+// moveAloneBesideAClosedLog has an only copy move within its rack after its deputy's dismissal, and then loses the new copy.
+// The former deputy keeps its log. Its two functions run before the deputy's term, and just after the move.
+func moveAloneBesideAClosedLog(s *sim.Story, beforeLogging, moved func()) {
+	deputy := moveAloneAfterADismissal(s, beforeLogging)
 	moved()
 	s.ChangeDisk(s.Unit().Copies[0], nil)
 	s.Must(s.Start(deputy))
@@ -50,6 +56,30 @@ func TestASpareOnAnOldDiskIsNotAcceptedBesideAClosedLog(t *testing.T) {
 		_, err := s.Admin().Stuck(s.Context(), s.A)
 		s.ExpectRefusal(err, "can still take the latest writes")
 	})
+}
+
+func TestASpareOnAnOldDiskIsNotOfferedOverACopyThatHasTakenTheLog(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(s *sim.Story, successor string){
+		"the new copy is empty": func(s *sim.Story, successor string) { s.ChangeDisk(successor, nil) },
+		"it is dead":            func(s *sim.Story, successor string) { s.Must(s.Kill(successor)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.TellOn(t, twoRacks, sim.OneUnit, func(s *sim.Story) {
+				var revert func()
+				deputy := moveAloneAfterADismissal(s, func() { revert = s.Snapshot(s.A) })
+				revert()
+				lose(s, s.Unit().Copies[0])
+				s.Must(errors.Join(s.Start(deputy), s.Start(s.B)))
+				time.Sleep(sim.Recovery)
+				if waits := s.Status().Waits; len(waits) != 1 || waits[0].Command != "causeway node accept-loss "+s.B {
+					s.Fatalf("the waits are %+v", waits)
+				}
+				s.AcceptLoss(s.B)
+				s.ExpectIn("v", map[int64]byte{0: '2'})
+			})
+		})
+	}
 }
 
 // The unit has changed again by the time that its former deputy reports, and that server is told nothing of that.
