@@ -6,6 +6,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/member"
+	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
 
@@ -74,7 +75,7 @@ func (r *routes) doubtSilent(slow []*piece, now time.Time) {
 	patience := timing.LateTimes * r.lateWrites.usual.Value()
 	for _, p := range slow {
 		unit := r.units[p.io.Unit]
-		if p.raisedDoubt || unit == nil || p.to.kind != wire.KindIO || p.to.peer == nil || p.age(now) < patience {
+		if p.raisedDoubt || unit == nil || p.to.kind != wire.KindIO || p.to.peer == nil || p.age(now) < patience && !hasEnded(p.to.peer) {
 			continue
 		}
 		p.raisedDoubt = true
@@ -86,6 +87,9 @@ func (r *routes) doubtSilent(slow []*piece, now time.Time) {
 		}
 	}
 }
+
+// hasEnded reports whether a server's process has most likely ended, which is no cause for patience.
+func hasEnded(server *link.Peer) bool { return overdue(server) && server.Evidence().Refused }
 
 // isFloodsRead reports whether a piece is a heavy client's read, which is late for the queue that it makes. The partners'
 // pings would meet that queue too, and their searches and probers lengthen it. See journal/bugs/overload/doubts-fed-a-flood.md.

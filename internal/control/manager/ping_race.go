@@ -33,6 +33,8 @@ type pingRace struct {
 	silent cluster.NodeID
 	// silentFor is how long it has left the leader's pings unanswered, earlier ones included.
 	silentFor func() time.Duration
+	// hasEnded, if not nil, reports whether its port refuses both the asker and the leader. It has then lost by far.
+	hasEnded func() bool
 	// patient races wait for the asker, and for the others in proportion. Any other is lost unless they are all prompt.
 	patient bool
 	// decided, if not nil, is closed once another race has shown that the partner is lost. Every unit has then won.
@@ -93,11 +95,15 @@ func (r pingRace) run(ctx context.Context) (o raceOutcome) {
 			case awaitsOthers && r.patient:
 				end.Reset(max(promptPing, loserTimes*took) - took)
 			}
-			if len(o.won) == pinged && (r.silent == 0 || r.silentFor() >= loserTimes*o.took+leastMargin) {
+			if len(o.won) == pinged && r.hasLostBy(loserTimes*o.took+leastMargin) {
 				return o
 			}
 		}
 	}
+}
+
+func (r pingRace) hasLostBy(silence time.Duration) bool {
+	return r.silent == 0 || r.silentFor() >= silence || r.hasEnded != nil && r.hasEnded()
 }
 
 func (r pingRace) wonByAll() raceOutcome {

@@ -42,6 +42,7 @@ func (l *leader) quickDrops(ctx context.Context, c placement.Change, said wire.S
 	silence := newSilence(nil) // a partner that only lags has none to share
 	if c.Cause == wire.MissedPing {
 		race.silent, race.silentFor = c.Partner, func() time.Duration { return partner.Evidence().Unanswered }
+		race.hasEnded = func() bool { return said.Refuses && partner.Evidence().Refused }
 		silence = l.silences.of(c.Partner, partner)
 	}
 	if race.patient && l.needsOnlyDeputies(c) {

@@ -18,6 +18,7 @@ func TestThePingRace(t *testing.T) {
 		trips     [4]time.Duration
 		lags      bool
 		deputised bool
+		ended     bool
 		patient   bool
 		decidedAt time.Duration
 		silentFor time.Duration
@@ -40,6 +41,8 @@ func TestThePingRace(t *testing.T) {
 		{name: "a busy leader, and nobody stays", trips: [4]time.Duration{12 * ms, never, never, never}, patient: true, took: 36 * ms},
 		{name: "a late asker, and another's race is won", trips: [4]time.Duration{never, never, ms, ms}, patient: true, decidedAt: 50 * ms,
 			won: []cluster.UnitID{1, 2}, took: 50 * ms},
+		{name: "a busy leader, and a killed partner", trips: [4]time.Duration{12 * ms, never, 15 * ms, 9 * ms}, patient: true, ended: true,
+			won: []cluster.UnitID{1, 2}, took: 15 * ms},
 		{name: "a partner that lags", trips: [4]time.Duration{ms, ms / 2, ms, ms}, lags: true, won: []cluster.UnitID{1, 2}, took: ms},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -56,6 +59,7 @@ func TestThePingRace(t *testing.T) {
 					race.decided = silence.decided
 					time.AfterFunc(c.decidedAt, silence.decide)
 				}
+				race.hasEnded = func() bool { return c.ended }
 				race.silentFor = func() time.Duration { return c.silentFor }
 				race.ping = func(id cluster.NodeID) bool { time.Sleep(c.trips[id-1]); return true }
 				began := time.Now()

@@ -23,6 +23,8 @@ type Evidence struct {
 	Crowd time.Duration
 	// Mute is set if the peer's kernel has stopped answering too, or the connection has ended.
 	Mute bool
+	// Refused is set if there is no connection by any route, and the last dial was refused. No delay explains that.
+	Refused bool
 }
 
 // Suspect reports whether nothing explains the silence.
@@ -35,7 +37,7 @@ func (e Evidence) InCrowd(waited time.Duration) bool { return !e.Mute && waited 
 
 // Overdue comes at half of that, when most cuts have been gone round. It is for cheap precautions, so no late process excuses a mute kernel.
 func (e Evidence) Overdue() bool {
-	return e.Mute || 2*e.Unanswered >= max(timing.Stall, e.Excuse, e.Late) && !e.InCrowd(e.Unanswered)
+	return e.Mute || e.Refused && 2*e.Unanswered >= timing.Stall || 2*e.Unanswered >= max(timing.Stall, e.Excuse, e.Late) && !e.InCrowd(e.Unanswered)
 }
 
 // MissedPing comes first, and is for steps that are undone as soon as the peer answers. A queue is allowed for,

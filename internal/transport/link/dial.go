@@ -220,6 +220,7 @@ func (p *trunk) dial(to cluster.Address) {
 		if h.sock == nil {
 			p.mu.Lock()
 			o.refused = errors.Is(err, syscall.ECONNREFUSED)
+			p.noteRefusal()
 			p.mu.Unlock()
 			return
 		}
