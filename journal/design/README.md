@@ -128,6 +128,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Loss is called loss](naming-loss.md)
 - [NBD back-pressure: two pools, and eviction only under need](nbd-back-pressure.md)
 - [A primary stores a change only once its heir has it](never-fork.md)
+- [One decision for a lost server](one-decision-for-a-lost-server.md)
 - [Block status, one extent at a time](one-extent-at-a-time.md)
 - [A restore follows one history](one-history-for-a-restore.md)
 - [One process for each machine](one-process-for-each-machine.md)

@@ -20,7 +20,7 @@ When a client comes, the survivor takes that unit's record as if the leader had 
 `placement/deferred.go` has the argument. In short, the log treats the drop as made until it is waived, and enacts it before any other decision about the unit.
 
 A claim is deferred by a flag of its own, so one request can mix drops that clients wait for with deferred ones. A wrong deferred drop costs only the units that are used meanwhile.
-So a pair's first missed ping could ask for all its busy units at once. That is not built.
+So a pair's first missed ping could ask for all its busy units at once. That is [not built](one-decision-for-a-lost-server.md#tried-and-wrong-guesses).
 
 ## What it had to get right
 

@@ -6,6 +6,8 @@ So on machines that hiccup a real pause cost 100 to 300 ms, 9% of units were sho
 
 ## The rules
 
+The limits of 10 ms have since been [replaced](one-decision-for-a-lost-server.md).
+
 | rule | where |
 | --- | --- |
 | A server is late once a ping is unanswered for 12 times the median time of a change, less 8 ms, and at least 4 ms. A queue on the link is allowed for. | `server/spare.go`, `Evidence.MissedPing` |

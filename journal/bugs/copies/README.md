@@ -32,6 +32,7 @@
 - [`accept-loss` gave up writes that a log had, once a refill had begun](a-half-refilled-copy-took-no-log.md)
 - [A hedge read the disk ahead of a replay](a-hedge-read-the-disk-ahead-of-a-replay.md)
 - [A hiccup and then one death stopped a unit](a-hiccup-and-a-death-stopped-a-unit.md)
+- [A hiccup and a deputy's death left one disk](a-hiccup-and-a-deputys-death-left-one-disk.md)
 - [A hiccup wasted a move](a-hiccup-wasted-a-move.md)
 - [A hole passed for a proven block, and zeros replaced sound data](a-hole-passed-for-a-proven-block.md)
 - [A primary whose disk had hung could not take the next log](a-hung-disk-cost-its-copy-the-next-log.md)

@@ -33,6 +33,7 @@
 - [A forwarded request earned its neighbours a whole deadline](forwarded-request-earned-a-whole-deadline.md)
 - [A full connection held up the detour that would have emptied it](full-connection-blocks-its-detour.md)
 - [A write that was held for the log spent its deadline](held-write-spent-its-deadline.md)
+- [Hiccups put off the ping that finds a cut](hiccups-put-off-the-ping-that-finds-a-cut.md)
 - [The last gateway was fenced beside a drained one](last-gateway-was-fenced-beside-a-drained-one.md)
 - [Lossy detours hid a clean route](lossy-detours-hide-a-clean-route.md)
 - [An only copy behind a lossy port answered nothing](lossy-only-copy-answered-nothing.md)
