@@ -71,13 +71,15 @@ In the test, 24 claims take about 8 calls, and not 48. In a lab of 80 servers on
 
 In the lab of [390,000 units on 12 servers](relief-at-size.md#the-second-look), on four cores, with one run each:
 
-| | 1dade88c | with the shadow |
-| --- | --- | --- |
-| The last awaited read of a relief, s | 10.2 | 6.5 |
-| Its last unit, s | 55 | 38 |
-| The managers' peaks, GiB | 1.2 to 1.4 | 1.7 to 2.0 |
+| | 1dade88c | with the shadow | and three processors, beside others' changes |
+| --- | --- | --- | --- |
+| The last awaited read of a relief, s | 10.2 | 6.5 | 5.7 |
+| Its last unit, s | 55 | 38 | 19 |
+| Changes of leader | 0 | 2 | 0 |
+| The managers' peaks, GiB | 1.2 to 1.4 | 1.7 to 2.0 | 1.5 to 1.9 |
 
 **The costs** are that memory, and that every manager decodes and applies each entry twice. While 3,000 small volumes were made, that did not show in the managers' CPU.
+If entries kept a whole core busy, the shadow would fall behind by the readers' time, and a plan that had to catch up for over a second would be dropped as old. We did not run that.
 
 ## What stands in the way
 
