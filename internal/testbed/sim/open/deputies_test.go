@@ -123,6 +123,19 @@ func TestAFullCopyRelievesItsPrimaryIfItsUnitHasBeenTrimmed(t *testing.T) {
 	})
 }
 
+func TestALostDeputyIsReplaced(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.Must(s.Kill(s.B))
+		s.Write(c, '2')
+		s.Must(s.Kill(s.Deputy()))
+		s.Write(c, '3')
+		known.Bug(s, known.Always, s.Total("causeway_server_degraded_writes_total") > 0, "a write went to one disk, though other servers are fit")
+		s.Expect(c, '3')
+	})
+}
+
 func TestAHiccupDropsNoHealthyCopy(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		c := s.Connect("w1", "g1")
