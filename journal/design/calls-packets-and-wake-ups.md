@@ -39,3 +39,8 @@ A profile of a gateway among 48 machines agrees: system calls are 32%, nearly al
 
 For cached reads of 1 MiB, the kernel's copies are 21% of a gateway and 13% of a server. Opening is 8% of a gateway. Sealing, [the key's pass](keys-from-the-processor.md#a-cheaper-pass) and the checksum are 7, 4 and 4% of a server.
 [The roofline](video-for-each-core.md#the-roofline-of-a-1-mib-read) stands. One thing is new since it: readers of a volume with no owner ask the managers, who then took 13% of a read of 1 MiB, and 17 to 20% at 256 KiB.
+
+## The managers' other frames at full size
+
+With no rounds at all, a follower of 400 servers still received 7,700 frames a second. We suspected pings and keepalives. They were the servers' quorum reads: 40,596 in a span in which one follower had 54,442 frames and 6,354 reports.
+Gateways rescued 39,815 reads in that span, or 0.9%, whose secondary was late. With rounds, such reads were a fifth of its frames.

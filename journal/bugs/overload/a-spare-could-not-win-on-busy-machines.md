@@ -33,6 +33,16 @@ The median adds a state that a narrow port could teach, and gains nothing clear.
 
 `TestAttachLeavesANarrowGatewayThoughEveryTripIsLong` waited 488 to 845 ms in 10 schedules before, and waits 35 to 61 in 100 now. Where the cause is elsewhere, up to 10% of the pieces go through other gateways, as before.
 
+On real processes, `bench cuts --rows attach-narrow --iops 1500` ran on four EPYC cores of a shared machine, whose stolen time was not recorded. The runs were not in turn, so they show no more than the level.
+
+| | the machine's load | each trial's longest wait, ms |
+| --- | --- | --- |
+| Before | Over 70, and rising | 36, 55, 149, 143. With no fault: 11, 13, 33, 124. |
+| After | About 200 | **317**, 68, 102, 145, 56 |
+| After | 40 to 110 | 36, 69, 42, 99, 56, 44 |
+
+The 317 was not traced.
+
 ## What is left
 
 With 4 ms of jitter for each message, a write takes 35 ms with no fault, and a narrow gateway still costs up to half a second. The jitter of the trip itself is still taken for the spare's slowness.

@@ -139,7 +139,7 @@ The final code took three turns with its parent on a separate AMD EPYC. fio sent
 **What it costs.** If the gateway is busy and the servers' ports are narrow too, longer pieces make heavy clients yield more. In outline, four senders then got 40 MiB/s in place of 83 from ports of 25 MiB/s.
 Behind ports of 4 MiB/s a film waited up to 0.7 s in place of 0.3. And a film now shares its gateway with a flood that works, so it fell behind in one real run of three.
 
-**What is left.** The longest request still took 12 to 21 s, where it took 15 to 31. Our guess is a path whose delay never falls under its target, and which stays at 32 KiB for each rest.
+**What is left.** The longest request still took 12 to 21 s, where it took 15 to 31. In outline the 36 get shares that differ up to eightfold, and their longest requests take 3 to 10 s. That fits a path which stays at 32 KiB for each rest, but was not traced.
 With everything on two cores, the `attach`es take half of the processors themselves, and their own waits pass for a queue. A server that is short of processors says nothing: that needs a bit in `wire.Timed`, and would change plain gateways too.
 
 | not built | why |
