@@ -59,7 +59,7 @@ One round in flight is also what bounds the queue in a narrow port, and a node c
 
 ## Sparing one in small clusters too
 
-4fd8f3d7 called the slowest at most every 5 ms in any cluster. In a lab on busy cores, the managers then used 0.37 and 0.35 of the servers' CPU under saturated writes, in place of 0.39. That is about 1% of the whole, and it gave up the hedge, so it was reverted.
+4fd8f3d7 called the slowest at most every 5 ms in any cluster. In a lab on busy cores, the managers then used 0.37 and 0.35 of the servers' CPU under saturated writes, in place of 0.39. That is about 1% of the whole. In one quiet pair of runs on 32 cores, writes did 2,870 a second for each core against 3,050 without it, and reads of a volume with no owner 14,400 against 13,100. It also gave up the hedge, so it was reverted.
 
 ## What stands in the way
 

@@ -75,10 +75,12 @@
 - [One of two servers returns behind a narrow port](one-of-two-servers-returns-behind-a-narrow-port.md)
 - [Overload took healthy units to one copy](overload-drops-healthy-copies.md)
 - [Padded probes filled a gateway's narrow port](padded-probes-filled-a-narrow-port.md)
+- [Paused managers cost a quiet fleet up to 200 ms](paused-managers-cost-a-quiet-fleet-200-ms.md)
 - [Paused managers cost more than a frame](paused-managers-cost-more-than-a-frame.md)
 - [A paused primary put off errors](paused-primary-put-off-errors.md)
 - [Pausing routine probes does not start a starved fleet in time](pausing-probes-in-a-starved-fleet.md)
 - [Pieces with no route held up a workstation's healthy ones](pieces-with-no-route-fill-a-gateway.md)
+- [Posts kept a fleet's managers late](posts-kept-a-fleets-managers-late.md)
 - [Probes keep a shared network full](probes-kept-a-shared-network-full.md)
 - [Questions about a large volume held up the log](questions-held-up-the-log.md)
 - [Requests got EIO behind a queue at a relay](queue-at-a-relay.md)
