@@ -14,6 +14,7 @@ Only the second step, which shuts the primary out, waited for a leader.
 
 **Cost.** The question to the leader moves from before the second step to before the first. A log that takes over 250 ms to read needs both.
 
-**What remains,** by reading. If the managers die after a relief has ended that session or shut the primary out, and before it commits, the unit still waits for them.
+**What remains.** If the managers die after a relief has ended that session or shut the primary out, and before it commits, the unit still waits for them.
+The request may commit at any time, so the primary cannot go on. `TestAPrimaryGoesOnIfTheManagersDieDuringANeedlessRelief` shows the second case.
 
 **A wrong guess.** We first blamed that window. But the stop was as frequent when the hiccups began 600 ms after the managers' death.
