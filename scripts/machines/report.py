@@ -137,7 +137,7 @@ def faults(run: Run) -> None:
             "took hold by, ms", "pauses, ms: 90%; last", "cores stolen: half; 90%; last")
     for fault in run.turn.faults:
         victims = {node.name for node in run.plan.victims(fault)}
-        touched = {volume for volume, servers in run.copies.items() if victims & set(servers)}
+        touched = {volume for volume, servers in run.copies.items() if victims & set(servers)} & run.stalls.keys()
         others = [quantiles(run.longest(run.stalls.keys() - touched, second, second + 1), (.5,)) for second in (fault.at - 2, fault.at)]
         end = fault.at + fault.seconds
         row(f"{fault.at} s: {fault.kind} {fault.victim}", len(touched), quantiles(run.longest(touched, fault.at - 2, fault.at - 1)),
