@@ -10,20 +10,33 @@ import (
 )
 
 // A new time of access goes through the file system's journal, for which a read from the cache must not wait.
-func TestAReadInABayLeavesTheTimeOfAccessAlone(t *testing.T) {
-	dir, longAgo := t.TempDir(), time.Unix(1e9, 0)
-	path, data := filepath.Join(dir, "data"), make([]byte, 4096)
+func TestAReadLeavesTheTimeOfAccessAlone(t *testing.T) {
+	t.Run("one disk", func(t *testing.T) {
+		dir := t.TempDir()
+		expectNoTimeOfAccess(t, OS(dir), dir)
+	})
+	t.Run("a bay", func(t *testing.T) {
+		dir := t.TempDir()
+		bay, unbind := Bay(dir)
+		expectNoTimeOfAccess(t, bay, dir)
+		if err := unbind.Close(); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func expectNoTimeOfAccess(t *testing.T, files FS, dir string) {
+	path, data, longAgo := filepath.Join(dir, "data"), make([]byte, 4096), time.Unix(1e9, 0)
 	if err := errors.Join(os.WriteFile(path, data, 0o600), os.Chtimes(path, longAgo, time.Now())); err != nil {
 		t.Fatal(err)
 	}
-	bay, unbind := Bay(dir)
-	f, err := bay.Open("data")
+	f, err := files.Open("data")
 	if err != nil {
 		t.Fatal(err)
 	}
 	_, err = f.ReadAt(data, 0)
 	var stat syscall.Stat_t
-	if err := errors.Join(err, f.Close(), unbind.Close(), syscall.Stat(path, &stat)); err != nil {
+	if err := errors.Join(err, f.Close(), syscall.Stat(path, &stat)); err != nil {
 		t.Fatal(err)
 	}
 	if stat.Atim.Sec != longAgo.Unix() {

@@ -25,9 +25,6 @@ func (d *osFS) Create(name string) (File, error) {
 }
 
 func (d *osFS) open(name string, flags int) (File, error) {
-	if d.inBay { // a new time of access waits for the disk, despite RWF_NOWAIT: see readCached
-		flags |= unix.O_NOATIME
-	}
 	f, err := d.openFile(name, flags)
 	if err != nil {
 		return nil, orFull(err)
@@ -38,6 +35,9 @@ func (d *osFS) open(name string, flags int) (File, error) {
 	if err := unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM); err != nil {
 		return nil, errors.Join(&os.PathError{Op: "fadvise", Path: f.Name(), Err: err}, f.Close())
 	}
+	// A new time of access waits for the disk despite RWF_NOWAIT, and readCached's call would stop the process meanwhile.
+	// Only a file's owner may turn it off. Another user's file, which is no set-up of the manual's, works all the same.
+	_, _ = unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_NOATIME)
 	return &osFile{File: f, fd: fd, writes: fileQuickness{directory: &d.writes}, inBay: d.inBay}, nil
 }
 

@@ -26,6 +26,7 @@
 - [A rollback stalled every volume on its servers](a-rollback-stalled-its-neighbours.md)
 - [A spare file's old write error stopped a restarted store](a-spare-file-kept-an-old-write-error.md)
 - [A server that restarted on a full XFS did not serve](a-start-needed-new-files-on-a-full-disk.md)
+- [A time of access froze a server whose disk was slow](a-time-of-access-froze-a-slow-server.md)
 - [A time of access froze every bay of a process](a-time-of-access-froze-every-bay.md)
 - [Bytes added by `resize` gave errors in a unit that was once accepted empty](added-bytes-gave-errors.md)
 - [An empty clone filled servers when it was trimmed or moved](an-empty-clone-filled-servers.md)

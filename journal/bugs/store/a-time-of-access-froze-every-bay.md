@@ -9,6 +9,6 @@ But under `relatime` the read also sets the file's time of access, and ext4 wait
 Our test hung a disk through FUSE, which refuses `RWF_NOWAIT`, and so never made that call.
 
 **The fix.** A bay opens its files with `O_NOATIME`. An ordinary system call would have kept the collector going, but the read is made on the goroutine of a link that all the bays share, so they would still have stopped.
-A process with one disk is left as it was. It has nothing else to serve, and `O_NOATIME` refuses files that another user owns, which work there today.
+A process with one disk is left as it was. It has nothing else to serve, and `O_NOATIME` refuses files that another user owns, which work there today. [That was wrong.](a-time-of-access-froze-a-slow-server.md)
 
-**Test.** `TestAReadInABayLeavesTheTimeOfAccessAlone`. In the tester's script, only the hung disk's server now stops.
+**Test.** `TestAReadLeavesTheTimeOfAccessAlone`. In the tester's script, only the hung disk's server now stops.
