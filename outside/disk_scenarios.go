@@ -132,7 +132,9 @@ func (r *rollback) swapDisks() {
 
 // mend puts the right disks back, unless a deputy has brought the snapshots up to date. Those have then become the right disks.
 func (r *rollback) mend() {
-	if !r.wasDropped || !r.within(recovery/3, func() bool { return r.v.look("g2") }) {
+	if r.wasDropped && r.within(recovery/3, func() bool { return r.v.look("g2") }) {
+		r.note("the snapshots stay, since a deputy has brought them up to date")
+	} else {
 		r.inflict("kill", r.servers...)
 		r.revert("right", r.servers...)
 		r.inflict("start", r.servers...)

@@ -58,6 +58,8 @@ type trial struct {
 	disks int
 	// limit, if set, is the manual's exception that this scenario is aimed at.
 	limit limit
+	// wasHungUpOn is set once volume.resume has allowed its one hang-up.
+	wasHungUpOn bool
 
 	values, requests atomic.Uint64
 	// rescued is set as the scenario ends.

@@ -200,18 +200,19 @@ func (v *volume) takeOver(c *client, identity, gateway, when string) *client {
 // doubtAfter is how long a shared volume waits to hear that a client's earlier connection is idle, or fenced.
 const doubtAfter = 120 * time.Millisecond
 
-// resume records a fault unless a new connection can write. If some node was that late, a shared volume may
-// hang up on the write, and the client then sends it again, as the manual asks. It returns the connection that wrote.
+// resume records a fault unless a new connection can write. If some node was that late, a shared volume may hang up on the write,
+// and the client sends it again, as the manual asks. A scenario allows that once. It returns the connection that wrote.
 func (v *volume) resume(c *client, identity, gateway, when string) *client {
-	for began := v.t.now(); ; c = v.connect(identity, gateway) {
-		err := c.write(0, 1)
-		mayDoubt := v.record.Shared && v.t.now()-c.writer.Asked >= doubtAfter
-		if !errors.Is(err, nbd.ErrEnded) || !mayDoubt || v.t.now()-began > recovery {
-			v.t.expect(err == nil, "%s could not write %s: %v", c.writer.Name, when, err)
-			return c
-		}
-		v.t.note("%s was hung up on", c.writer.Name)
+	t, err := v.t, c.write(0, 1)
+	mayDoubt := v.record.Shared && t.now()-c.writer.Asked >= doubtAfter
+	if errors.Is(err, nbd.ErrEnded) && mayDoubt && !t.wasHungUpOn {
+		t.wasHungUpOn = true
+		t.note("%s was hung up on", c.writer.Name)
+		c = v.connect(identity, gateway)
+		err = c.write(0, 1)
 	}
+	t.expect(err == nil, "%s could not write %s: %v", c.writer.Name, when, err)
+	return c
 }
 
 // own connects and writes block 0.

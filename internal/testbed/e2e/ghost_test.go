@@ -25,31 +25,39 @@ func TestWriteHeldInTheNetworkNeverLandsOnANewerOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			r.create(admin.NewVolume{Name: "v", Size: 1 << 20, Shared: shared})
+			var lateFences int
 			for round := range 10 {
 				if round%5 == 0 {
-					r.giveUpAWrite(round, "g2")
+					r.giveUpAWrite(round, "g2", &lateFences)
 				} else {
-					r.giveUpAWrite(round, "g1")
+					r.giveUpAWrite(round, "g1", &lateFences)
 				}
+			}
+			if lateFences > 2 {
+				t.Errorf("a write was hung up on twice in %d rounds", lateFences)
 			}
 		})
 	}
 }
 
-// writeOnNewConnection repeats a write that was hung up on, as the manual asks, but only if some node may have been late.
-func (r *rig) writeOnNewConnection(gateway string, block []byte) (*nbdclient.Client, error) {
+// writeOnNewConnection repeats a write that was hung up on, as the manual asks.
+// If that takes so long that a node may have been late, it allows one more hang-up, and counts that.
+func (r *rig) writeOnNewConnection(gateway string, block []byte, lateFences *int) (*nbdclient.Client, error) {
 	const doubtAfter = 120 * time.Millisecond // a handshake waits so long for the servers to have a fence
-	for first := time.Now(); ; {
-		began, c := time.Now(), r.connect(slices.Index([]string{"g1", "g2", "g3"}, gateway), "v/desk")
-		err := c.Write(block, 0)
-		if !errors.Is(err, nbdclient.ErrClosed) || time.Since(began) < doubtAfter || time.Since(first) > patience {
-			return c, err
-		}
+	connect := func() *nbdclient.Client {
+		return r.connect(slices.Index([]string{"g1", "g2", "g3"}, gateway), "v/desk")
 	}
+	began, c := time.Now(), connect()
+	if err := c.Write(block, 0); !errors.Is(err, nbdclient.ErrClosed) || time.Since(began) < doubtAfter {
+		return c, err
+	}
+	*lateFences++
+	c = connect()
+	return c, c.Write(block, 0)
 }
 
 // giveUpAWrite leaves a write and a close waiting at g1, and writes the block again through a gateway.
-func (r *rig) giveUpAWrite(round int, gateway string) {
+func (r *rig) giveUpAWrite(round int, gateway string, lateFences *int) {
 	r.calm()
 	socket, err := net.Dial("tcp", r.node("g1").NBD)
 	r.must(err)
@@ -75,7 +83,7 @@ func (r *rig) giveUpAWrite(round int, gateway string) {
 	defer c.Close()
 	err = c.Write(stamp("newer", round), 0)
 	if errors.Is(err, nbdclient.ErrClosed) && r.shared("v") { // it opened beside a connection whose gateway was silent
-		c, err = r.writeOnNewConnection(gateway, stamp("newer", round))
+		c, err = r.writeOnNewConnection(gateway, stamp("newer", round), lateFences)
 	}
 	r.must(err)
 	r.must(r.Lab.Resume("g1"))

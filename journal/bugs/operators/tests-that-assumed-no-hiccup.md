@@ -13,7 +13,9 @@ These tests were wrong themselves:
 | `TestThePageFollowsAVolumeThroughItsTroubles` | No stalled client comes first in an incident's list of who was hurt. One of the set-up did. | The same sentence, anywhere in that list. |
 | `TestALoadedClusterRollsToALaterReleaseAndBack` | Under load, no copy is stale as `upgrade finish` is refused. Its advice was rightly to wait for one. | Each try is refused, with that advice or the next rack, and the next rack must come. |
 | `old-pair-…` in `outside` | Both copies are current as the managers are paused. One had been dropped, so its deputy brought the old disks up to date, and the "right" disks were then the old ones. | If the log shows that drop and the unit serves, the disks stay. The audit and the check of every read are unchanged. |
-| `claim-of-a-shared-volume`, `late-write-shared`, `TestWriteHeldInTheNetworkNeverLandsOnANewerOne` | A new connection's write is never hung up on. It is if a server or a gateway takes over 120 ms to confirm a fence, and the manual has the client send it again. | A hang-up is a fault unless the connection is 120 ms old by then, and the repeat must succeed. |
+| `claim-of-a-shared-volume`, `late-write-shared`, `TestWriteHeldInTheNetworkNeverLandsOnANewerOne` | A new connection's write is never hung up on. It is if a server or a gateway takes over 120 ms to confirm a fence, and the manual has the client send it again. | A hang-up is a fault unless the connection is 120 ms old by then, and the one repeat must succeed. That is allowed once in a scenario, and in two rounds of ten. |
+
+**What failed.** Our first change repeated such a write for as long as each hang-up came late. An independent check (by a model) found that weaker: a fence that is never confirmed in time would have passed.
 
 **What was left.** Two tests failed only because the load never let up. In `TestLabChaos` the nodes waited 15 times as long for a core as they ran,
 and its writers [never worked off their backlog](chaos-failed-on-its-own-backlog.md). `TestAHungDiskHoldsUpNoOtherInItsProcess` never got every copy current again: at 24 times, its writers outran the resyncs.
