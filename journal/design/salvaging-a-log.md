@@ -22,9 +22,9 @@ So a way round the prefix rule now costs a command, and no longer data. `replica
 | --- | --- |
 | A refill has brought later writes than the log's. | A blind replay would undo them, and so lose writes that the copy had. Versions are random, and say nothing of order. So a refill that follows a closed log has the store list the chunks that it changes, and the salvage leaves those alone. |
 | The copy restarts halfway, and that list now has the salvage's own chunks. | Their versions have the top bit set, which no other has. |
-| The log is live. | It has every later write too, so all of it is replayed. That undoes part of the refill, so it waits until the primary is down or stalled, and not merely late. |
+| The log is live. | It has every later write too, so all of it is replayed. That undoes part of the refill, so it waits until the primary is down or stalled, and not merely late. At the log's end the deputy shuts the primary out, as for a relief. |
 | The volume was rolled back. | Writes from before that are left out. The copy first makes up for the rollback, or its acceptance would discard the salvaged writes. |
-| The disk may be the right one, after all others were reverted. | Its head is the only evidence of that. It keeps its head while the other copy may yet lead, unless the log begins later in the disk's own term. |
+| The disk may be the right one, after all others were reverted. | The store remembers the head that it had, and a returning primary weighs that. At first such a disk salvaged nothing while the other copy might return, which [lost logged writes](../bugs/copies/two-salvages-that-ended-too-soon.md). |
 
 ## What the first version had wrong
 

@@ -40,9 +40,23 @@ func (l *leader) showLogs(ctx context.Context, from cluster.Identity, logs []wir
 	return fates, err
 }
 
-// listLogs corrects the units' lists of closed logs.
+// listTries bounds the entries for one showing. A correction misses a unit that has changed meanwhile, as units do just after a dismissal.
+const listTries = 3
+
+// listLogs corrects the units' lists of closed logs. By the next showing a log with nothing in it may have been offered, and could then not be unlisted.
 func (l *leader) listLogs(ctx context.Context, from cluster.Identity, logs []wire.ClosedLog) {
-	var shown []placement.UnitLog
+	for range listTries {
+		shown := l.newsOfLogs(from, logs)
+		if len(shown) == 0 {
+			return
+		}
+		if _, err := l.propose(ctx, &placement.Command{Reactions: []placement.Reaction{{LogsShown: shown}}}); err != nil {
+			return // the logs are shown again
+		}
+	}
+}
+
+func (l *leader) newsOfLogs(from cluster.Identity, logs []wire.ClosedLog) (shown []placement.UnitLog) {
 	l.View(func(s *placement.State) {
 		keeper, code := caller(s, from)
 		if code != wire.OK || s.Restoring() || s.Level() < cluster.ClosedLogsLevel {
@@ -56,9 +70,7 @@ func (l *leader) listLogs(ctx context.Context, from cluster.Identity, logs []wir
 			}
 		}
 	})
-	if len(shown) > 0 {
-		_, _ = l.propose(ctx, &placement.Command{Reactions: []placement.Reaction{{LogsShown: shown}}}) // the logs are shown again
-	}
+	return shown
 }
 
 // sortLogs returns a question for each primary that is not down, by name, and the fates of the logs whose units are unknown.

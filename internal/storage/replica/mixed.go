@@ -16,13 +16,26 @@ import (
 // A mixed copy has no head, like any that is being filled, and is told from those by keeping its terms.
 // Once it has lost them, only a catch-up point gives it any.
 
-// Mixed reports whether a store's copy is mixed.
-func Mixed(s interface {
+// Pasts is the part of a store that remembers what its copies have been.
+type Pasts interface {
 	Terms(cluster.UnitID) cluster.Terms
 	Reached(cluster.UnitID) cluster.Head
-}, id cluster.UnitID, head cluster.Head) bool {
+}
+
+// Mixed reports whether a store's copy is mixed.
+func Mixed(s Pasts, id cluster.UnitID, head cluster.Head) bool {
 	return head == cluster.Head{} && s.Reached(id) != cluster.Head{} && len(s.Terms(id)) > 0
 }
+
+// WholeUpTo returns a copy's head, or for a mixed copy the one that it had before its refill or its salvage began.
+func WholeUpTo(s Pasts, id cluster.UnitID, head cluster.Head) cluster.Head {
+	if Mixed(s, id, head) {
+		return s.Reached(id)
+	}
+	return head
+}
+
+func (l *local) wholeUpTo() cluster.Head { return WholeUpTo(l.Store, l.rec.ID, l.head) }
 
 // claimable returns one of the primary's tables, or the learner's own, as the learner may have it before its catch-up point.
 func (l *Learner) claimable(table cluster.LayerTable) *cluster.LayerTable {

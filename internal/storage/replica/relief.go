@@ -241,7 +241,7 @@ func (t *relief) ask(why purpose) {
 	case why == toRecall:
 		giver, msg.After = t.Host.Node(t.rec.Deputy.Server), t.recallAfter()
 	case why == toSalvage:
-		giver, msg.After = t.Host.Node(t.rec.Deputy.Server), t.salvage.after
+		giver, msg.After, msg.Shut = t.Host.Node(t.rec.Deputy.Server), t.salvage.after, t.salvage.isAtEnd
 	case t.rec.HasDeputy():
 		giver = t.Host.Node(t.rec.Deputy.Server)
 	default:
@@ -281,7 +281,7 @@ func (r *Replica) LogTaken(now time.Time, asked TakeLog, code wire.Code, page wi
 	t.asking, t.taken = false, t.taken+int64(len(changes))
 	var applied int
 	if code == wire.OK && asked.salvages {
-		code = t.salvagePage(page, changes)
+		code = t.salvagePage(page, changes, asked.Msg.Shut)
 	} else if code == wire.OK && !asked.recalls {
 		applied, code = t.applyAll(changes)
 		t.lacksSpace = code == wire.NoSpace
@@ -321,7 +321,6 @@ func (t *relief) applyAll(changes []byte) (applied int, code wire.Code) {
 			return applied, wire.Corrupt
 		}
 		if !sameMark(c.Before, t.local.mark()) || !t.rec.HasDeputy() && t.primaryMayLack(&c) {
-			t.salvage.isBelowLog = c.Before.Since == t.local.mark().Since && c.Before.Head.Compare(t.local.head) > 0
 			break
 		}
 		code = t.apply(&c, false)

@@ -22,23 +22,25 @@ import (
 // showHead has the log record how far this copy had come, if its unit went on without comparing it.
 func (r *Replica) showHead() {
 	e, l := &r.env, &r.local
-	if quarantined := e.rec.QuarantinedOn(e.Self); quarantined == nil || !quarantined.Declared || e.rec.Lost || l.head == (cluster.Head{}) {
+	if quarantined := e.rec.QuarantinedOn(e.Self); quarantined == nil || !quarantined.Declared || e.rec.Lost {
 		return
 	}
-	r.log.propose(Topic{Kind: wire.ShowHead}, wire.Claim{Head: l.head, Since: l.terms.Reached(l.head)})
+	if head := l.wholeUpTo(); head != (cluster.Head{}) {
+		r.log.propose(Topic{Kind: wire.ShowHead}, wire.Claim{Head: head, Since: l.terms.Reached(head)})
+	}
 }
 
 // mayBeAheadOf reports whether a primary that wants to fill this copy may lack some of its acknowledged writes.
 func (r *Replica) mayBeAheadOf(primary *wire.Open) bool {
-	e, l := &r.env, &r.local
-	if e.rec.Current(e.Self) || r.trust.trusted || !e.rec.Counts(l.head) {
+	e, head := &r.env, r.local.wholeUpTo()
+	if e.rec.Current(e.Self) || r.trust.trusted || !e.rec.Counts(head) {
 		return false
 	}
-	return e.Host.Node(e.Self).MayHaveBrought(l.head) && primary.Terms.MayLack(primary.Head, l.head, l.terms.Reached(l.head))
+	return e.Host.Node(e.Self).MayHaveBrought(head) && primary.Terms.MayLack(primary.Head, head, r.local.terms.Reached(head))
 }
 
 func (r *Replica) askToBeQuarantined() {
-	r.log.propose(Topic{Kind: wire.Quarantine}, wire.Claim{Head: r.local.head, Lacks: r.env.rec.Incomplete})
+	r.log.propose(Topic{Kind: wire.Quarantine}, wire.Claim{Head: r.local.wholeUpTo(), Lacks: r.env.rec.Incomplete})
 }
 
 // MayLack reports whether this copy may lack acknowledged writes of another, which reached a head in the term since.

@@ -18,6 +18,9 @@ import (
 // changes over its top layer, in order. Each block is then as it was when the copy was whole, or newer, so the copy is mixed
 // (mixed.go). It gives no relief, keeps its own snapshots, and gains none. No loss is accepted until it has finished (admin/relief.go).
 //
+// A live log's end is final only once the deputy has shut the primary out, as for a relief. A primary that lives then asks for a new epoch.
+// The copy may be on the right disk after all others were reverted. It is still weighed by the head that it had (returned.go).
+//
 // A salvage may stop at any change. After a restart or a session it begins again from the log's start. A refill replaces its chunks, since
 // no primary has their versions. Those chunks prove no block for a repair (repair.go), since a write may belong in a layer that the copy lacks.
 //
@@ -32,8 +35,8 @@ const salvagedVersion store.Version = 1 << 63
 // salvage is how far the copy has come with that, since its last session.
 type salvage struct {
 	// isApart is set once a copy with a head has found that the log may have acknowledged writes which do not follow it.
-	// isBelowLog is set if the log begins later in the copy's own term, which shows that the copy has nothing else.
-	isApart, isBelowLog, isOver bool
+	// isAtEnd is set once it has had the log's last change, while the primary may yet add more.
+	isApart, isAtEnd, isOver bool
 	// named is that of the log's deputy.
 	named cluster.Epoch
 	// after is the head of the last change that has been dealt with, and is zero at first.
@@ -47,7 +50,7 @@ func (s *salvage) goOn(deputy *cluster.Deputy) {
 	if deputy == nil || deputy.Named != s.named {
 		*s = salvage{}
 	}
-	s.isApart, s.isBelowLog, s.isOver = false, false, false
+	s.isApart, s.isAtEnd, s.isOver = false, false, false
 }
 
 // mustSalvage reports whether the copy may yet gain writes in this way.
@@ -56,31 +59,21 @@ func (t *relief) mustSalvage() bool {
 	if t.salvage.isOver || l.head == (cluster.Head{}) {
 		return !t.salvage.isOver && Mixed(t.Store, t.rec.ID, l.head)
 	}
-	return t.salvage.isApart && t.state == apartFromLog && !t.keepsHeadToCompare()
-}
-
-// keepsHeadToCompare reports whether the copy may be on a disk with writes that the unit has forgotten, and another copy may yet
-// lead and weigh that (returned.go). Once the other's disk is given up, a salvage only replaces writes with later ones.
-func (t *relief) keepsHeadToCompare() bool {
-	if t.trust.trusted || t.salvage.isBelowLog || !t.Host.Node(t.Self).MayHaveBrought(t.local.head) {
-		return false
-	}
-	if !t.isPrimary() {
-		return !t.rec.Deputy.PrimaryGivenUp
-	}
-	dropped := t.Host.Node(t.rec.lastDropped())
-	return dropped == nil || !dropped.Diskless && !dropped.Removed
+	return t.salvage.isApart && t.state == apartFromLog
 }
 
 // takeToSalvage runs at each step of such a copy, while the primary is gone. A refill's last chunks first reach the ChangeLog.
 func (t *relief) takeToSalvage() {
-	if t.receiver.close(); t.salvage.after != (cluster.Head{}) || t.stored() {
+	switch t.receiver.close(); {
+	case t.salvage.isAtEnd && !t.Host.HearsLeader(): // as in takeToRelieve
+		t.wantTick()
+	case t.salvage.after != cluster.Head{} || t.stored():
 		t.ask(toSalvage)
 	}
 }
 
 // salvagePage takes the log's next changes.
-func (t *relief) salvagePage(page wire.LogPage, changes []byte) (code wire.Code) {
+func (t *relief) salvagePage(page wire.LogPage, changes []byte, shut bool) (code wire.Code) {
 	t.givenBy, t.restarted = page.Joined, page.Joined != t.rec.Deputy.Joined
 	s := &t.salvage
 	s.named = t.rec.Deputy.Named
@@ -88,6 +81,9 @@ func (t *relief) salvagePage(page wire.LogPage, changes []byte) (code wire.Code)
 	case len(changes) > 0 && hasNews:
 	case s.after != cluster.Head{} && s.after.Seq < page.End.Head.Seq: // the next entry is damaged
 		s.after.Seq++
+	case !shut && !t.restarted && !t.isPrimary():
+		s.isAtEnd = true
+		return wire.OK
 	default:
 		t.state, t.awaitsEntry, s.isOver = apartFromLog, false, true
 		return wire.OK
@@ -109,10 +105,7 @@ func (t *relief) salvagePage(page wire.LogPage, changes []byte) (code wire.Code)
 
 // lacksWrite reports whether a logged change is a client's, came after the copy was last whole, and has not been rolled back.
 func (t *relief) lacksWrite(c *wire.LoggedChange) bool {
-	whole := t.local.head
-	if whole == (cluster.Head{}) {
-		whole = t.Store.Reached(t.rec.ID)
-	}
+	whole := t.local.wholeUpTo()
 	isLater := c.Head.Compare(whole) > 0 || c.Term > t.local.terms.Reached(whole)
 	changesData := c.Op == wire.ApplyWrite && len(c.Data) > 0 || c.Op == wire.ApplyZero
 	return isLater && changesData && c.Writer.Generation != 0 && c.Head.Epoch >= t.rec.Rollback.Epoch

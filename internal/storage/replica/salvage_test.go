@@ -33,9 +33,11 @@ func TestANewRecordPutsNoOlderWriteOverASalvagedOne(t *testing.T) {
 	s := salvageOnB(t)
 	b, deputy := s.servers[2], s.servers[s.log.record.Deputy.Server]
 	s.do([]string{"log", "give-up-primary"}, false)
-	for s.deliver(0) || b.sync() || deputy.sync() {
-		if got := b.disk.values[1]; got != 5 {
-			t.Fatalf("the block has %d again", got)
+	for range 50 {
+		for s.tick(); s.deliver(0) || b.sync() || deputy.sync(); {
+			if got := b.disk.values[1]; got != 5 {
+				t.Fatalf("the block has %d again", got)
+			}
 		}
 	}
 	if b.process.replica.TakesLog() {
@@ -53,5 +55,19 @@ func TestACopyThatHasYetToHearOfALogDoesNotSayThatItHasTakenIt(t *testing.T) {
 	}
 	if !b.TakesLog() {
 		t.Error("B says that it can gain nothing")
+	}
+}
+
+// A was only cut off. It goes on while B is, and then dies.
+func TestASalvageMissesNoWriteThatIsLoggedAfterIt(t *testing.T) {
+	s := &script{t: t}
+	s.play("create 2", "deputies 100", "write A 1 1", "save B", "write A 0 2", "sweep", "sweep", "crash B", "restore B", "write A 1 3", "wait 1s",
+		"cut A B log", "log down A", "start B", "wait 1s")
+	if b := s.servers[2]; b.disk.values[1] != 3 || b.process.replica.TakesLog() {
+		t.Fatalf("B has not salvaged the log\n%s", &s.out)
+	}
+	s.play("cut B D log", "heal A log", "write A 1 4", "wait 1s", "write A 1 5", "wait 1s", "crash A", "heal", "wait 5s")
+	if !strings.Contains(s.out.String(), "write A 1 5: ok") || !s.log.record.HasDeputy() || s.servers[2].disk.values[1] != 5 {
+		t.Errorf("B lacks the later write\n%s", &s.out)
 	}
 }

@@ -91,14 +91,6 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 	return r.primary.reportCopies(status) || listed
 }
 
-// wholeUpTo returns the copy's head, or for a mixed copy the one that it had before its refill began.
-func (l *local) wholeUpTo() cluster.Head {
-	if Mixed(l.Store, l.rec.ID, l.head) {
-		return l.Store.Reached(l.rec.ID)
-	}
-	return l.head
-}
-
 // Requires reports whether this primary acknowledges no write until a server has it.
 func (r *Replica) Requires(id cluster.NodeID) bool {
 	f := r.primary.follower(id)

@@ -153,7 +153,7 @@ func (s *Server) dropNeedless() {
 func (s *Server) claimToDrop(id cluster.UnitID, c stray) wire.Claim {
 	claim := wire.Claim{Unit: id, Epoch: c.covered}
 	head, _ := s.store.State(id)
-	if s.member.View().Node(s.id).MayHaveBrought(head) {
+	if head = replica.WholeUpTo(s.store, id, head); s.member.View().Node(s.id).MayHaveBrought(head) {
 		claim.Head, claim.Since = head, s.store.Terms(id).Reached(head)
 	}
 	return claim

@@ -225,6 +225,7 @@
 - [Two drains forgot what proves a stale copy's block](two-drains-forgot-a-proof.md)
 - [Two more ways round the guard of a deputy's log](two-more-ways-round-the-guard-of-a-log.md)
 - [Two of three servers were lost before the third could go on alone](two-of-three-were-lost-too-soon.md)
+- [Two salvages that ended too soon](two-salvages-that-ended-too-soon.md)
 - [An unaligned write could not replace a bad block](unaligned-write-over-a-bad-block.md)
 - [With no leader, a copy that the log did not count stopped its unit](uncounted-copy-stopped-its-unit.md)
 - [Units went on with no deputy, though one was fit](units-went-on-with-no-deputy.md)

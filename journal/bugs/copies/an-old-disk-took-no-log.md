@@ -10,5 +10,7 @@
 An offer for the primary has a new field, so that stored entries do what they did.
 
 **What failed.** At first the closed log lifted the primary to its floor, and the unit served unasked. An older story caught that. Its data was right, but the newer disk might have gone on alone. The copy now takes a closed log as proof that it lacks at least one more change.
+A sweep of schedules then found `accept-loss` refused for a log that had nothing (`TestOnlyCopyOnOldDiskRefuses`). An offered log is never unlisted. We first took the offer to be too early, and had it wait for the keeper's report, which changed nothing.
+The keeper had said in time that the log was empty, but the primary's restart had changed the unit, so that entry missed it. The leader now tries again at once.
 
 **Tests.** `TestARevertedPrimaryTakesAClosedLogBeforeItIsAccepted` and `TestAnOldDiskOfTheOnlyCopyIsAcceptedWithEveryLoggedWrite`. `TestFollowingTheAdviceOfStatusLosesNoMoreThanItMust` has lost its excuse for this, and passes all 231 disasters.

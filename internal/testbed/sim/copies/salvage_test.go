@@ -164,6 +164,45 @@ func TestASalvageGoesOnBehindARottenEntry(t *testing.T) {
 	})
 }
 
+func TestACopyOnADiskOfAnEarlierStartSalvagesItsDeputysLog(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.WriteTo("v", map[int64]byte{0: '1'})
+		putBack, err := s.CopyDisk(s.B)
+		s.Must(err)
+		s.Restart(s.A, s.B)
+		s.Whole()
+		s.WriteTo("v", map[int64]byte{4096: '1'})
+		s.Must(s.Stop(s.B, true))
+		s.WriteTo("v", map[int64]byte{0: '2'})
+		s.Must(s.Stop(s.A, true))
+		s.Must(putBack())
+		s.Must(s.Start(s.B))
+		time.Sleep(sim.Recovery)
+		s.AcceptLoss(s.B)
+		s.ExpectIn("v", map[int64]byte{0: '2'})
+	})
+}
+
+// b's right disk has a write that everybody has forgotten. It returns while a is away, and salvages a's log.
+func TestARightDiskThatHasSalvagedALogStillStopsItsUnit(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		right := revertUnnoticed(s)[s.B]
+		s.Must(s.Stop(s.B, true))
+		s.WriteTo("v", map[int64]byte{sim.MiB: '3'})
+		s.Must(s.Stop(s.A, true))
+		s.SetDisk(s.B, right)
+		s.Must(s.Start(s.B))
+		time.Sleep(sim.Recovery)
+		risks, err := s.Admin().Stuck(s.Context(), s.B)
+		s.ExpectRisk(risks, err, "resync had not ended")
+		s.Must(s.Start(s.A))
+		time.Sleep(15 * time.Second)
+		s.ExpectStoppedFor(s.B)
+		time.Sleep(time.Second)
+		s.ExpectQuarantinedOn(s.B, '2')
+	})
+}
+
 // The primary's copy is the only one, and its disk is from before the log's start, or from its middle.
 func TestAnOldDiskOfTheOnlyCopyIsAcceptedWithEveryLoggedWrite(t *testing.T) {
 	t.Parallel()

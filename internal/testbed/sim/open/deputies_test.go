@@ -47,57 +47,20 @@ func TestAnOnlyCopyIsServedWithoutItsDeputyAndTheManagers(t *testing.T) {
 	})
 }
 
-// acceptBesideALog has b come back on another disk once a is dead, and returns what it then has of a logged write.
-func acceptBesideALog(s *sim.Story, changeDisk func() error) byte {
-	s.Must(s.Stop(s.B, true))
-	s.WriteTo("v", map[int64]byte{0: '2'})
-	s.Deputy()
-	s.Must(s.Stop(s.A, true))
-	s.Must(changeDisk())
-	s.Must(s.Start(s.B))
-	time.Sleep(sim.Recovery)
-	risks, err := s.Admin().Stuck(s.Context(), s.B)
-	s.ExpectRisk(risks, err, "has taken from the log")
-	s.AcceptLoss(s.B)
-	return s.ByteAt(s.Connect("w2", "g2"), 0)
-}
-
 func TestAnEmptyCopySalvagesItsDeputysLog(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		s.WriteTo("v", map[int64]byte{0: '1'})
-		got := acceptBesideALog(s, func() error { return s.Wipe(s.B) })
-		known.Bug(s, known.Always, got == sim.Failing, "a block gives EIO, though the log had it")
-	})
-}
-
-// diskOfAnEarlierStart returns a function that puts b's disk back to before a restart and a write.
-func diskOfAnEarlierStart(s *sim.Story) (putBack func() error) {
-	s.WriteTo("v", map[int64]byte{0: '1'})
-	putBack, err := s.CopyDisk(s.B)
-	s.Must(err)
-	s.Restart(s.A, s.B)
-	s.Whole()
-	s.WriteTo("v", map[int64]byte{4096: '1'})
-	return putBack
-}
-
-// That disk may have writes which the unit has forgotten, and a may yet return and weigh its head.
-func TestACopyOnADiskOfAnEarlierStartSalvagesItsDeputysLog(t *testing.T) {
-	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		known.Bug(s, known.Always, acceptBesideALog(s, diskOfAnEarlierStart(s)) == '1', "a logged write is given up")
-	})
-}
-
-func TestACopyOnADiskOfAnEarlierStartSalvagesOnceItsPrimaryIsGivenUp(t *testing.T) {
-	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		putBack := diskOfAnEarlierStart(s)
-		got := acceptBesideALog(s, func() error {
-			s.GiveUpDisk(s.A)
-			return putBack()
-		})
-		if got != '2' {
-			s.Errorf("the block reads %q", got)
-		}
+		s.Must(s.Stop(s.B, true))
+		s.WriteTo("v", map[int64]byte{0: '2'})
+		s.Deputy()
+		s.Must(s.Stop(s.A, true))
+		s.Must(s.Wipe(s.B))
+		s.Must(s.Start(s.B))
+		time.Sleep(sim.Recovery)
+		risks, err := s.Admin().Stuck(s.Context(), s.B)
+		s.ExpectRisk(risks, err, "has taken from the log")
+		s.AcceptLoss(s.B)
+		known.Bug(s, known.Always, s.ByteAt(s.Connect("w2", "g2"), 0) == sim.Failing, "a block gives EIO, though the log had it")
 	})
 }
 
