@@ -7,7 +7,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/transport/link"
 )
 
 func TestThePingRace(t *testing.T) {
@@ -93,6 +97,52 @@ func TestHiccupsCostTheLogNoMoreThanItsBudget(t *testing.T) {
 		time.Sleep(quickDropBurst * time.Second / quickDropRate)
 		if !affords(budget, 2*quickDropBurst) {
 			t.Error("after a calm, the budget does not afford a lost rack")
+		}
+	})
+}
+
+func TestBeyondTheBudgetClientsSitOutAHiccup(t *testing.T) {
+	const ms, silentBefore = time.Millisecond, 10 * time.Millisecond
+	simulate(t, func(f *fleet) {
+		f.create("v", 24)
+		l, partner := f.leader().leader.Load(), f.partnerOf("s1")
+		f.nodes["s1"].link.Handle(wire.KindEcho, func(call *link.Request) { call.Reply(wire.OK, nil, buf.Buf{}) })
+		change := placement.Change{From: f.id("s1"), Change: wire.Change{Kind: wire.Degrade, Cause: wire.MissedPing, Partner: f.id(partner)}}
+		l.View(func(s *placement.State) {
+			for u := range s.EachHeld(change.From) {
+				if u.Current(change.Partner) {
+					change.Claims = append(change.Claims, wire.Claim{Unit: u.ID, Epoch: u.Epoch, Deputy: f.id("s5")})
+				}
+			}
+		})
+		if partner == "s5" {
+			for i := range change.Claims {
+				change.Claims[i].Deputy = f.id("s6")
+			}
+		}
+		askDuring := func(pause time.Duration) (isGranted bool, took time.Duration) {
+			f.net.Host(partner).Pause()
+			time.AfterFunc(pause, f.net.Host(partner).Resume)
+			defer time.Sleep(time.Minute) // the budget fills, and the pause is forgotten
+			began := time.Now()
+			granted := l.quickDrops(l.ctx, change, wire.Silence{For: silentBefore})
+			return len(granted.Claims) > 0, time.Since(began)
+		}
+		spend := func() {
+			l.quickBudget.ReserveN(time.Now(), quickDropBurst)
+			l.quickBudget.ReserveN(time.Now(), quickDropRate)
+		}
+
+		spend()
+		if isGranted, _ := askDuring(60 * ms); isGranted {
+			t.Error("with no budget left, a hiccup costs a copy")
+		}
+		spend()
+		if isGranted, took := askDuring(time.Second); !isGranted || silentBefore+took != wire.Hiccup {
+			t.Errorf("with no budget left, a real pause is waited for for %v, and its drop granted: %v", took, isGranted)
+		}
+		if isGranted, took := askDuring(time.Second); !isGranted || took > 3*ms {
+			t.Errorf("after a calm, a pause is waited for for %v, and its drop granted: %v", took, isGranted)
 		}
 	})
 }

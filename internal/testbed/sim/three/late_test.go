@@ -2,9 +2,13 @@ package three
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"causeway/internal/control/fact"
+	"causeway/internal/control/placement"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -16,25 +20,47 @@ func TestALateServerBesideALostOnePutsNoWriteOnOneCopy(t *testing.T) {
 			t.Run(fmt.Sprint(roles[places[0]], " ", name, ", ", roles[places[1]], " late"), func(t *testing.T) {
 				sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
 					w, copies := startWriters(s), s.Unit().Copies
-					lose := faults[name]
-					if name == "isolated" && places[0] == 0 {
-						lose = isolateBetweenChanges
+					lost, late := copies[places[0]], copies[places[1]]
+					loseBesideALateServer(w, faults[name], lost, late, func() {
+						if name == "isolated" && places[0] == 0 && hasForked(s, late) {
+							known.Bug(s, known.Sometimes, true, forkLeavesOneDisk)
+							return
+						}
+						s.ExpectNoWriteOnOneDisk()
+					})
+					if name != "isolated" || places[0] != 0 || !hasForked(s, late) {
+						expectNeverAlone(s)
 					}
-					loseBesideALateServer(w, lose, copies[places[0]], copies[places[1]])
-					expectNeverAlone(s)
 				})
 			})
 		}
 	}
 }
 
-// isolateBetweenChanges lets what a primary has sent reach both secondaries. If only the late one got a change, it would have forked.
-// That bug is open, and has its own test: TestTheLastOfThreeCopiesToBeDroppedRelievesItsPrimary, in package replica.
-func isolateBetweenChanges(s *sim.Story, primary string) (end func()) {
-	wake := faults["paused"](s, primary)
-	defer wake()
-	time.Sleep(500 * time.Microsecond)
-	return faults["isolated"](s, primary)
+const forkLeavesOneDisk = "the late copy has forked, and writes go to one disk during its refill"
+
+// hasForked reports whether a server's copy was found unable to take its deputy's log.
+func hasForked(s *sim.Story, server string) (forked bool) {
+	s.View(func(state *placement.State) {
+		forked = slices.ContainsFunc(state.Decisions(0), func(d *placement.Decision) bool {
+			return d.Fact.Kind == fact.AloneSinceBehind && d.Fact.Other == server
+		})
+	})
+	return forked
+}
+
+// Only the late copy gets the lost primary's last changes.
+func TestALateCopyThatIsAheadOfTheNextPrimaryPutsNoWriteOnOneCopy(t *testing.T) {
+	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+		w, copies := startWriters(s), s.Unit().Copies
+		s.CutBetween(true, copies[:1], copies[2:])
+		time.Sleep(4 * time.Millisecond)
+		loseBesideALateServer(w, faults["isolated"], copies[0], copies[1], func() {
+			isAlone := s.Total("causeway_server_degraded_writes_total") > 0
+			known.Bug(s, known.Always, isAlone && hasForked(s, copies[1]), forkLeavesOneDisk)
+			s.CutBetween(false, copies[:1], copies[2:])
+		})
+	})
 }
 
 func TestALateReserveIsWaitedFor(t *testing.T) {
@@ -48,22 +74,20 @@ func TestALateReserveIsWaitedFor(t *testing.T) {
 					time.Sleep(300 * time.Millisecond)
 					expectCounts(s, 0, 1)
 					mend()
-					loseBesideALateServer(w, faults[name], copies[place], copies[2])
+					loseBesideALateServer(w, faults[name], copies[place], copies[2], s.ExpectNoWriteOnOneDisk)
 				})
 			})
 		}
 	}
 }
 
-func loseBesideALateServer(w *writers, lose fault, lost, late string) {
+func loseBesideALateServer(w *writers, lose fault, lost, late string, checkDisks func()) {
 	s := w.s
 	end := lose(s, lost)
 	s.PauseFor(late, 200*time.Millisecond)
 	time.Sleep(time.Second)
 	w.end(350 * time.Millisecond)
-	if alone := s.Total("causeway_server_degraded_writes_total"); alone > 0 {
-		s.Errorf("%d writes were acknowledged on one copy", alone)
-	}
+	checkDisks()
 	end()
 	s.Whole()
 	w.expectAcked()
