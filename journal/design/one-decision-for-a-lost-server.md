@@ -16,7 +16,7 @@ So the units were refused, asked again after 4 ms, called the probers beside tha
 | A silence that has outlasted those is decided. Other partners' requests then need no ping, since each has just heard from its deputy. | The same |
 | A server whose patience is over 40 ms asks at half of it, or at 40. The leader waits out the rest. | `server/spare.go` |
 | The leader confirms its office, and tries its log, during the race. | `manager/committing.go` |
-| No unit calls the probers while its quick request is open, unless the port refuses. | `replica/spare.go` |
+| No unit calls the probers while its quick request is open, unless the port refuses or the silence has lasted 240 ms. | `replica/spare.go` |
 | The test of ports allows for a bare round trip, and its wait follows the patience. One failure is not believed. | `server/even_ports.go` |
 | No delay excuses a port that refuses. A gateway tells the partners at once, and the leader needs no margin. | `health/silence.go`, `gateway/doubt.go` |
 | Other racks' delays put off only the pings beyond a node's budget. | `link/overdue.go` |
@@ -85,8 +85,15 @@ These are the copies dropped in 28 s with no fault.
 **Where the old race was nearly always lost, wrong drops are more common.** A silence of 120 to 250 ms used to be sat out, and that is the time that a pause has gained.
 The 48 real machines logged 109 and 94 entries with drops, against 58 and 60, in runs with the same faults. Those count the real faults' drops too, most of which used to wait for probers and go under another name. We did not tell the two apart.
 
+On noisier hosts, with managers of two cores, 9b844cb3 took turns with dae66154 on those machines. A pause cost the median volume 217 ms against 258, and a kill 173 against 193, but a kill's 90th percentile was 474 against 311.
+**It logged 1,118 and 1,177 entries with drops, against 193 and 232.** Three to five machines of thirty had most of them, and the worst had found itself slow. Its partners dropped it one by one, about once a second, and it rejoined in between.
+The log does not say for which cause. We suspect [the race of large bodies](racing-a-deputy.md), which dae66154 lacks for two copies, and which the old test of ports had mostly prevented among busy machines. The leader grants that with no wait, and remembers nothing of it.
+Some volumes waited 2 s at two pauses. Every unit of the first victim had been failed over after 0.9 s, the last ones onto those same slow machines. The rest of those waits was not traced.
+
 ## Tried, and wrong guesses
 
+- **No probers at all beside an open request** put the verdict off for good where an operator had asked for a second's patience. The quick drop then ended the only wait that would have called them. A test of idle partners showed it in one schedule of four.
+- **A pause of half a millisecond before a primary's isolation** made a story of three copies pass, which had failed in one schedule of 25. An independent check (a model) found that it hid a real fault. The story is as it was, and the fault is among the known issues.
 - **We expected to merge a pair's requests.** They were [merged already](where-a-pauses-time-goes.md): 1dade88c sent 3 to 8 for each partner, where dae66154 had sent about 15. The cost was in their being refused.
 - **Deferred drops for busy units** would move the point of no return from the leader's decision to the arrival of its answer, which is 20 ms later here. But a drop may be deferred only with no change in flight, and a unit that a client waits for has one. Not built.
 - **A hard line at 10 ms** between prompt races, granted at once, and slow ones, which sat out a hiccup. With round trips of 7 to 13 ms some partner was always lucky, and a test of repeated hiccups failed in six schedules before we stopped its sweep. The wait now grows with the race.

@@ -64,12 +64,16 @@ func (v *failover) dropOverdue(watched []cluster.NodeID) {
 	}
 }
 
+// longestHiccup is about the most that the leader waits before a quick drop.
+const longestHiccup = 3 * wire.Hiccup
+
 // mayBeHiccup reports whether it is too soon to trouble the probers. No client needs them, unless a quick drop has just been refused.
-// While that request is open, the leader times the silence.
+// While that request is open, the leader times the silence, unless that has outlasted any hiccup already.
 func (v *failover) mayBeHiccup(id cluster.NodeID, peer Peer) bool {
 	refused := v.now.Sub(v.log.quickNotBefore) < wire.Hiccup
 	hasLasted := peer.Silent() >= wire.Hiccup || peer.Gone()
-	if refused || peer.Refuses() || hasLasted && !v.log.awaitsQuickDrop() {
+	leaderTimesIt := v.log.awaitsQuickDrop() && peer.Silent() < longestHiccup
+	if refused || peer.Refuses() || hasLasted && !leaderTimesIt {
 		return false
 	}
 	return v.rec.hasSpare() || !v.rec.Alone() && v.deputyFor(id) != 0
