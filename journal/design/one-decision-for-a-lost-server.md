@@ -88,6 +88,7 @@ The 48 real machines logged 109 and 94 entries with drops, against 58 and 60, in
 On noisier hosts, with managers of two cores, 9b844cb3 took turns with dae66154 on those machines. A pause cost the median volume 217 ms against 258, and a kill 173 against 193, but a kill's 90th percentile was 474 against 311.
 **It logged 1,118 and 1,177 entries with drops, against 193 and 232.** Three to five machines of thirty had most of them, and the worst had found itself slow. Its partners dropped it one by one, about once a second, and it rejoined in between.
 The log does not say for which cause. We suspect [the race of large bodies](racing-a-deputy.md), which dae66154 lacks for two copies, and which the old test of ports had mostly prevented among busy machines. The leader grants that with no wait, and remembers nothing of it.
+A simulated server with a narrow port and constant hiccups loses each copy 3 to 14 times in 4 s. In three runs, 39 to 48% of its partners' requests came from that race, and the rest from missed pings. The old code was not run on that story.
 Some volumes waited 2 s at two pauses. Every unit of the first victim had been failed over after 0.9 s, the last ones onto those same slow machines. The rest of those waits was not traced.
 
 ## Tried, and wrong guesses
