@@ -9,4 +9,4 @@ We had fixed only the bays, since a process with one disk "has nothing else to s
 
 **The fix.** Every data file gets `O_NOATIME`. It is set with `fcntl` after the file is open, because `open` would refuse a file that another user owns. Such a file keeps the old behaviour.
 
-**Test.** `TestAReadLeavesTheTimeOfAccessAlone`.
+**Test.** `TestAReadLeavesTheTimeOfAccessAlone`. The tester's script now shows no freeze, and no drop.
