@@ -43,7 +43,7 @@ class Loader:
         self.start("small", begin, "--volumes", self.plan.clients_on_a_loader, "--size", "2MiB", "--client-skew", .25, "--by-volume",
                    "--rate", ",".join(str(step.rate) for step in steps), "--duration", ",".join(f"{step.seconds}s" for step in steps))
         self.start("video", begin, "--volumes", 1, "--size", "16MiB", "--mix", "editing", "--rate", VIDEO_RATE, "--duration", f"{self.turn.load_seconds}s")
-        sleep_until(begin - self.turn.set_up_seconds / 7)
+        sleep_until(begin + self.turn.load_seconds)
         found["copies"] = self.copies()
         for name, child in zip(("small", "video"), self.children):
             try:
@@ -56,18 +56,19 @@ class Loader:
         return found
 
     def ask(self, question: str) -> Any:
+        """Returns None if the manager gives no answer."""
         connection = http.client.HTTPSConnection(self.plan.managers[self.index % len(self.plan.managers)], ADMIN_PORT, context=self.tls, timeout=30)
-        connection.request("POST", f"/v1/{question}", "{}", {"Content-Type": "application/json"})
-        return json.load(connection.getresponse()).get("result")
+        try:
+            connection.request("POST", f"/v1/{question}", "{}", {"Content-Type": "application/json"})
+            return json.load(connection.getresponse()).get("result")
+        except (OSError, http.client.HTTPException):
+            return None
 
     def await_nodes(self, deadline: float) -> None:
         wanted = len(self.plan.nodes()) - len(self.plan.managers)
         while time.time() < deadline:
             time.sleep(1)
-            try:
-                status = self.ask("status")
-            except OSError:
-                continue
+            status = self.ask("status")
             if status and status["servers"]["reporting"] + status["gateways"]["reporting"] >= wanted:
                 return
 
@@ -86,6 +87,6 @@ class Loader:
             self.children.append(subprocess.Popen([str(word) for word in command], stdout=output, stderr=log))
 
     def copies(self) -> dict[str, list[str]]:
-        """Each volume's servers, from which the report knows whom a fault touched. One machine asks once for all."""
+        """Each volume's servers, from which the report knows whom a fault touched. One machine asks once for all, after the load."""
         units = self.ask("placement") or [] if self.index == 0 else []
         return {unit["volume"]: unit["copies"] for unit in units if unit["volume"].startswith("small")}
