@@ -69,6 +69,20 @@ In the test, 24 claims take about 8 calls, and not 48. In a lab of 80 servers on
 
 ## Results
 
+`BenchmarkLostRack` has 400 servers and 396,000 units in one process. It times one unit's entries while a rack's 40,000 go on alone and return, and `status` is asked each second.
+The builds took turns three times on 32 quiet AMD EPYC cores, which waited 0.5 to 2.2 s for the host in each run. These are ms from the request to its answer.
+
+| | 1dade88c: 90% | the longest | c14b2e57: 90% | the longest | the longest until the other copy hears |
+| --- | --- | --- | --- | --- | --- |
+| At rest | 10, 9, 8 | 24, 17, 15 | 9, 10, 8 | 18, 18, 14 | 27, 20, 19 |
+| The loss | 75, 74, 28 | 186, 107, 195 | 21, 14, 13 | **249, 218, 195** | 257, 218, 201 |
+| The absence | 49, 99, 72 | 155, 166, 158 | 8, 9, 8 | 14, 19, 13 | 18, 22, 34 |
+| The return | 83, 92, 88 | 339, 290, 192 | 15, 15, 14 | 135, 49, 58 | 135, 80, 99 |
+| A backup | | 1,381, 813, 985 | 9, 7, 8 | 12, 37, 10 | 34, 42, 22 |
+
+**The longest wait in a loss did not improve, and is only partly traced.** Stacks from four busy cores showed one cause. Each asker that has waited for a rack's verdicts brings all twenty again, and each of those looked through its server's 2,000 units for deferred drops.
+Smaller entries had made more such repeats. The look now goes through the deferred drops, if those are fewer, and a repeat takes 0.06 ms. The table is from before that change.
+
 In the lab of [390,000 units on 12 servers](relief-at-size.md#the-second-look), on four cores, with one run each:
 
 | | 1dade88c | with the shadow | and three processors, beside others' changes |

@@ -179,7 +179,11 @@ func (t *txn) enactConcerned() {
 		}
 	}
 	addHeldBy := func(holder cluster.NodeID) {
-		for u := range t.EachHeld(holder) {
+		fewer := t.index.server(holder).held // each of a lost rack's first entries repeats all its verdicts
+		if len(t.index.deferred) < len(fewer) {
+			fewer = t.index.deferred
+		}
+		for _, u := range fewer {
 			if u.Deferred != nil && u.Deferred.Holder == holder {
 				due.count(u, 1)
 			}

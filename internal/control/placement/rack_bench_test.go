@@ -61,6 +61,8 @@ func BenchmarkRackEntries(b *testing.B) {
 			down.Reactions = append(down.Reactions, Reaction{Action: ActionDown, Settle: &cluster.Verdict{Kind: cluster.VerdictDown, Servers: []cluster.NodeID{id}}})
 		}
 		timed("verdicts", func() { apply(&down) })
+		down.Changes = []Change{{From: rack[0] + 1}} // askers that waited for the verdicts bring them again
+		timed("verdicts-again", func() { apply(&down) })
 		changeAll("drops", wire.Degrade)
 		for _, id := range rack {
 			n := s.Node(id)
