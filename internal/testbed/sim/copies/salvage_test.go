@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
@@ -124,6 +125,59 @@ func TestASalvageKeepsTheWritesSinceARollbackAndNoneThatItDiscarded(t *testing.T
 		s.WriteTo("v", map[int64]byte{15 * sim.MiB: '2'})
 		loseRefillsSource(s, fillWithoutDeputy(s), 2*sim.MiB, func() {})
 		s.ExpectIn("v", map[int64]byte{13 * sim.MiB: '1', 14 * sim.MiB: '1', 15 * sim.MiB: '2'})
+	})
+}
+
+// The refill has removed the first chunk, so nothing tells that from one which it has yet to bring.
+func TestASalvageKeepsALaterTrimThatTheRefillHadBrought(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.WriteTo("v", map[int64]byte{0: '1'})
+		s.Must(s.Stop(s.B, true))
+		s.WriteTo("v", map[int64]byte{0: '2'})
+		keeper := fillWithoutDeputy(s)
+		c, err := s.TryToOpen("v")
+		s.Must(err)
+		s.Must(s.Begin(c, nbdclient.Request{Command: load.Trim, Length: sim.MiB})())
+		c.Disconnect(s.Context())
+		loseRefillsSource(s, keeper, 3*sim.MiB, func() {})
+		known.Bug(s, known.Always, s.ByteAt(s.Connect("w2", "g2"), 0) == '2', "the logged write has undone the trim")
+	})
+}
+
+func TestASalvageKeepsTheWritesInASnapshotThatTheVolumeWasRolledBackTo(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.WriteTo("v", map[int64]byte{0: '1'})
+		s.Must(s.Stop(s.B, true))
+		s.WriteTo("v", map[int64]byte{15 * sim.MiB: '2'})
+		takeSnapshot(s, "a")
+		_, err := s.Admin().RollBackVolume(s.Context(), admin.Rollback{SnapshotRef: admin.SnapshotRef{Volume: "v", Name: "a"}})
+		s.Must(err)
+		s.ReadmitW1()
+		s.WriteTo("v", map[int64]byte{14 * sim.MiB: '2'})
+		keeper := fillWithoutDeputy(s)
+		s.CopyRate("1MiB")
+		s.Must(s.Start(s.B))
+		s.Await("the refill", func() bool { return s.Copied(s.A) > 2*sim.MiB })
+		s.Must(s.Stop(s.A, true))
+		s.Must(s.Start(keeper))
+		time.Sleep(sim.Recovery)
+		s.AcceptLoss(s.B)
+		known.Bug(s, known.Always, s.ByteAt(s.Connect("w2", "g2"), 15*sim.MiB) == 0, "a logged write from before the rollback is lost")
+	})
+}
+
+func TestACopyTakesTheWritesBehindARottenEntryBeforeItIsAccepted(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.WriteTo("v", map[int64]byte{0: '1'})
+		s.Must(s.Stop(s.B, true))
+		s.WriteTo("v", map[int64]byte{4096: 'r'})
+		s.WriteTo("v", map[int64]byte{0: '2'})
+		rotInLog(s, 'r')
+		s.Must(s.Stop(s.A, true))
+		s.Must(s.Start(s.B))
+		time.Sleep(sim.Recovery)
+		s.AcceptLoss(s.B)
+		known.Bug(s, known.Always, s.ByteAt(s.Connect("w2", "g2"), 0) == '1', "a write that the log can read is lost")
 	})
 }
 
