@@ -15,9 +15,12 @@ func (old release) isRaisedUnderLoad(t *testing.T) {
 	}
 	r.do("settings set copy-rate-server=2MiB")
 	writer, pool := r.connect(0, "pool"), images["pool"]
+	r.do("moves pause") // or on busy cores the raise may be over before these commands are
 	for volume := range images {
 		r.do("volume set " + volume + " --copies 3")
 	}
+	_, err := r.Admin.PauseMoves(r.Context(), false)
+	r.must(err)
 	writes := 0
 	r.until("every third copy", func() bool {
 		for range 8 {

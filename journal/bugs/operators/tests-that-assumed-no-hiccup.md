@@ -12,6 +12,7 @@ These tests were wrong themselves:
 | --- | --- | --- |
 | `TestThePageFollowsAVolumeThroughItsTroubles` | No stalled client comes first in an incident's list of who was hurt. One of the set-up did. | The same sentence, anywhere in that list. |
 | `TestALoadedClusterRollsToALaterReleaseAndBack` | Under load, no copy is stale as `upgrade finish` is refused. Its advice was rightly to wait for one. | Each try is refused, with that advice or the next rack, and the next rack must come. |
+| `TestWhatTheReleasesStoredOpensWhole` | A raise to three copies, which takes about a second, outlasts the four commands that ask for it. | The same checks. Moves are paused until the client is about to write. |
 | `old-pair-…` in `outside` | Both copies are current as the managers are paused. One had been dropped, so its deputy brought the old disks up to date, and the "right" disks were then the old ones. | If the log shows that drop and the unit serves, the disks stay. The audit and the check of every read are unchanged. |
 | `claim-of-a-shared-volume`, `late-write-shared`, `TestWriteHeldInTheNetworkNeverLandsOnANewerOne` | A new connection's write is never hung up on. It is if a server or a gateway takes over 120 ms to confirm a fence, and the manual has the client send it again. | A hang-up is a fault unless the connection is 120 ms old by then, and the one repeat must succeed. That is allowed once in a scenario, and in two rounds of ten. |
 
