@@ -66,3 +66,4 @@ One round in flight is also what bounds the queue in a narrow port, and a node c
 - **A write waits for one and a half round trips,** and the gateway's own tunnel is half of each. Only a narrower guard or a quicker network removes that.
 - **A third of a follower's calls are not rounds.** They are servers' quorum reads, for the 0.9% of reads that do without a slow copy: 2,800 to 5,800 a second at full size. Each still calls every manager. Sparing one would save about a tenth of all calls, but those reads are on the path of a paused server's stall, so it was not built.
 - **Writing receipts to a file doubles a manager's CPU.** See [the breakdown](receipts-on-disk.md#where-the-cost-is).
+- **The calls to a manager are bounded, but not their bytes.** An independent tester (a model) narrowed one follower to 256 KiB/s and killed the other. There was then no leader while clients wrote, in dae66154 too, and there was one with `never_put_back`. Nothing gives way to the log's heartbeats. The missed receipts, up to 230 kB from each node, can only add to that. It is a known issue.
