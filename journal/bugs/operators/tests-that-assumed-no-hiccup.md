@@ -21,3 +21,7 @@ These tests were wrong themselves:
 **What was left.** Two tests failed only because the load never let up. In `TestLabChaos` the nodes waited 15 times as long for a core as they ran,
 and its writers [never worked off their backlog](chaos-failed-on-its-own-backlog.md). `TestAHungDiskHoldsUpNoOtherInItsProcess` never got every copy current again: at 24 times, its writers outran the resyncs.
 `TestNoCommandFailsAmongHiccups` plays the commands of a volume's life in a simulation with such hiccups. Only the flattening had failed there.
+
+`attach-changes-gateways` still assumes that no copy is out as it kills the managers under load. It failed so in one of five full runs with only the first patch.
+A copy had been dropped 80 ms before, and an only copy with one gateway of three and no manager gives `EIO`, as the known issues say.
+The scenario cannot see that drop until the managers are back. It could then excuse those errors, and only those, if the log shows it.
