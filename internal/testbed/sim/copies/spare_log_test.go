@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -55,6 +56,23 @@ func TestASpareOnAnOldDiskIsNotAcceptedBesideAClosedLog(t *testing.T) {
 		moveAloneBesideAClosedLog(s, func() { revert = s.Snapshot(s.A) }, func() { revert() })
 		_, err := s.Admin().Stuck(s.Context(), s.A)
 		s.ExpectRefusal(err, "can still take the latest writes")
+	})
+}
+
+func TestAnEmptySpareIsNotOfferedOverAWholeCopy(t *testing.T) {
+	sim.TellOn(t, twoRacks, sim.OneUnit, func(s *sim.Story) {
+		deputy := moveAloneAfterADismissal(s, func() {})
+		s.ChangeDisk(s.Unit().Copies[0], nil)
+		s.ChangeDisk(s.A, nil)
+		s.Must(errors.Join(s.Start(deputy), s.Start(s.B)))
+		time.Sleep(sim.Recovery)
+		waits := s.Status().Waits
+		if len(waits) != 1 {
+			s.Fatalf("the waits are %+v", waits)
+		}
+		known.Bug(s, known.Always, waits[0].Command == "causeway node accept-loss "+s.A, "status offers the empty spare")
+		s.AcceptLoss(s.B)
+		s.ExpectIn("v", map[int64]byte{0: '2'})
 	})
 }
 
