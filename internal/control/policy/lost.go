@@ -27,10 +27,12 @@ func (b *Planner) lostHeads() lostHeads {
 // hasOldCopy reports whether the disk on which a unit's primary has come back has a copy of it, to which a log could be added.
 func (h lostHeads) hasOldCopy(u *placement.Unit) bool { return h[u.Primary][u.ID] != cluster.Head{} }
 
-// isOldSpare reports whether a spare is behind a stale copy, and so on an old disk.
-func (h lostHeads) isOldSpare(u *placement.Unit, spare, stale cluster.NodeID) bool {
-	own, other := h[spare][u.ID], h[stale][u.ID]
-	return own != cluster.Head{} && u.Counts(other) && own.Compare(other) < 0
+// isOldSpare reports whether a spare is behind a stale copy, and so on an old or empty disk.
+// A server that names no head has an empty copy only if it has heard of the unit.
+func (b *Planner) isOldSpare(h lostHeads, u *placement.Unit, spare, stale cluster.NodeID) bool {
+	n, own, other := b.state.Node(spare), h[spare][u.ID], h[stale][u.ID]
+	hasHeard := func() bool { return b.Applied(n) >= u.Epoch || b.state.KnowsItsUnits(&n.Node, b.Applied(n)) }
+	return h[spare] != nil && u.Counts(other) && own.Compare(other) < 0 && (own != cluster.Head{} || hasHeard())
 }
 
 // favourPrimary reports whether the other disk on which a unit's primary has come back is ahead of a stale copy.

@@ -149,7 +149,7 @@ func (b *Planner) waitsIn(in scope) []Wait {
 	relief := reliefAdvice{b, groups, atHand, primaryIsAhead, hasOldCopy}
 	// A spare is newer than the stale copy, unless its disk is old, so it is the one to offer. It reports false if none is at hand.
 	addForSpare := func(u *placement.Unit, or cluster.NodeID) bool {
-		spares := slices.DeleteFunc(u.Spares(), func(id cluster.NodeID) bool { return !atHand(id) || heads().isOldSpare(u, id, stale(u)) })
+		spares := slices.DeleteFunc(u.Spares(), func(id cluster.NodeID) bool { return !atHand(id) || b.isOldSpare(heads(), u, id, stale(u)) })
 		if len(spares) > 0 {
 			groups.add(u, Wait{Server: u.Primary, Offer: spares[0], Or: or},
 				"The only current copy moved to %s, which is out of reach or lacks the disk that had it: bring that back, or accept the spare on %s, which lacks only the writes since the move.",

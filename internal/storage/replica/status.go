@@ -63,7 +63,11 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 		listed = true
 	}
 	if mayBeChosen := e.rec.Lacking || e.rec.keepsSpare() && !e.isPrimary(); e.rec.Lost || mayBeChosen && e.Host.Level() >= 9 {
-		if head := r.local.wholeUpTo(); head != (cluster.Head{}) {
+		head := r.local.wholeUpTo()
+		if e.rec.keepsSpare() && r.local.head == (cluster.Head{}) { // a spare from the middle of a salvaged log has less
+			head = cluster.MaxHead(head, r.relief.salvage.after)
+		}
+		if head != (cluster.Head{}) {
 			status.Lost = append(status.Lost, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
 			listed = true
 		}

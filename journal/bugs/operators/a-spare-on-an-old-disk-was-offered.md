@@ -8,7 +8,7 @@
 
 **Fix.** While a unit has a spare, that and the stale copy report their heads, from level 9. A spare that is behind the stale copy is not offered.
 
-**Still open.** A second tester (a model) found two gaps. An empty spare reports no head, which counts as not old (`TestAnEmptySpareIsNotOfferedOverAWholeCopy`). And a copy that has salvaged a log reports the head that it had before, so a spare from the middle of that log passes for the newer.
-Such a copy should report how far its salvage came, and a spare that it is empty. Neither has been tried.
+**Later,** a second tester (a model) found two gaps. An empty spare reports no head, which counted as not old. It now counts as old once its server has heard of the unit (`TestAnEmptySpareIsNotOfferedOverAWholeCopy`).
+And a copy that had salvaged a log reported the head that it had before, so a spare from the middle of that log passed for the newer. Beside a spare it now reports how far its salvage came (`TestASpareIsOfferedOverACopyThatHasSalvagedOnlyIfItHasAllOfTheLog`).
 
 **Test.** `TestASpareOnAnOldDiskIsNotOfferedOverACopyThatHasTakenTheLog`.

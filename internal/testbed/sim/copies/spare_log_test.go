@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -66,14 +65,52 @@ func TestAnEmptySpareIsNotOfferedOverAWholeCopy(t *testing.T) {
 		s.ChangeDisk(s.A, nil)
 		s.Must(errors.Join(s.Start(deputy), s.Start(s.B)))
 		time.Sleep(sim.Recovery)
-		waits := s.Status().Waits
-		if len(waits) != 1 {
-			s.Fatalf("the waits are %+v", waits)
-		}
-		known.Bug(s, known.Always, waits[0].Command == "causeway node accept-loss "+s.A, "status offers the empty spare")
-		s.AcceptLoss(s.B)
-		s.ExpectIn("v", map[int64]byte{0: '2'})
+		acceptOfferedCopy(s, s.B)
 	})
+}
+
+// acceptOfferedCopy requires that status offers a server's copy, and that this has the logged write.
+func acceptOfferedCopy(s *sim.Story, server string) {
+	s.Helper()
+	if waits := s.Status().Waits; len(waits) != 1 || waits[0].Command != "causeway node accept-loss "+server {
+		s.Fatalf("the waits are %+v", waits)
+	}
+	s.AcceptLoss(server)
+	s.ExpectIn("v", map[int64]byte{0: '2'})
+}
+
+// b's disk is from before the log, so b salvages that. A spare that was reverted has only the log's first write.
+func TestASpareIsOfferedOverACopyThatHasSalvagedOnlyIfItHasAllOfTheLog(t *testing.T) {
+	t.Parallel()
+	for name, isReverted := range map[string]bool{"a reverted spare": true, "a sound spare": false} {
+		t.Run(name, func(t *testing.T) {
+			sim.TellOn(t, twoRacks, sim.OneUnit, func(s *sim.Story) {
+				c := s.Connect("w1", "g1")
+				s.Write(c, '0')
+				putBack := s.OutdateLater(s.B, func() { s.Write(c, '1') })
+				s.Must(s.Kill(s.B))
+				putBack()
+				s.Write(c, 'x')
+				revert, deputy := s.Snapshot(s.A), s.Deputy()
+				s.Write(c, '2')
+				s.Must(s.Kill(deputy))
+				s.Must(c.Write(sim.BlockOf('3'), 4096))
+				c.Disconnect(s.Context())
+				_, err := s.Admin().Drain(s.Context(), s.A, true)
+				s.Must(err)
+				s.Await("the move", func() bool { return !slices.Contains(s.Unit().Copies, s.A) })
+				best := s.A
+				if isReverted {
+					revert()
+					best = s.B
+				}
+				s.ChangeDisk(s.Unit().Copies[0], nil)
+				s.Must(errors.Join(s.Start(deputy), s.Start(s.B)))
+				time.Sleep(sim.Recovery)
+				acceptOfferedCopy(s, best)
+			})
+		})
+	}
 }
 
 func TestASpareOnAnOldDiskIsNotOfferedOverACopyThatHasTakenTheLog(t *testing.T) {
@@ -90,11 +127,7 @@ func TestASpareOnAnOldDiskIsNotOfferedOverACopyThatHasTakenTheLog(t *testing.T) 
 				lose(s, s.Unit().Copies[0])
 				s.Must(errors.Join(s.Start(deputy), s.Start(s.B)))
 				time.Sleep(sim.Recovery)
-				if waits := s.Status().Waits; len(waits) != 1 || waits[0].Command != "causeway node accept-loss "+s.B {
-					s.Fatalf("the waits are %+v", waits)
-				}
-				s.AcceptLoss(s.B)
-				s.ExpectIn("v", map[int64]byte{0: '2'})
+				acceptOfferedCopy(s, s.B)
 			})
 		})
 	}
