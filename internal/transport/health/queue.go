@@ -71,6 +71,7 @@ type queueWatch struct {
 	rechecked   bool          // the last pong was late, and another has been asked for
 	sampled     resends       // see sampleResends
 	atBriskPong resends
+	priorLoss   priorLoss
 	expected    bool // see mayBeHealedCut
 	duplicates  lateDuplicates
 	stale       staleArrivals
@@ -135,7 +136,7 @@ func (l *Link) creditedQueue(c *Conn, trip, waited time.Duration) time.Duration 
 		// A sudden queue may be timed only once before the deadline, and the kernel then shows three eighths of that.
 		// The proof often comes just behind the pong of the ping that met the queue.
 		return min(trip*8/3, max(waited, c.queue.lastWait))
-	case l.deliversLate(c, waited) && !c.mayBeHealedCut():
+	case l.deliversLate(c, waited) && !c.mayBeHealedCut() && !l.mayBeEndOfLoss(c):
 		return min(trip, 2*waited)
 	}
 	return 0
@@ -154,6 +155,7 @@ func (l *Link) noteQueue(c *Conn) (recheck bool) {
 		return recheck
 	}
 	w.atBriskPong, w.duplicates, q.provenUntil = resendsOf(c), lateDuplicates{}, 0
+	w.priorLoss.read(w.atBriskPong, l.Queued(), l.nodeNow)
 	if w.rechecked {
 		_, lost := c.Socket.Segments()
 		if q.doubted == c && lost > w.lostBefore {

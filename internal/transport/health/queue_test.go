@@ -146,3 +146,32 @@ func TestOneLatePingOnANewConnectionEarnsNoAllowance(t *testing.T) {
 		}
 	}
 }
+
+// The pong waited out the peer's time-outs. By then the loss had ended, so this end has resent nothing since its ping.
+func TestTheLastLatePongOfASpellOfLossEarnsNoAllowance(t *testing.T) {
+	const late = 5 * time.Second
+	for name, test := range map[string]struct {
+		calm time.Duration
+		want []time.Duration
+	}{
+		"just after the loss": {0, []time.Duration{0, late}},
+		"long after the loss": {timing.Memory, []time.Duration{late}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPlayer(t)
+			p.kernel.sent, p.kernel.duplicates = 35, 20
+			p.ping()
+			p.pong()
+			p.wait(test.calm)
+			p.kernel.trip = late
+			for _, want := range test.want {
+				p.ping()
+				p.kernel.sent += contrarySample
+				p.waitOverdue(late)
+				if p.pong(); p.queue != want {
+					t.Errorf("the link tells of a queue of %v, want %v", p.queue, want)
+				}
+			}
+		})
+	}
+}

@@ -27,6 +27,8 @@ func (r resends) since(earlier resends) resends {
 
 func (r resends) seldom() bool { return uint64(r.again)*oftenLost < uint64(r.sent) }
 
+func (r resends) heavy() bool { return r.again >= lossyAfter && r.again*(oftenLost/2) >= r.sent }
+
 // sampleResends takes a pong on a direct connection, and judges a link that has a queue.
 func (l *Link) sampleResends(c *Conn) {
 	w := &c.queue
@@ -75,6 +77,29 @@ func (c *Conn) mayBeHealedCut() bool {
 	return !c.queue.expected && resendsOf(c).since(c.queue.atBriskPong).again > 0
 }
 
+// priorLoss remembers that a connection lost heavily while its pongs were brisk.
+type priorLoss struct {
+	sampled resends
+	until   time.Duration
+}
+
+// read takes the counts at a brisk pong. A queue makes TCP resend too, so a sample that may span one is dropped.
+func (p *priorLoss) read(reading resends, queued bool, nodeNow time.Duration) {
+	sample := reading.since(p.sampled)
+	if !queued && sample.heavy() {
+		p.until = nodeNow + timing.Memory
+	}
+	if queued || sample.sent >= fairSample {
+		p.sampled = reading
+	}
+}
+
+// mayBeEndOfLoss reports whether a long round trip may be the last of a spell of loss. The peer's TCP waits out its
+// time-out after the loss has ended, while this end's packets all get through. So such a link counts from the next ping on.
+func (l *Link) mayBeEndOfLoss(c *Conn) bool {
+	return l.nodeNow < c.queue.priorLoss.until && c.queue.lastWait < timing.MaxPatience
+}
+
 // lateDuplicates finds proof of a queue where the share of resends cannot, since a sudden queue makes TCP resend too.
 //
 // A kernel reports a segment that arrives twice at once, and only once (D-SACK, RFC 2883). Loss or a cut can drop that
@@ -102,6 +127,5 @@ func (l *Link) LosesHeavily() bool {
 	if c == nil || l.nodeNow < l.queue.provenUntil {
 		return !l.Queued()
 	}
-	whileLate := resendsOf(c).since(c.queue.atBriskPong)
-	return whileLate.again >= lossyAfter && whileLate.again*(oftenLost/2) >= whileLate.sent
+	return resendsOf(c).since(c.queue.atBriskPong).heavy()
 }

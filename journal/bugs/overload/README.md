@@ -100,6 +100,7 @@
 - [On starved cores, a slow port was first called a failing link](starved-witnesses-name-no-slow-port.md)
 - [Hundreds of connections of one identity swamped the gateways](swamped-by-one-identity.md)
 - [A write waited for the takeover of all of a server's units](takeover-of-many-units.md)
+- [The end of a loss passed for a queue](the-end-of-a-loss-passed-for-a-queue.md)
 - [Large requests that lost their route held up other volumes'](the-last-pool-stood-still.md)
 - [Trimming an incomplete unit flooded its primary](trim-floods-its-primary.md)
 - [Long trims outgrew a connection's memory](trims-outgrow-memory.md)
