@@ -1,6 +1,6 @@
 # Where the time goes
 
-The main job at full size: 400 servers, 120 gateways, 9,000 clients and 10 PB of thin volumes, with 4 KiB requests and some video, through faults.
+The main job at full size: 400 servers, 120 gateways, 9,000 clients and 10 PB of thin volumes, with 4 KiB requests and some video, through faults. [A later entry](the-time-after-the-relief.md) has two newer runs.
 
 **The fleet now serves 900,000 IOPS at a median of 36 ms, where [the first run](#before-the-first-run) took 123 and fell short. It still misses all four targets.**
 In 94 million requests no answer was wrong, none was an error, and every block was read back.
