@@ -93,7 +93,7 @@ In 87 million requests, none failed or hung, no answer was wrong, and every bloc
 
 This was one turn, on other hosts than the first. **They were quieter, and our script no longer burdened the leader, so much of the gain is not the code's.** The limit itself fell from 10.7 ms to 7.2.
 
-**dae66154 had a turn, and gave no figures.** Of its 60 load machines, 59 ended before the load, most of them with `ENOSPC` as they filled their volumes. We did not trace that. Its placement [gave a few servers most new volumes](spreading-new-volumes.md), and each machine had 8 GiB.
+**dae66154 had a turn, and gave no figures.** Of its 60 load machines, 59 got `ENOSPC` as they filled their volumes. We did not trace that. Its placement [gave a few servers most new volumes](spreading-new-volumes.md), and each machine had 8 GiB.
 
 | phase, s | limit | half | 90% | last | before: last | why the last were last |
 | --- | --- | --- | --- | --- | --- | --- |
