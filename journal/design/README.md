@@ -76,6 +76,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Faster tests, with none left out](fast-tests.md)
 - [Fewer rounds, and what is left of a small request](fewer-rounds.md)
 - [Figures up to 599d1b62](figures-up-to-599d1b62.md)
+- [Figures up to 72b691c5](figures-up-to-72b691c5.md)
 - [Figures up to 95aa1a47](figures-up-to-95aa1a47.md)
 - [Figures up to b302a5a5](figures-up-to-b302a5a5.md)
 - [Figures up to c37613af](figures-up-to-c37613af.md)

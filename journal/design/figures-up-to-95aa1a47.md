@@ -1,6 +1,6 @@
 # Figures up to 95aa1a47
 
-The manual had these before [it had those of 72b691c5](../../docs/performance.md).
+The manual had these before [it had those of 72b691c5](figures-up-to-72b691c5.md).
 
 `95aa1a47` and release ca46262b ran in turn, three times each, on a virtual machine with 32 AMD EPYC cores without AVX-512.
 Each used its own `bench`, on labs of 3 managers, 6 servers and 3 gateways with default settings. Cells list the runs in order. Bold figures miss their target.
