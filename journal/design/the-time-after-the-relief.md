@@ -141,7 +141,7 @@ We left out a pause that touched no volume, and a cut that touched one.
 
 ### What went wrong in it
 
-- **The leader sent one follower about 65 MB/s for over a minute,** where it had sent 12 to all nodes together in the first run. That follower stayed 60 to 170 entries behind, and often lost sight of the leader for a moment. The package for the log had not changed between the runs.
+- **The leader sent one follower about 65 MB/s for over a minute,** where it had sent 12 to all nodes together in the first run. That follower stayed 60 to 170 entries behind, and often lost sight of the leader for a moment. The package for the log had not changed between the runs, and has [a bug that would do this](../bugs/overload/a-late-follower-is-sent-its-entries-again.md).
 - **One pause cost 1.2 s.** The server was marked down after 0.5 s, and then the leader logged no decision about it for 1.6 s, while its links went on detours. Every client slowed. The flood above was still under way, and may be why.
 - **Making large volumes has become slower.** The log took 327 thin volumes in 18 s, where 1dade88c's took 360 in 8. A manager now applies each entry twice, which is our guess at the cause.
 - **The busy volumes were spread less evenly.** A tenth of the servers had at most 2, the median 51 and the fullest 98, against 30, 39 and 61 in the first run. They were made while the thin ones still were.
