@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/testbed/known"
 	"causeway/internal/transport/timing"
 )
 
@@ -174,4 +175,19 @@ func TestTheLastLatePongOfASpellOfLossEarnsNoAllowance(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Only the peer's packets were lost, so this end has resent nothing. Some arrived behind a hole.
+func TestALatePongAfterLossOfOnlyThePeersPacketsEarnsNoAllowance(t *testing.T) {
+	const late = 5 * time.Second
+	p := newPlayer(t)
+	p.kernel.sent, p.kernel.outOfOrder = 35, 20
+	p.ping()
+	p.pong()
+	p.kernel.trip = late
+	p.ping()
+	p.kernel.sent += contrarySample
+	p.waitOverdue(late)
+	p.pong()
+	known.Bug(t, known.Always, p.queue > 0, "one late pong tells of a queue of "+p.queue.String())
 }

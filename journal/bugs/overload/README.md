@@ -14,6 +14,7 @@
 - [A deep queue cost QEMU its iSCSI session](a-closed-window-cost-the-session.md)
 - [A gateway took three times the memory of its requests](a-gateway-took-three-times-its-requests.md)
 - [A healed cut passed for a queue](a-healed-cut-passed-for-a-queue.md)
+- [A late follower is sent its entries again](a-late-follower-is-sent-its-entries-again.md)
 - [A read in a queue that moved was hedged](a-moving-queue-was-hedged.md)
 - [One narrow server passed for a gateway's narrow port](a-narrow-server-passed-for-a-slow-gateway.md)
 - [A needless race cost an owner its rounds](a-needless-race-cost-an-owner-its-rounds.md)

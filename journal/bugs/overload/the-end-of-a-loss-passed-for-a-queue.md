@@ -30,3 +30,4 @@ A queue that forms within 10 s of heavy loss, and gives no proof, earns its allo
 ## What remains
 
 If only the peer's packets were lost, this end's counters show nothing, and one very late pong can still pass for a queue. The simulated TCP makes that likelier than a real one, as the earlier entry says.
+`TestALatePongAfterLossOfOnlyThePeersPacketsEarnsNoAllowance` shows it, as an expected failure.
