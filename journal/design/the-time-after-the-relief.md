@@ -149,7 +149,11 @@ We left out a pause that touched no volume, and a cut that touched one.
 
 ## Forty-eight machines
 
-MID
+[Performance](../../docs/performance.md#separate-machines) has three turns of 13605893 with dae66154. The hosts were fairly quiet, and **every fault's median was worse than dae66154's:** a pause 108 ms against 72, a kill 70 against 57, a cut 30 against 23, and a rack 103 against 80.
+The worst of the nine was better for each fault, but most of dae66154's worst trials came in its first turn. The log had 3,573, 576 and 2,251 entries with drops, against 89, 1,515 and 1,080.
+
+We did not trace the difference. Two guesses are that a decision now waits 8 ms for each millisecond of the race, and twice a server's last hiccup, and that a write beside a deputy takes one more sync.
+So the new race helps where round trips take 7 ms, and may cost where they take 2. An early build of it had hinted at that on quiet hosts, with pauses of 56 to 77 ms against 1dade88c's 51 to 62.
 
 ### An earlier set, with the start of this work
 
